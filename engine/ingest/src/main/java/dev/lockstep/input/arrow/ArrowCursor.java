@@ -1,5 +1,6 @@
 package dev.lockstep.input.arrow;
 
+import dev.lockstep.input.value.ExtensionNumber;
 import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import dev.lockstep.input.reader.NamedRow;
@@ -19,7 +20,6 @@ import org.apache.arrow.vector.DateDayVector;
 import org.apache.arrow.vector.DateMilliVector;
 import org.apache.arrow.vector.ExtensionTypeVector;
 import org.apache.arrow.vector.FieldVector;
-import org.apache.arrow.vector.FixedSizeBinaryVector;
 import org.apache.arrow.vector.Float2Vector;
 import org.apache.arrow.vector.TimeMicroVector;
 import org.apache.arrow.vector.TimeMilliVector;
@@ -114,7 +114,27 @@ public final class ArrowCursor {
     return decoders.get(columnIndex).decodeValue(rowIndex);
   }
 
+  static @Nullable String findExtensionName(ValueVector vector) {
+    return vector.getField().getMetadata().get(ArrowType.ExtensionType.EXTENSION_METADATA_KEY_NAME);
+  }
+
   private static Decoder createDecoder(ValueVector vector, DictionaryProvider dictionaries) {
+    Decoder storage = createStorageDecoder(vector, dictionaries);
+    String extensionName = findExtensionName(vector);
+    if (extensionName == null) {
+      return storage;
+    }
+    return index ->
+        switch (storage.decodeValue(index)) {
+          case null -> null;
+          case byte[] bytes when extensionName.equals("arrow.uuid") && bytes.length == 2 * Long.BYTES ->
+              new ArrowUuid(ByteString.copyFrom(bytes));
+          case Number number when ExtensionNumber.appliesTo(extensionName) -> new ExtensionNumber(extensionName, number);
+          case Object value -> value;
+        };
+  }
+
+  private static Decoder createStorageDecoder(ValueVector vector, DictionaryProvider dictionaries) {
     DictionaryEncoding encoding = vector.getField().getDictionary();
     if (encoding == null || !(vector instanceof BaseIntVector indexes)) {
       return createPlainDecoder(vector);
@@ -144,8 +164,6 @@ public final class ArrowCursor {
         switch (vector) {
           case ExtensionTypeVector<?> extension ->
               createPlainDecoder(extension.getUnderlyingVector());
-          case FixedSizeBinaryVector binaries when isUuid(binaries) ->
-              index -> new ArrowUuid(ByteString.copyFrom(binaries.get(index)));
           case UInt8Vector unsigned -> unsigned::getObjectNoOverflow;
           case BaseIntVector integers -> integers::getValueAsLong;
           case Float2Vector halves -> halves::getValueAsFloat;
@@ -171,16 +189,6 @@ public final class ArrowCursor {
               };
         };
     return skipNulls(vector, values);
-  }
-
-  private static boolean isUuid(FixedSizeBinaryVector vector) {
-    return vector.getByteWidth() == 2 * Long.BYTES
-        && "arrow.uuid"
-            .equals(
-                vector
-                    .getField()
-                    .getMetadata()
-                    .get(ArrowType.ExtensionType.EXTENSION_METADATA_KEY_NAME));
   }
 
   /** Checks the length first, because Arrow allocates whatever a damaged offset implies. */

@@ -6,12 +6,9 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.reader.ImpliedColumn;
 import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.input.reader.PandasIndex;
-import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.ParquetFooter;
 import dev.lockstep.staging.ColumnMatcher;
 import java.util.List;
-import org.apache.arrow.flatbuf.Field;
-import org.apache.arrow.flatbuf.Type;
 
 /**
  * The table columns that a Parquet file supplies.
@@ -30,22 +27,23 @@ record ParquetMapping(ImmutableMap<Integer, Column> columns, List<ImpliedColumn>
         matcher.getColumns(ImpliedColumn.appendNames(names, implied)), implied);
   }
 
-  /** Parquet stores a duration as a plain integer, whose unit differs between writers. */
+  /**
+   * Parquet stores a duration as a plain integer, whose unit differs between writers. It also omits
+   * the extension type of a number.
+   */
   static void checkNoDurations(ParquetFooter footer, ColumnMatcher matcher) {
     List<String> names = footer.getColumnNames();
-    List<Byte> types;
+    List<RecordedType> types;
     try {
       types =
-          RecordedArrowSchema.listFields(footer).limit(names.size()).map(Field::typeType).toList();
+          RecordedArrowSchema.listFields(footer).limit(names.size()).map(RecordedType::fromField).toList();
     } catch (RuntimeException _) {
       return; // A malformed schema records no unit.
     }
     for (int index = 0; index < types.size(); index++) {
       // An unnamed pandas index is not loaded.
-      if (types.get(index) == Type.Duration && matcher.hasColumn(names.get(index))) {
-        throw new InvalidInputException(
-            "column '%s' is a duration, whose unit would be lost; convert it to a number, such as its total seconds"
-                .formatted(names.get(index)));
+      if (matcher.hasColumn(names.get(index))) {
+        types.get(index).checkLoadable(names.get(index));
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.input.reader;
 
+import dev.lockstep.input.value.ExtensionNumber;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Funnels;
@@ -138,6 +139,7 @@ public final class RowFingerprint {
       case byte[] bytes -> output.writeByteArray(4, bytes);
       // Stored outcomes have the fingerprint of its bytes.
       case ArrowUuid uuid -> writeValue(uuid.bytes().toByteArray());
+      case ExtensionNumber number -> writeValue(number.storedValue());
       case Double number -> output.writeDouble(5, number);
       case Boolean flag -> output.writeByteArray(OTHER_FIELD, flag ? TRUE_TEXT : FALSE_TEXT);
       default -> output.writeString(OTHER_FIELD, value.toString());

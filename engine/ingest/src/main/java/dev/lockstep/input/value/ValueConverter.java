@@ -62,6 +62,9 @@ public final class ValueConverter {
 
   private Object convertTypedValue(Object value, ColumnType type) {
     TypeKind kind = type.kind();
+    if (value instanceof ExtensionNumber number) {
+      throw ExtensionNumber.createError(number.extensionName());
+    }
     if (value instanceof ArrowUuid uuid) {
       return kind == TypeKind.VARCHAR
           ? uuid.toString()
