@@ -1,31 +1,25 @@
-# A numeric parameter of more than 38 digits is refused although its column would round it
+# A numeric parameter of more than 38 digits was refused although its column would round it
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the clients and connectors
-- Known issue: On the PostgreSQL port, a numeric parameter of more than 38 digits fails with `22003` even if its column would round it, so asyncpg cannot write most Python floats to a `numeric(p,s)` column; pass a `Decimal`.
 
 ## Symptom
-
 With asyncpg, `INSERT INTO prices VALUES ($1)` with the float 19.99 failed on a `numeric(10,2)` column. PostgreSQL stores 19.99. asyncpg sends the float's exact value, which has 50 digits.
 
 ## Cause
-
-`Numbers.createNumeric` refuses the value when it is bound, before its use is known.
+`Numbers.createNumeric` refused the value when it was bound, before its use was known.
 
 ## Fix
-
-The constant must keep its text until it is used, so that an assignment or a cast to `numeric(p,s)` can round it. Rounding it when it is bound would silently change other expressions.
+Such a parameter, or array element, keeps its text, and each use translates it as a literal of those digits: a numeric without a fixed scale.
+An assignment or a cast rounds it. Arithmetic and the fingerprint of a keyed write use all its digits.
 
 ## Failed attempts
-
 None.
 
 ## Cost
-
-Not fixed.
+Like any [such numeric](postgres-numeric.md), it has 64 decimals in a comparison or a result, and expressions with it take a slower path. Not measured.
 
 ## Tests
-
-`LongNumericParameterTest.roundsToTheScaleOfItsColumn` is expected to fail.
+All eight cases of `LongNumericParameterTest` failed without the fix. On a cluster, asyncpg's inserts, updates, comparisons and `executemany` agree with PostgreSQL 15.

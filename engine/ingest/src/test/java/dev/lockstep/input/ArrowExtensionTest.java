@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.input.arrow.ArrowColumnReader;
+import dev.lockstep.input.arrow.ArrowCursor;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.staging.ColumnMatcher;
 import dev.lockstep.staging.RowSource;
@@ -23,8 +25,6 @@ import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.FieldType;
 import org.apache.arrow.vector.types.pojo.Schema;
-import dev.lockstep.input.arrow.ArrowColumnReader;
-import dev.lockstep.input.arrow.ArrowCursor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,7 +39,8 @@ class ArrowExtensionTest {
   private static Field createField(String name, String extensionName) {
     return new Field(
         name,
-        new FieldType(true, PLAIN_ID.getType(), null, Map.of("ARROW:extension:name", extensionName)),
+        new FieldType(
+            true, PLAIN_ID.getType(), null, Map.of("ARROW:extension:name", extensionName)),
         List.of());
   }
 
@@ -74,7 +75,8 @@ class ArrowExtensionTest {
         VectorSchemaRoot batch = createBatch(allocator, PERIOD_ID)) {
       ArrowCursor cursor = new ArrowCursor(batch, new DictionaryProvider.MapDictionaryProvider());
 
-      assertThatThrownBy(() -> ArrowColumnReader.copySmallBatch(cursor, SCHEMA, InputOptions.DEFAULT))
+      assertThatThrownBy(
+              () -> ArrowColumnReader.copySmallBatch(cursor, SCHEMA, InputOptions.DEFAULT))
           .hasStackTraceContaining("pandas.period");
     }
   }
@@ -88,7 +90,9 @@ class ArrowExtensionTest {
                 directory,
                 "SELECT range AS id FROM range(%d)".formatted(rowCount),
                 ", KV_METADATA {'ARROW:schema': '%s'}"
-                    .formatted(Base64.getEncoder().encodeToString(new Schema(List.of(PERIOD_ID)).serializeAsMessage()))));
+                    .formatted(
+                        Base64.getEncoder()
+                            .encodeToString(new Schema(List.of(PERIOD_ID)).serializeAsMessage()))));
 
     assertThatThrownBy(() -> TestInput.readRows(source, SCHEMA))
         .isInstanceOf(InvalidInputException.class)
@@ -98,14 +102,17 @@ class ArrowExtensionTest {
 
   @Test
   void ignoresAnUnnamedIndexOfPeriods() throws IOException {
-    RowSource source = openStream(PLAIN_ID, createField(ColumnMatcher.UNNAMED_INDEX, "pandas.period"));
+    RowSource source =
+        openStream(PLAIN_ID, createField(ColumnMatcher.UNNAMED_INDEX, "pandas.period"));
 
     assertThat(TestInput.readRows(source, SCHEMA)).containsExactly(List.of(1L));
   }
 
   @Test
   void loadsBool8() throws IOException {
-    assertThat(TestInput.readRows(openStream(createField("id", "arrow.bool8")), TestInput.createSchema("id BOOLEAN")))
+    assertThat(
+            TestInput.readRows(
+                openStream(createField("id", "arrow.bool8")), TestInput.createSchema("id BOOLEAN")))
         .containsExactly(List.of(true));
   }
 

@@ -136,7 +136,8 @@ public final class ArrowColumnReader implements ColumnReader {
 
   /** Returns what copies the non-null value of a row, or null if values need a conversion. */
   private static @Nullable IntConsumer findDirectCopier(FieldVector vector, ColumnBuffer target) {
-    if (vector.getField().getDictionary() != null || ArrowCursor.findExtensionName(vector) != null) {
+    if (vector.getField().getDictionary() != null
+        || ArrowCursor.findExtensionName(vector) != null) {
       return null;
     }
     ArrowType type = vector.getField().getType();

@@ -1,10 +1,10 @@
 package dev.lockstep.input.arrow;
 
-import dev.lockstep.input.value.ExtensionNumber;
 import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import dev.lockstep.input.reader.NamedRow;
 import dev.lockstep.input.value.ArrowUuid;
+import dev.lockstep.input.value.ExtensionNumber;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.Utf8;
 import java.time.Instant;
@@ -127,9 +127,11 @@ public final class ArrowCursor {
     return index ->
         switch (storage.decodeValue(index)) {
           case null -> null;
-          case byte[] bytes when extensionName.equals("arrow.uuid") && bytes.length == 2 * Long.BYTES ->
+          case byte[] bytes
+              when extensionName.equals("arrow.uuid") && bytes.length == 2 * Long.BYTES ->
               new ArrowUuid(ByteString.copyFrom(bytes));
-          case Number number when ExtensionNumber.appliesTo(extensionName) -> new ExtensionNumber(extensionName, number);
+          case Number number when ExtensionNumber.appliesTo(extensionName) ->
+              new ExtensionNumber(extensionName, number);
           case Object value -> value;
         };
   }

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param isPadded whether the writer puts spaces around delimiters
  * @param recordIndex the number of title and blank records above the header, or -1 if the names are
  *     not in the file
- * @param names the fields, trimmed unless a column has their spaces; an unnamed column has an empty one
+ * @param names the fields, trimmed unless a column has their spaces; an unnamed column has an empty
+ *     one
  */
 record CsvHeader(
     char delimiter, boolean isPadded, int recordIndex, long lineNumber, List<String> names) {
@@ -94,10 +95,17 @@ record CsvHeader(
   }
 
   private static CsvHeader fromFields(
-      char delimiter, int recordIndex, long lineNumber, @Nullable String[] fields, ColumnMatcher matcher) {
+      char delimiter,
+      int recordIndex,
+      long lineNumber,
+      @Nullable String[] fields,
+      ColumnMatcher matcher) {
     List<String> texts = Arrays.stream(fields).map(field -> field == null ? "" : field).toList();
     boolean isPadded =
-        texts.size() > 1 && texts.stream().skip(1).allMatch(text -> text.startsWith(" ") && !matcher.hasColumn(text));
+        texts.size() > 1
+            && texts.stream()
+                .skip(1)
+                .allMatch(text -> text.startsWith(" ") && !matcher.hasColumn(text));
     // A quote after a space is not recognized until the dialect is known to be padded.
     CharMatcher padding =
         CharMatcher.whitespace().or(isPadded ? CharMatcher.is('"') : CharMatcher.none());
@@ -106,7 +114,9 @@ record CsvHeader(
         isPadded,
         recordIndex,
         lineNumber,
-        texts.stream().map(text -> matcher.hasColumn(text) ? text : padding.trimFrom(text)).toList());
+        texts.stream()
+            .map(text -> matcher.hasColumn(text) ? text : padding.trimFrom(text))
+            .toList());
   }
 
   List<String> getColumnNames() {

@@ -36,7 +36,10 @@ record ParquetMapping(ImmutableMap<Integer, Column> columns, List<ImpliedColumn>
     List<RecordedType> types;
     try {
       types =
-          RecordedArrowSchema.listFields(footer).limit(names.size()).map(RecordedType::fromField).toList();
+          RecordedArrowSchema.listFields(footer)
+              .limit(names.size())
+              .map(RecordedType::fromField)
+              .toList();
     } catch (RuntimeException _) {
       return; // A malformed schema records no unit.
     }

@@ -12,14 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The type of a column in a {@link RecordedArrowSchema}. */
 record RecordedType(byte typeId, @Nullable String extensionName) {
-  private static final Set<Byte> NUMBER_TYPE_IDS = Set.of(Type.Int, Type.FloatingPoint, Type.Decimal);
+  private static final Set<Byte> NUMBER_TYPE_IDS =
+      Set.of(Type.Int, Type.FloatingPoint, Type.Decimal);
 
   static RecordedType fromField(Field field) {
     return new RecordedType(
         field.typeType(),
         IntStream.range(0, field.customMetadataLength())
             .mapToObj(field::customMetadata)
-            .filter(entry -> ArrowType.ExtensionType.EXTENSION_METADATA_KEY_NAME.equals(entry.key()))
+            .filter(
+                entry -> ArrowType.ExtensionType.EXTENSION_METADATA_KEY_NAME.equals(entry.key()))
             .findFirst()
             .map(KeyValue::value)
             .orElse(null));
@@ -32,8 +34,11 @@ record RecordedType(byte typeId, @Nullable String extensionName) {
           "column '%s' is a duration, whose unit would be lost; convert it to a number, such as its total seconds"
               .formatted(columnName));
     }
-    if (extensionName != null && NUMBER_TYPE_IDS.contains(typeId) && ExtensionNumber.appliesTo(extensionName)) {
-      throw ExtensionNumber.createError(extensionName).withPosition("column '%s'".formatted(columnName));
+    if (extensionName != null
+        && NUMBER_TYPE_IDS.contains(typeId)
+        && ExtensionNumber.appliesTo(extensionName)) {
+      throw ExtensionNumber.createError(extensionName)
+          .withPosition("column '%s'".formatted(columnName));
     }
   }
 }

@@ -1,6 +1,5 @@
 package dev.lockstep.input.reader;
 
-import dev.lockstep.input.value.ExtensionNumber;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Funnels;
@@ -10,6 +9,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.input.value.ArrowUuid;
+import dev.lockstep.input.value.ExtensionNumber;
 import dev.lockstep.input.value.JsonText;
 import java.io.IOException;
 import java.io.OutputStream;

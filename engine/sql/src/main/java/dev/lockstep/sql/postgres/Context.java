@@ -243,7 +243,7 @@ public final class Context {
     if (number == null || number < 1 || number > parameters.size()) {
       throw new DialectException("42P02", "there is no parameter " + token);
     }
-    Expression value = parameters.get(number - 1);
+    Expression value = Numbers.expandLongNumbers(this, parameters.get(number - 1));
     return value.getType().equals(SqlType.JSONB) && !value.isNull()
         ? JsonRules.normalizeDocument(value)
         : parameterUsage

@@ -142,6 +142,13 @@ public final class Expression {
     return Numbers.createNumeric(value);
   }
 
+  /** Like {@link #ofNumeric}, for a parameter or its element, which can exceed every DECIMAL. */
+  public static Expression ofNumericParameter(BigDecimal value) {
+    return Numbers.fitsDecimal(value.stripTrailingZeros())
+        ? Numbers.createNumeric(value)
+        : ofString(value.toString()).withType(SqlType.UNSCALED_NUMERIC);
+  }
+
   /** Returns an array constant whose value PostgreSQL would read from {@code text}. */
   public static Expression ofArray(List<Expression> elements, String text) {
     return ofConstant(

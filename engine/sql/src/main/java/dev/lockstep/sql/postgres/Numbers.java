@@ -13,11 +13,29 @@ final class Numbers {
 
   private Numbers() {}
 
-  /** Reads a literal in a statement, which unlike a parameter can exceed every DECIMAL. */
+  /** Reads a literal in a statement, which can exceed every DECIMAL. */
   static Expression parseLiteral(Context context, String text) {
     return fitsDecimal(parseDecimal(text.replace("_", "")))
         ? parseLiteral(text)
         : Numerics.fromText(context, Expression.ofString(text).withType(SqlType.TEXT));
+  }
+
+  /** Translates the numbers of {@code parameter} that exceed every DECIMAL as such literals. */
+  static Expression expandLongNumbers(Context context, Expression parameter) {
+    if (parameter.getElements().stream().anyMatch(Numbers::isLongNumber)) {
+      return ArrayOperators.createArray(
+          context,
+          parameter.getElements().stream()
+              .map(element -> expandLongNumbers(context, element))
+              .toList());
+    }
+    return isLongNumber(parameter)
+        ? parseLiteral(context, parameter.findConstant().orElseThrow())
+        : parameter;
+  }
+
+  private static boolean isLongNumber(Expression value) {
+    return value.findConstant().isPresent() && value.getType().isUnscaled();
   }
 
   static Expression parseLiteral(String text) {

@@ -13,6 +13,7 @@ import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Converts literals and the values of parameters to constants of a translation. */
@@ -45,17 +46,24 @@ public final class Constants {
         type.equals(SqlType.JSONB)
             ? new PostgresType(ScalarType.JSONB, false, -1)
             : PostgresType.fromEngineName(type.engineName());
-    return createConstant(TextDecoder.decode(wireType, text, zone), type);
+    return createConstant(TextDecoder.decode(wireType, text, zone), type, Expression::ofNumeric);
   }
 
   /** Returns the constant for a {@code value} that a decoder has produced for {@code type}. */
-  public static Expression createConstant(@Nullable Object value, SqlType type) {
+  public static Expression createParameter(@Nullable Object value, SqlType type) {
+    return createConstant(value, type, Expression::ofNumericParameter);
+  }
+
+  private static Expression createConstant(
+      @Nullable Object value, SqlType type, Function<BigDecimal, Expression> numericFactory) {
     if (value instanceof BigDecimal number) {
-      return Expression.ofNumeric(number);
+      return numericFactory.apply(number);
     }
     if (value instanceof List<?> elements && !elements.isEmpty()) {
       return Expression.ofArray(
-          elements.stream().map(element -> createConstant(element, type.getElementType())).toList(),
+          elements.stream()
+              .map(element -> createConstant(element, type.getElementType(), numericFactory))
+              .toList(),
           formatValue(value, type));
     }
     String sql = SqlLiterals.render(value);

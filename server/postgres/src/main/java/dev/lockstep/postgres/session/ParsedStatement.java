@@ -138,7 +138,7 @@ final class ParsedStatement {
         .mapToObj(
             index -> {
               Expression value =
-                  Constants.createConstant(values.get(index).value(), getParameterType(index));
+                  Constants.createParameter(values.get(index).value(), getParameterType(index));
               return value.getType().equals(SqlType.UNKNOWN) && !isUntyped(parameterOids[index])
                   ? value.withType(SqlType.DECLARED_TEXT)
                   : value;
@@ -164,7 +164,7 @@ final class ParsedStatement {
       return "null";
     }
     if (hasDeclaredType(index)) {
-      return declaredOids[index] + ":" + SqlLiterals.render(value);
+      return declaredOids[index] + ":" + SqlLiterals.render(Parameter.replaceLongNumbers(value));
     }
     return "text:"
         + Objects.requireNonNullElseGet(

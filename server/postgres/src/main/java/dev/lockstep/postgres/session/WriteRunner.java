@@ -104,7 +104,7 @@ record WriteRunner(
       inputs.add(SessionInput.TIME_ZONE);
     }
     List<@Nullable Object> values = new ArrayList<>();
-    parameters.forEach(parameter -> values.add(parameter.value()));
+    parameters.forEach(parameter -> values.add(Parameter.replaceLongNumbers(parameter.value())));
     Operation operation =
         new Operation.Sql(
             command.sql(),
