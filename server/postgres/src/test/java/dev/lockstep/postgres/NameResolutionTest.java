@@ -106,6 +106,37 @@ class NameResolutionTest extends EndpointTestBase {
         .containsExactly("9|1|null|null", "10|2|null|{\"v\":null}", "25|3|null|null");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "%1$s.t"})
+  void resolvesTheDatasetOfATableWithAMatchMarker(String table) throws SQLException {
+    String sql =
+        "SELECT count(t), max(%1$s.t.n) FROM (VALUES (2), (4)) v(k) LEFT JOIN " + table + " USING (k)";
+
+    assertThat(query(sql.formatted(dataset))).containsExactly("1|10");
+  }
+
+  @Test
+  void readsTheOuterTableBesideASubqueryWithItsNameAndAScale() throws SQLException {
+    String sql =
+        "SELECT (SELECT %1$s.t.n + round(q / 2) FROM (SELECT 0 AS n, x / 1.0 AS q FROM (VALUES (2)) v(x)) t) FROM %1$s.t ORDER BY k";
+
+    assertThat(query(sql.formatted(dataset))).containsExactly("10", "11", "26");
+  }
+
+  /** Both relations named t get a match marker, so the engine finds the dataset of neither. */
+  @ParameterizedTest
+  @ValueSource(strings = {"(SELECT 0 AS n) t", "%1$s_other.t", "%1$s.t AS t"})
+  void neverReadsAnInnerRelationForTheDatasetOfAnOuterTable(String inner) throws SQLException {
+    execute(
+        "CREATE SCHEMA %1$s_other; CREATE TABLE %1$s_other.t AS SELECT 0 AS n".formatted(dataset));
+    String sql =
+        "SELECT (SELECT %1$s.t.n FROM (SELECT 1) v LEFT JOIN "
+            + inner
+            + " ON true WHERE t IS NOT NULL LIMIT 1) FROM %1$s.t";
+
+    assertSqlState("42000", () -> query(sql.formatted(dataset)));
+  }
+
   @Test
   void refusesTheRowOfATableWithColumnAliases() {
     assertSqlState("0A000", () -> query("SELECT row_to_json(r) FROM t r(x)"));

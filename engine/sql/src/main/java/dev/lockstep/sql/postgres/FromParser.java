@@ -187,7 +187,7 @@ final class FromParser {
         List<Integer> scaledIndexes = isAtAlias() ? query.listScaledOutputs(context) : List.of();
         return readAlias(
             lateral + "(" + query.appendScales(scaledIndexes).render() + ")",
-            new Relation("unnamed_subquery", query::listColumns, scaledIndexes, ""),
+            new Relation("unnamed_subquery", query::listColumns, scaledIndexes),
             Relation::hasRepeatedLabels);
       }
       int relationCount = scope.getRelationCount();
@@ -214,7 +214,7 @@ final class FromParser {
       boolean isCommonTable = commonTable.isPresent();
       return readAlias(
           resolved.equals(path) ? cursor.copyFrom(start).strip() : Cursor.quotePath(resolved),
-          commonTable.orElse(context.createRelation(resolved)),
+          commonTable.orElse(context.createRelation(resolved).withTablePath(resolved)),
           relation -> isCommonTable && relation.hasRepeatedLabels());
     }
     cursor.setPosition(start);
@@ -305,7 +305,7 @@ final class FromParser {
     boolean hasAlias = cursor.accept("as") || cursor.isAtName();
     String alias = hasAlias ? cursor.readName() : original.name();
     List<String> columnNames = hasAlias ? cursor.readOptionalNames() : List.of();
-    Relation relation = original.withAlias(alias, columnNames);
+    Relation relation = hasAlias ? original.withAlias(alias, columnNames) : original;
     // The position keeps NATURAL JOIN from matching the hidden columns of two relations.
     String hiddenPrefix = "lockstep_hidden_" + cursor.getPosition() + "_";
     List<String> scaleNames =

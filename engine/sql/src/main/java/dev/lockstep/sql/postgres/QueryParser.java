@@ -195,7 +195,7 @@ final class QueryParser {
         anchorColumns.stream(), query.listColumns().stream(), QueryParser::checkRecursiveColumn);
     List<Integer> scaledIndexes = isRecursive ? List.of() : query.listScaledOutputs(context);
     scope.addCommonTable(
-        new Relation(name, query::listColumns, scaledIndexes, "").withAlias(name, columnNames));
+        new Relation(name, query::listColumns, scaledIndexes).withAlias(name, columnNames));
     return Cursor.quoteName(name)
         + Cursor.quoteNames(columnNames)
         + options

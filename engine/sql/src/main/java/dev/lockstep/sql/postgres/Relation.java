@@ -15,18 +15,28 @@ import java.util.function.Supplier;
  *
  * @param scaledIndexes the columns whose {@link Scales} follow as hidden columns, in this order
  * @param matchMarker the name of the hidden column that is true in each row, or empty
+ * @param tablePath the name of a table or view as written, or empty for an alias or another item
  */
 record Relation(
     String name,
     Supplier<List<Expression>> columns,
     List<Integer> scaledIndexes,
-    String matchMarker) {
+    String matchMarker,
+    List<String> tablePath) {
   Relation {
     columns = Suppliers.memoize(columns::get);
   }
 
   Relation(String name, Supplier<List<Expression>> columns) {
-    this(name, columns, List.of(), "");
+    this(name, columns, List.of());
+  }
+
+  Relation(String name, Supplier<List<Expression>> columns, List<Integer> scaledIndexes) {
+    this(name, columns, scaledIndexes, "", List.of());
+  }
+
+  Relation withTablePath(List<String> path) {
+    return new Relation(name, columns, scaledIndexes, matchMarker, path);
   }
 
   boolean hasHiddenColumns() {
@@ -48,7 +58,8 @@ record Relation(
           return renamed;
         },
         scaledIndexes,
-        matchMarker);
+        matchMarker,
+        List.of());
   }
 
   boolean hasRepeatedLabels() {
@@ -102,7 +113,8 @@ record Relation(
           return qualified;
         },
         scaledIndexes,
-        markerName);
+        markerName,
+        tablePath);
   }
 
   private Expression qualifyColumn(Expression column, String engineName) {

@@ -373,10 +373,20 @@ final class Scope {
         : reference;
   }
 
+  /** Returns whether the innermost relation named {@code table} is a marked one of the dataset. */
+  private boolean isMarkedTable(String dataset, String table, Context context) {
+    return findRelation(table)
+        .filter(relation -> relation.hasHiddenColumns() && !relation.tablePath().isEmpty())
+        .map(Relation::tablePath)
+        .map(path -> path.size() > 1 ? path : context.qualifyName(path))
+        .filter(path -> path.size() > 1 && Ascii.equalsIgnoreCase(path.get(path.size() - 2), dataset))
+        .isPresent();
+  }
+
   private Expression resolvePath(List<String> path, Context context) {
     // A table with a match marker is a subquery, which has no dataset.
     if (path.size() > 2
-        && findRelation(path.get(path.size() - 2)).filter(Relation::hasHiddenColumns).isPresent()) {
+        && isMarkedTable(path.get(path.size() - 3), path.get(path.size() - 2), context)) {
       return resolvePath(path.subList(path.size() - 2, path.size()), context);
     }
     String name = path.getLast();
