@@ -24,8 +24,9 @@ None.
 
 ## Cost
 
-A statement with both spellings in an `OR` is refused if one of its tables has a JSON column with the qualifier's name, since `a.k` could be a field. Where a name is in doubt, the join still compares all pairs.
+A statement whose `OR` implies a key with both spellings is refused if one of its tables has a JSON column with the qualifier's name, since `a.k` could be a field. Where a name is in doubt, the join still compares all pairs.
 
 ## Tests
 
 The first case of `JoinPlanTest.hashesAJoinWhoseKeyHasTwoSpellings` failed without the fix. `impliesNoKeyFromSpellingsOfDifferentColumns` and `refusesAKeyThatMayBeAFieldOfAStoredColumn` are its controls.
+At first, an `OR` without a key was refused too; `acceptsTwoSpellingsThatImplyNoKeyBesideAColumnWithFields` failed then.

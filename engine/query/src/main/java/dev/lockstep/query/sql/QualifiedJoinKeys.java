@@ -62,13 +62,17 @@ final class QualifiedJoinKeys {
             name ->
                 !aliases.contains(name)
                     || Collections.frequency(own, name) > 1
-                    || outer.contains(name)
-                    || !excludeColumnName.test(name));
-    addQualifiedKeys((ObjectNode) node, qualifiers);
+                    || outer.contains(name));
+    // Excluding a name can refuse the statement, so it needs a key that depends on the qualifiers.
+    if (!findQualifiedKeys(node, qualifiers).isEmpty()) {
+      qualifiers.values().removeIf(excludeColumnName.negate());
+      ImpliedJoinKeys.addConjuncts((ObjectNode) node, findQualifiedKeys(node, qualifiers));
+    }
   }
 
-  private static void addQualifiedKeys(ObjectNode node, Map<String, String> qualifiersByColumn) {
-    ObjectNode qualified = node.deepCopy();
+  private static List<JsonNode> findQualifiedKeys(
+      JsonNode node, Map<String, String> qualifiersByColumn) {
+    JsonNode qualified = node.deepCopy();
     for (ObjectNode column : listColumns(qualified)) {
       List<String> path = getPath(column);
       if (path.size() == 1 && qualifiersByColumn.containsKey(path.getFirst())) {
@@ -77,7 +81,7 @@ final class QualifiedJoinKeys {
     }
     List<JsonNode> keys = ImpliedJoinKeys.findKeys(qualified);
     keys.removeAll(ImpliedJoinKeys.findKeys(node));
-    ImpliedJoinKeys.addConjuncts(node, keys);
+    return keys;
   }
 
   /** Returns a qualifier for each column that the ORs of a condition spell in both ways. */

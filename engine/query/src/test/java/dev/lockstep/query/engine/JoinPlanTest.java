@@ -105,6 +105,13 @@ final class JoinPlanTest extends EngineTestBase {
   }
 
   @Test
+  void acceptsTwoSpellingsThatImplyNoKeyBesideAColumnWithFields() {
+    warehouse.createTable("f.t", "k INTEGER, t JSON");
+
+    assertThat(query("SELECT count(*) FROM f.t WHERE k = 1 OR t.k = 2")).isEqualTo("0");
+  }
+
+  @Test
   void refusesAKeyThatMayBeAFieldOfAStoredColumn() {
     warehouse.createTable("f.t", "k INTEGER, a JSON");
 
