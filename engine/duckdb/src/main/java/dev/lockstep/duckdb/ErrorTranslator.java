@@ -30,6 +30,12 @@ public final class ErrorTranslator {
   private static final Pattern ARROW_WRAPPER =
       Pattern.compile("(?s)^\\[errno [^{]*\\{errno=-?\\d+, message=(.*)}$");
 
+  /** DuckDB expects a JSON value to be valid, but earlier releases stored unpaired surrogates. */
+  private static final Pattern MALFORMED_JSON_WRAPPER =
+      Pattern.compile(
+          "^INTERNAL Error: Scalar function \\S+ threw an execution error, [^.]*\\. Error: "
+              + "(?:Invalid Input Error: )?(Malformed JSON[^\\n]*)(?s:.*)");
+
   private static final String AUTHENTICATION_ERROR =
       "Invalid Input Error: Computed AES tag differs";
 
@@ -71,7 +77,9 @@ public final class ErrorTranslator {
   }
 
   private static String removeGeneratedText(String error) {
-    return GENERATED_TEXT.matcher(ARROW_WRAPPER.matcher(error).replaceFirst("$1")).replaceAll("");
+    String message = ARROW_WRAPPER.matcher(error).replaceFirst("$1");
+    message = MALFORMED_JSON_WRAPPER.matcher(message).replaceFirst("Invalid Input Error: $1");
+    return GENERATED_TEXT.matcher(message).replaceAll("");
   }
 
   /** Returns the words of {@code message} before anything that could be, or enclose, a value. */
