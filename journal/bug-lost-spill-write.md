@@ -35,6 +35,7 @@ Turning spilling off was rejected without a trial: every sort, join or write abo
 About 100 bytes of the child's heap for each spilled block of 32 to 256 KiB, and a call into Java for each `pread` and `pwrite` of DuckDB. That call can overwrite `errno`, so the logged reason for a disk error may be wrong.
 A large grouping with `query-memory=512MiB` took 21.8, 11.4 and 10.2 s, and 21.4, 10.1 and 8.3 s with `989b95bc`, on an overloaded machine.
 It was run only on x86-64. The library for AArch64 imports the same two functions.
+On other systems than Linux, which are not tested, the tags stay in the files: the replacement would fail the start of the child, and with it every statement.
 
 ## Tests
 

@@ -52,7 +52,10 @@ public final class ChildMain {
   private void acceptConnections() throws IOException, SQLException {
     Thread.ofPlatform().name("commands").daemon().start(this::readCommands);
     loadNativeLibraries();
-    SpillTags.interceptFileAccess();
+    // It needs ELF and /proc. A failure here would fail every statement.
+    if ("Linux".equals(System.getProperty("os.name"))) {
+      SpillTags.interceptFileAccess();
+    }
     Thread.ofPlatform()
         .name("memory")
         .daemon()
