@@ -110,7 +110,9 @@ class NameResolutionTest extends EndpointTestBase {
   @ValueSource(strings = {"t", "%1$s.t"})
   void resolvesTheDatasetOfATableWithAMatchMarker(String table) throws SQLException {
     String sql =
-        "SELECT count(t), max(%1$s.t.n) FROM (VALUES (2), (4)) v(k) LEFT JOIN " + table + " USING (k)";
+        "SELECT count(t), max(%1$s.t.n) FROM (VALUES (2), (4)) v(k) LEFT JOIN "
+            + table
+            + " USING (k)";
 
     assertThat(query(sql.formatted(dataset))).containsExactly("1|10");
   }

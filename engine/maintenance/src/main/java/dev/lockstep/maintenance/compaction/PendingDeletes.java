@@ -102,7 +102,9 @@ final class PendingDeletes {
 
   List<FileEntry> listAffectedFiles(Delete delete, Predicate<FileEntry> filter, int limit) {
     return table.listEntries(
-        delete::mayAffect, file -> filter.test(file) && delete.mayAffect(file), limit);
+        delete::mayAffect,
+        file -> !file.isDelete() && filter.test(file) && delete.mayAffect(file),
+        limit);
   }
 
   /** Returns whether rows that its own commit wrote after {@code delete} may satisfy it. */

@@ -217,6 +217,19 @@ class ConvergenceTest {
   }
 
   @Test
+  void expeditesDeleteBesideOneThatAffectsNoLargeFile() {
+    loadHistory();
+    deleteCustomer(20);
+    deleteCustomer(1_000_000);
+    writeRows(LongStream.range(20_000, 20_010));
+    long version = warehouse.getLatest().getVersion();
+
+    warehouse.compactor.expediteDeletes(warehouse.getTable(table));
+
+    assertThat(warehouse.getLatest().getVersion()).isEqualTo(version + 1);
+  }
+
+  @Test
   void keepsFilesInWhichDeleteMatchesNoRow() {
     loadHistory();
     List<DataFile> files = listFiles();

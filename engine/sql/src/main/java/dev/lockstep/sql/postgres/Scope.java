@@ -379,7 +379,8 @@ final class Scope {
         .filter(relation -> relation.hasHiddenColumns() && !relation.tablePath().isEmpty())
         .map(Relation::tablePath)
         .map(path -> path.size() > 1 ? path : context.qualifyName(path))
-        .filter(path -> path.size() > 1 && Ascii.equalsIgnoreCase(path.get(path.size() - 2), dataset))
+        .filter(
+            path -> path.size() > 1 && Ascii.equalsIgnoreCase(path.get(path.size() - 2), dataset))
         .isPresent();
   }
 
