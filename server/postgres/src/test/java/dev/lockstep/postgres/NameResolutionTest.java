@@ -120,9 +120,10 @@ class NameResolutionTest extends EndpointTestBase {
   @Test
   void readsTheOuterTableBesideASubqueryWithItsNameAndAScale() throws SQLException {
     String sql =
-        "SELECT (SELECT %1$s.t.n + round(q / 2) FROM (SELECT 0 AS n, x / 1.0 AS q FROM (VALUES (2)) v(x)) t) FROM %1$s.t ORDER BY k";
+        "SELECT (SELECT %1$s.t.n + round(q / 2) FROM (SELECT 0 AS n, x / 1.0 AS q FROM (VALUES (2)) v(x)) t) FROM %1$s.t ORDER BY k"
+            .formatted(dataset);
 
-    assertThat(query(sql.formatted(dataset))).containsExactly("10", "11", "26");
+    assertThat(query(sql)).containsExactly("10", "11", "26");
   }
 
   /** Both relations named t get a match marker, so the engine finds the dataset of neither. */
