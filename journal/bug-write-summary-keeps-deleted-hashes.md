@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing SQL over HTTP and storage
-- Known issue: The 32-bit hashes of recently written keys, or of values that a delete named, can stay in metadata beyond the stated erasure time, until up to 256 further commits have been made and their versions have expired.
 
 ## Symptom
 
@@ -17,8 +16,7 @@ and also keeps up to eight unreferenced packs.
 
 ## Fix
 
-A summary needs a maximum age, and the unreferenced packs that repeated it must then be deleted. The second part needs the
-maximum age for metadata that bug-deleted-value-stays-in-store.md also lacks.
+The [maximum age of metadata](bug-deleted-value-stays-in-store.md) covers it: a checkpoint commit ends the summary, and the packs that repeated it are retired.
 
 ## Failed attempts
 
@@ -26,8 +24,8 @@ None.
 
 ## Cost
 
-None so far.
+That of the same fix.
 
 ## Tests
 
-`KeyHashErasureTest.erasesKeyHashOfDroppedTable` is expected to fail.
+`KeyHashErasureTest.erasesKeyHashOfDroppedTable` failed without the fix. The reproduction holds.

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No object keeps the hash of a deleted key after the retention period. */
 class KeyHashErasureTest {
@@ -26,9 +25,6 @@ class KeyHashErasureTest {
   private static final int KEY_HASH = KeyHashes.hashKey(List.of(Value.ofLong(KEY)));
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-write-summary-keeps-deleted-hashes.md",
-      withExceptions = AssertionError.class)
   void erasesKeyHashOfDroppedTable(@TempDir Path directory) {
     try (MaintainedWarehouse warehouse = new MaintainedWarehouse(directory)) {
       TableName name = warehouse.createTable("drivers", true);
