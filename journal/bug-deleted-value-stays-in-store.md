@@ -32,6 +32,8 @@ None.
 While data changes, all live metadata is copied every 5 minutes, and each copy is stored for 1.3 periods. Nodes read the moved nodes again. The interval
 grows so that the copies average at most 256 KiB/s, up to 12 hours; see bug-large-metadata-delays-erasure.md. A new sequencer's node makes one copy too.
 An entry of a nearly idle warehouse can reach a checkpoint that it did not reach before, so with large metadata its bounds can stay longer than they did.
+A tester of this fix (a model) found that the 5 minutes also applied to a long period, so that 30 days would store about 11,000 copies. After a process's first copy, the
+interval is now at least 1/12 of the period, up to 12 hours; `ErasureTest.copiesMetadataLessOftenWithLongPeriod` failed without that. Each tag keeps the copy of its version.
 Each checkpoint commit can add one write summary. The effect on latency was not measured.
 
 ## Tests

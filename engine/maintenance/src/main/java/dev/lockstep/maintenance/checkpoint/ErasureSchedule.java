@@ -35,6 +35,7 @@ final class ErasureSchedule {
   /** Starts as true, because the progress of an earlier process is unknown. */
   private boolean isPending = true;
 
+  private boolean hasStarted;
   private long lastStartNanos;
 
   ErasureSchedule(MaintenanceContext context) {
@@ -50,13 +51,18 @@ final class ErasureSchedule {
       return false;
     }
     Duration copyTime = Duration.ofSeconds(latest.head().checkpointBytes() / BYTES_PER_SECOND);
-    Duration interval = Comparators.max(minInterval, Comparators.min(copyTime, MAX_INTERVAL));
+    // Each copy is stored for the whole period. The first does not wait for a long period, because
+    // this timer starts again with each process.
+    Duration rotationInterval =
+        hasStarted ? context.retention().getPolicy().getRotationInterval() : minInterval;
+    Duration interval = Comparators.min(Comparators.max(rotationInterval, copyTime), MAX_INTERVAL);
     return context.scheduler().hasElapsed(lastStartNanos, interval);
   }
 
   void recordStart(long version) {
     erasedVersion = version;
     isPending = false;
+    hasStarted = true;
     lastStartNanos = context.scheduler().getNanos();
   }
 

@@ -25,6 +25,7 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintainedWarehouse;
 import dev.lockstep.staging.Stager;
+import dev.lockstep.storage.ObjectSummary;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -197,6 +198,31 @@ class ErasureTest {
       withExceptions = AssertionError.class)
   void erasesBoundsInTimeBesideLargeMetadata() {
     assertErasedWithShortPeriod(/* viewBytes= */ 24 << 20);
+  }
+
+  /** Each copy of the metadata is stored for the period, so their count must not grow with it. */
+  @Test
+  void copiesMetadataLessOftenWithLongPeriod() {
+    Duration period = Duration.ofHours(6);
+    int viewBytes = 2 << 20;
+    warehouse.context.retention().setPolicy(new RetentionPolicy(period));
+    warehouse.writeRows(drivers, List.of(createRow(1, 1L, SECRET)));
+    String sql = "SELECT '%s'".formatted("x".repeat(viewBytes));
+    warehouse.commit(_ -> List.of(new Change.PutView(new TableName("fleet", "text"), sql, false)));
+    for (int index = 0; index < 12; index++) {
+      warehouse.createTable("other" + index, false);
+      warehouse.passTime(Duration.ofMinutes(5));
+    }
+    long storedBytes =
+        warehouse.objects.streamObjects("metadata/").mapToLong(ObjectSummary::size).sum();
+    warehouse.deleteRows(drivers, "id = 1");
+    warehouse.compactFully();
+
+    warehouse.passTime(period.multipliedBy(17).dividedBy(12));
+
+    // The view is in its pack, and in one copy for each half of the hour.
+    assertThat(storedBytes).isLessThan(4L * viewBytes);
+    assertThat(listKeysWithSecret()).isEmpty();
   }
 
   private void assertErasedWithShortPeriod(int viewBytes) {
