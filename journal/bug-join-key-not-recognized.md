@@ -17,6 +17,8 @@ A join on `(k = j AND ...) OR (a.k = j AND ...)` compared all pairs of rows, wit
 
 `QualifiedJoinKeys` looks for keys in a copy of the condition in which `k` is `a.k`. It does so only where both must be one column: `a` is one of the condition's own FROM items, no other visible item and no column
 has that name, and no join has `USING` or is `NATURAL`. The written condition stays, so an ambiguous `k` is still refused.
+A tester of this fix (a model) found a lost row where `COLUMNS`, `unnest` or `PIVOT` generated a struct column `a`. A statement with one of those gets no such key;
+three cases of `JoinPlanTest.impliesNoKeyBesideGeneratedColumnNames` failed without that.
 
 ## Failed attempts
 

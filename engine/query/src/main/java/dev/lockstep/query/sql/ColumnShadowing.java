@@ -38,6 +38,13 @@ final class ColumnShadowing {
         .anyMatch(item -> getContents(item).columnNames.contains(Identifiers.normalize(name)));
   }
 
+  /** Returns whether {@code node} can define columns whose names are not in the text. */
+  static boolean generatesColumnNames(JsonNode node) {
+    return Ast.hasType(node, "PIVOT")
+        || (Ast.hasClass(node, "STAR") && node.path("columns").asBoolean())
+        || Set.of("unnest", "unlist").contains(Ast.getFunctionName(node));
+  }
+
   /** Records that {@code qualifier} must not bind to a column of the tables of {@code items}. */
   void addOuterQualifier(List<ObjectNode> items, String qualifier) {
     for (JsonNode item : items) {
