@@ -75,7 +75,8 @@ final class TableReferences {
    * will refuse a table or view that has such a column with fields.
    */
   boolean excludeColumnName(ObjectNode query, String name) {
-    if (shadowing.mayDefineColumn(List.of(query), name) || Ast.containsNode(query, ColumnShadowing::generatesColumnNames)) {
+    if (shadowing.mayDefineColumn(List.of(query), name)
+        || Ast.containsNode(query, ColumnShadowing::generatesColumnNames)) {
       return false;
     }
     shadowing.addOuterQualifier(List.of(query), name);

@@ -111,7 +111,9 @@ final class JoinPlanTest extends EngineTestBase {
     assertThat(query("SELECT count(*) FROM f.t WHERE k = 1 OR t.k = 2")).isEqualTo("0");
   }
 
-  /** Each source has a struct column {@code a}, whose name is not an identifier of the statement. */
+  /**
+   * Each source has a struct column {@code a}, whose name is not an identifier of the statement.
+   */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -121,7 +123,8 @@ final class JoinPlanTest extends EngineTestBase {
         "FROM (SELECT chr(97) AS n) PIVOT (first({'k': 2}) FOR n IN ('a'))"
       })
   void impliesNoKeyBesideGeneratedColumnNames(String source) {
-    String from = "(SELECT 1 AS k), (%s), (SELECT 0 AS x) a, (VALUES (1), (2)) c(j)".formatted(source);
+    String from =
+        "(SELECT 1 AS k), (%s), (SELECT 0 AS x) a, (VALUES (1), (2)) c(j)".formatted(source);
 
     assertThat(query("SELECT count(*) FROM " + from + " WHERE k = j OR a.k = j")).isEqualTo("2");
   }
