@@ -16,10 +16,8 @@ Every bucket exists in the bundled store, so an empty directory is a working sto
 
 ## Fix
 
-An unreplicated store keeps a random id on its disk, and states it in S3 responses. A client sends each endpoint the first id that it has seen there,
-and a store with another id answers 503 (`StoreMatcher`). Commits resume when the directory returns.
-
-An old copy of the directory has the same id. It loses commits in any case, because that disk is their only copy.
+An unreplicated store answers 503 to a client that has seen writes which its directory lacks (`StoreMatcher`). Commits resume when the directory returns.
+The first fix compared a random id of the directory, and so [missed an older copy](bug-store-restarts-on-old-copy.md).
 
 ## Failed attempts
 

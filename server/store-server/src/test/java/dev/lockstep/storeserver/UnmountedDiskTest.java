@@ -1,5 +1,7 @@
 package dev.lockstep.storeserver;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,7 +15,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A store of one member that restarts before its volume is mounted. */
+/** A store of one member that restarts without its volume, or on a snapshot of it. */
 class UnmountedDiskTest {
   private static final String LOCATION = "s3://bucket";
 
@@ -22,10 +24,7 @@ class UnmountedDiskTest {
   @Test
   void refusesEarlierClientUntilItsDiskReturns() throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 1);
-        ObjectStore store =
-            S3ObjectStore.open(
-                S3Config.forEndpoints(LOCATION, cluster.getUrls(), TestCluster.CREDENTIALS),
-                Duration.ofSeconds(1))) {
+        ObjectStore store = openClient(cluster)) {
       store.putIfAbsent("before", new byte[] {1});
       Path volume = directory.resolve("volume");
       cluster.stopMember(0);
@@ -46,6 +45,68 @@ class UnmountedDiskTest {
 
       store.putIfAbsent("after", new byte[1]);
       assertThat(store.getObject("before")).containsExactly(1);
+    }
+  }
+
+  @Test
+  void refusesClientWhoseLastWriteIsMissingFromSnapshot() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1);
+        ObjectStore store = openClient(cluster)) {
+      Path dataDirectory = cluster.getDataDirectory(0);
+      Path snapshot = directory.resolve("snapshot");
+      Path volume = directory.resolve("volume");
+      store.putIfAbsent("first", new byte[1]);
+      copyDirectory(dataDirectory, snapshot);
+      store.putIfAbsent("second", new byte[] {2});
+      cluster.stopMember(0);
+      Files.move(dataDirectory, volume);
+      Files.move(snapshot, dataDirectory);
+      cluster.startMember(0);
+      try (ObjectStore newClient = openClient(cluster)) {
+        assertThat(newClient.streamObjects("")).hasSize(1);
+        // The snapshot then has more writes than the volume.
+        IntStream.range(0, 10).forEach(index -> newClient.putIfAbsent("new" + index, new byte[1]));
+      }
+
+      assertThatThrownBy(() -> store.putIfAbsent("during", new byte[1]))
+          .hasMessageContaining("data directory");
+
+      cluster.stopMember(0);
+      Files.move(dataDirectory, snapshot);
+      Files.move(volume, dataDirectory);
+      cluster.startMember(0);
+      assertThat(store.getObject("second")).containsExactly(2);
+    }
+  }
+
+  @Test
+  void acceptsIdleClientAfterSeveralRestarts() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1);
+        ObjectStore idleClient = openClient(cluster);
+        ObjectStore activeClient = openClient(cluster)) {
+      idleClient.putIfAbsent("idle", new byte[1]);
+      for (int index = 0; index < 2; index++) {
+        cluster.stopMember(0);
+        cluster.startMember(0);
+        assertThat(activeClient.streamObjects("")).hasSize(1 + index);
+        activeClient.putIfAbsent("active" + index, new byte[1]);
+      }
+
+      assertThat(idleClient.streamObjects("")).hasSize(3);
+    }
+  }
+
+  private static ObjectStore openClient(TestCluster cluster) {
+    return S3ObjectStore.open(
+        S3Config.forEndpoints(LOCATION, cluster.getUrls(), TestCluster.CREDENTIALS),
+        Duration.ofSeconds(1));
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
     }
   }
 }

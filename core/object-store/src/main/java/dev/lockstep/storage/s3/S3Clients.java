@@ -74,7 +74,7 @@ final class S3Clients {
                     override
                         .retryStrategy(AwsRetryStrategy.doNotRetry())
                         .addExecutionInterceptor(interceptor)
-                        .addExecutionInterceptor(new StoreIdInterceptor()));
+                        .addExecutionInterceptor(new WritePositionInterceptor()));
     S3Credentials credentials = config.credentials();
     if (credentials != null) {
       builder.credentialsProvider(

@@ -1,5 +1,10 @@
 package dev.lockstep.storeserver.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.google.common.primitives.Longs;
+import java.util.Optional;
+import java.util.UUID;
+import dev.lockstep.common.WritePosition;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -82,6 +87,7 @@ final class Database implements AutoCloseable {
   private final Thread writerThread;
   private boolean isClosed;
   private volatile DiskUsage usage;
+  private volatile WritePosition position = new WritePosition(UUID.randomUUID().toString(), 0);
 
   Database(Path directory) throws IOException {
     options =
@@ -115,6 +121,20 @@ final class Database implements AutoCloseable {
 
   DiskUsage getUsage() {
     return usage;
+  }
+
+  /** Is empty until this instance has written, so that a full disk can be opened. */
+  Optional<WritePosition> findWritePosition() {
+    return Optional.of(position).filter(current -> current.writeCount() > 0);
+  }
+
+  /** Returns whether the directory has all writes up to {@code expected}. */
+  boolean containsWrites(WritePosition expected) {
+    if (position.includes(expected)) {
+      return true;
+    }
+    byte[] writeCount = findValue(getWriteCountKey(expected));
+    return writeCount != null && Longs.fromByteArray(writeCount) >= expected.writeCount();
   }
 
   byte @Nullable [] findValue(byte[] key) {
@@ -229,9 +249,16 @@ final class Database implements AutoCloseable {
       }
       DiskUsage nextUsage = total.build();
       batch.put(USAGE_KEY, nextUsage.toByteArray());
+      WritePosition next = new WritePosition(position.processId(), position.writeCount() + 1);
+      batch.put(getWriteCountKey(next), Longs.toByteArray(next.writeCount()));
       rocksDb.write(syncOptions, batch);
       usage = nextUsage;
+      position = next;
     }
+  }
+
+  private static byte[] getWriteCountKey(WritePosition position) {
+    return ("w" + position.processId()).getBytes(UTF_8);
   }
 
   /** RocksDB deletes its extracted library only at a normal exit, so each kill would leak it. */

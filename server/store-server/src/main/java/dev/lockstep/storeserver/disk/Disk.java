@@ -1,5 +1,6 @@
 package dev.lockstep.storeserver.disk;
 
+import dev.lockstep.common.WritePosition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Comparators;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * updates of one key.
  *
  * <p>Index rows: {@code r shard key} holds a register, {@code c versionId} holds inline content or
- * an empty marker for a content file, and {@code i shard} holds the store's id.
+ * an empty marker for a content file, {@code i shard} holds the store's id, and {@code w processId} the number of writes of that process.
  */
 public final class Disk implements AutoCloseable {
   /**
@@ -85,6 +86,16 @@ public final class Disk implements AutoCloseable {
 
   public DiskUsage getUsage() {
     return database.getUsage();
+  }
+
+  /** Returns the position after the last durable write, if this instance has written. */
+  public Optional<WritePosition> findWritePosition() {
+    return database.findWritePosition();
+  }
+
+  /** Returns whether the directory has all writes up to {@code position}. */
+  public boolean containsWrites(WritePosition position) {
+    return database.containsWrites(position);
   }
 
   /** Returns an empty string if no id was stored. */

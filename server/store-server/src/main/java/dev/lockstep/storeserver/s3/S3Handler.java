@@ -120,6 +120,10 @@ public final class S3Handler extends Handler.Abstract {
       case CREATE_BUCKET, HEAD_BUCKET -> response.setStatus(HttpStatus.OK_200);
       case GET_BUCKET_LOCATION -> exchange.sendDocument(new XmlDocument("LocationConstraint"));
     }
+    if (!response.isCommitted()) {
+      // The write position now includes this request.
+      matcher.addHeaders(response);
+    }
   }
 
   private static void sendError(Response response, S3Error error) throws IOException {

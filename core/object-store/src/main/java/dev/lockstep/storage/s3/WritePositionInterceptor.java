@@ -1,0 +1,45 @@
+package dev.lockstep.storage.s3;
+
+import dev.lockstep.common.WritePosition;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import software.amazon.awssdk.http.SdkHttpRequest;
+
+/**
+ * Sends a bundled store of one member the latest position that its endpoint has reported. If the
+ * store restarts on a data directory that lacks those writes, it then refuses requests instead of
+ * splitting the objects.
+ */
+final class WritePositionInterceptor implements ExecutionInterceptor {
+  private volatile @Nullable WritePosition latestPosition;
+
+  @Override
+  public SdkHttpRequest modifyHttpRequest(
+      Context.ModifyHttpRequest context, ExecutionAttributes attributes) {
+    WritePosition position = latestPosition;
+    return position == null
+        ? context.httpRequest()
+        : context
+            .httpRequest()
+            .copy(request -> request.putHeader(WritePosition.HEADER, position.formatHeader()));
+  }
+
+  @Override
+  public void afterTransmission(Context.AfterTransmission context, ExecutionAttributes attributes) {
+    context
+        .httpResponse()
+        .firstMatchingHeader(WritePosition.HEADER)
+        .flatMap(WritePosition::parseHeader)
+        .ifPresent(this::recordPosition);
+  }
+
+  /** Responses arrive in any order. */
+  private synchronized void recordPosition(WritePosition position) {
+    WritePosition known = latestPosition;
+    if (known == null || !known.includes(position)) {
+      latestPosition = position;
+    }
+  }
+}
