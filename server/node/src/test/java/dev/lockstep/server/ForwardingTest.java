@@ -151,6 +151,21 @@ class ForwardingTest extends SingleNodeTest {
   }
 
   @Test
+  void registersTheHandlerOfANodeWithAStartTimeout() {
+    NodeServices services = cluster.getNode(0).getServices();
+    LocalExecutor executor = createExecutor(services);
+    ReplicaWarmer warmer = new ReplicaWarmer(executor, services.membership(), rpcClient);
+    RpcServer server = servers.getFirst();
+    new ForwardedQueryHandler(executor, warmer, services.admission()).register(server);
+    carriers = new CompletableFuture<>();
+    String address = "127.0.0.1:" + server.getPort();
+    ForwardedQuery query = ForwardedQuery.getDefaultInstance();
+
+    assertThatThrownBy(() -> rpcClient.call(address, STREAM_PAGE, query, TIMEOUT, TIMEOUT))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+  }
+
+  @Test
   void repeatsAStatementOnANodeWhereItHasSucceeded() {
     Member node = cluster.getNode(0).getServices().membership().getSelf();
     ForwardedQuery query =
@@ -238,19 +253,22 @@ class ForwardingTest extends SingleNodeTest {
     NodeServices services = cluster.getNode(0).getServices();
     List<Member> replicas = List.of(startReplica(), startReplica());
     ClusterView view = new ClusterView(replicas, Map.of(dataset, replicas), "");
-    LocalExecutor executor =
-        new LocalExecutor(
-            services.engine(),
-            services.snapshots(),
-            services.scheduler(),
-            services.membership(),
-            new SlowQueryLog(Duration.ofMinutes(1)));
+    LocalExecutor executor = createExecutor(services);
     return new QueryService(
         executor,
         new ReplicaWarmer(executor, services.membership(), rpcClient),
         services.statements(),
         new QueryRouter(services.membership().getSelf(), () -> view, (_, _) -> true, new Random(1)),
         rpcClient);
+  }
+
+  private static LocalExecutor createExecutor(NodeServices services) {
+    return new LocalExecutor(
+        services.engine(),
+        services.snapshots(),
+        services.scheduler(),
+        services.membership(),
+        new SlowQueryLog(Duration.ofMinutes(1)));
   }
 
   private Member startReplica() {

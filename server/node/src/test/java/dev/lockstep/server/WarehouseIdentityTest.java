@@ -90,6 +90,21 @@ class WarehouseIdentityTest {
   }
 
   @Test
+  void sendsNoCommitFromACopyOfTheStoreBeforeItsViewNamesTheSequencer() {
+    sequencer.close();
+    try (Node writer = startNode(createConfig("writer", INGEST), catalog, copyStore())) {
+      // The view no longer changes, so the StoreWatch does not stop the node.
+      writer.getServices().membership().close();
+      sequencer = startNode(createConfig("sequencer", SEQUENCER), catalog, store);
+
+      ApiResponse response = createClient(writer).commitSql("CREATE SCHEMA of_copy");
+
+      assertThat(response.getText()).contains("store endpoint");
+      assertThat(createClient(sequencer).get("/v1/datasets").getText()).doesNotContain("of_copy");
+    }
+  }
+
+  @Test
   void storesNoCommitOnlyInCurrentCopyAfterFullStop() {
     sequencer.close();
     ObjectStore backup = copyStore();
