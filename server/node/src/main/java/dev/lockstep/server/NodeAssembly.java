@@ -292,6 +292,7 @@ final class NodeAssembly {
             new BacklogThrottle(),
             feedPublisher,
             moveCheck::checkCatalogId);
+    StartupChecks.repeatWhileRetryable(() -> membership.checkNameUnused(SELF_CHECK_TIMEOUT));
     String address = membership.getSelf().rpcAddress();
     Membership.readCoordinatorAddress(backends.catalog()).ifPresent(storeCheck::checkIfReachable);
     NodeIdentity identity = new NodeIdentity(config.name(), address);

@@ -11,6 +11,7 @@ import dev.lockstep.catalog.Revision;
 import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.cluster.proto.DatasetLoadsMessage;
 import dev.lockstep.cluster.proto.LoadReportMessage;
+import dev.lockstep.cluster.rpc.PeerUnavailableException;
 import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.cluster.rpc.RpcMethod;
 import dev.lockstep.cluster.rpc.RpcMethod.Codec;
@@ -55,6 +56,7 @@ public final class Membership implements AutoCloseable {
   private static final Duration VIEW_CHECK_INTERVAL_PER_MEMBER = Duration.ofMillis(1);
 
   private static final Duration MAX_VIEW_DELAY = Duration.ofSeconds(4);
+  private static final Duration REGISTRATION_CHECK_INTERVAL = Duration.ofSeconds(4);
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
   private static final RpcMethod<LoadReportMessage, Empty> REPORT_LOAD =
       new RpcMethod<>("ReportLoad", Codec.forMessage(LoadReportMessage.parser()), Codec.EMPTY);
@@ -84,6 +86,7 @@ public final class Membership implements AutoCloseable {
   private @Nullable Revision registration;
   private long lastReportNanos;
   private long lastViewCheckNanos;
+  private long lastRegistrationCheckNanos;
 
   public Membership(
       Member self,
@@ -99,6 +102,7 @@ public final class Membership implements AutoCloseable {
     this.links = new LinkKeeper(rpcClient::keepConnected);
     this.lastReportNanos = clock.getNanos();
     this.lastViewCheckNanos = clock.getNanos();
+    this.lastRegistrationCheckNanos = clock.getNanos();
     this.subscriptions =
         List.of(
             catalog.watch(VIEW_PATH, () -> hasViewChanged.set(true)),
@@ -128,6 +132,28 @@ public final class Membership implements AutoCloseable {
         .filter(message -> message.getFormatVersion() != FormatVersion.CURRENT)
         .map(Member::fromMessage)
         .toList();
+  }
+
+  /** Throws {@code UNAVAILABLE} if another node with this name answers within {@code timeout}. */
+  public void checkNameUnused(Duration timeout) {
+    Optional<Member> holder =
+        catalog
+            .read(getMemberPath())
+            .map(entry -> Member.fromMessage(ViewPublisher.parseMember(entry)))
+            .filter(member -> !member.rpcAddress().equals(self.rpcAddress()));
+    if (holder.isEmpty()) {
+      return;
+    }
+    try {
+      rpcClient.checkReachable(holder.get().rpcAddress(), timeout);
+    } catch (PeerUnavailableException e) {
+      LOG.debug("the registered node with name={} does not answer", self.name(), e);
+      return;
+    }
+    throw new LockstepException(
+        ErrorCode.UNAVAILABLE,
+        "name=%s belongs to the running node at %s; stop that node, or give this one another name"
+            .formatted(self.name(), holder.get().url()));
   }
 
   /** Joins the cluster. Call it once the node can serve other nodes. */
@@ -246,6 +272,7 @@ public final class Membership implements AutoCloseable {
         lastViewCheckNanos = clock.getNanos();
         runIfRequested(hasViewChanged, this::loadView);
       }
+      checkRegistrationIfDue();
       reportLoadIfDue();
       links.runTick(view, self);
     } catch (RuntimeException e) {
@@ -284,6 +311,17 @@ public final class Membership implements AutoCloseable {
       return true;
     }
     return false;
+  }
+
+  /** A process with this node's name may have taken the entry over, and left since. */
+  private void checkRegistrationIfDue() {
+    if (!clock.hasElapsed(lastRegistrationCheckNanos, REGISTRATION_CHECK_INTERVAL)) {
+      return;
+    }
+    lastRegistrationCheckNanos = clock.getNanos();
+    if (!view.getMembers().contains(self) && catalog.readStale(getMemberPath()).isEmpty()) {
+      needsRegistration.set(true);
+    }
   }
 
   private boolean loadView() {

@@ -8,7 +8,6 @@ import dev.lockstep.catalog.Operation;
 import dev.lockstep.cluster.proto.MemberMessage;
 import dev.lockstep.common.MonotonicClock;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -150,14 +149,16 @@ final class ViewPublisher implements AutoCloseable {
   }
 
   static List<MemberMessage> listMembers(Catalog catalog) {
-    List<MemberMessage> result = new ArrayList<>();
-    for (Entry entry : catalog.listEntriesStale(Membership.MEMBERS_DIRECTORY)) {
-      try {
-        result.add(MemberMessage.parseFrom(entry.value()));
-      } catch (InvalidProtocolBufferException e) {
-        throw new IllegalStateException("malformed member entry: path=" + entry.path(), e);
-      }
+    return catalog.listEntriesStale(Membership.MEMBERS_DIRECTORY).stream()
+        .map(ViewPublisher::parseMember)
+        .toList();
+  }
+
+  static MemberMessage parseMember(Entry entry) {
+    try {
+      return MemberMessage.parseFrom(entry.value());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("malformed member entry: path=" + entry.path(), e);
     }
-    return result;
   }
 }

@@ -129,6 +129,26 @@ class MembershipTest {
   }
 
   @Test
+  void registersAgainOnlyAfterANodeWithItsNameHasLeft() {
+    addNodes(2);
+    runTicks(3, Duration.ofSeconds(1));
+    Member original = nodes.getLast().getSelf();
+    Member duplicate =
+        new Member(original.name(), "127.0.0.1:1", original.url(), original.duties(), 1);
+    nodes.add(new Membership(duplicate, catalog.openSession(), server, client, nowNanos::get));
+    runTicks(3, Duration.ofSeconds(1));
+    for (int count = 0; count < 10; count++) {
+      runTicks(1, Duration.ofSeconds(1));
+      assertThat(Membership.listRegisteredMembers(catalog)).contains(duplicate);
+    }
+
+    nodes.removeLast().close();
+    runTicks(10, Duration.ofSeconds(1));
+
+    assertThat(nodes.getFirst().getView().getMembers()).contains(original);
+  }
+
+  @Test
   void publishesFewViewsWhileOneThousandNodesJoin() {
     AtomicInteger viewCount = new AtomicInteger();
     catalog.watch(Membership.VIEW_PATH, viewCount::incrementAndGet);

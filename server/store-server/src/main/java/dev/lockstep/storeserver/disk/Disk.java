@@ -1,6 +1,5 @@
 package dev.lockstep.storeserver.disk;
 
-import dev.lockstep.common.WritePosition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Comparators;
@@ -9,6 +8,7 @@ import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.WritePosition;
 import dev.lockstep.storeserver.disk.Database.Mutation;
 import dev.lockstep.storeserver.proto.DiskUsage;
 import dev.lockstep.storeserver.proto.Entry;
@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * updates of one key.
  *
  * <p>Index rows: {@code r shard key} holds a register, {@code c versionId} holds inline content or
- * an empty marker for a content file, {@code i shard} holds the store's id, and {@code w processId} the number of writes of that process.
+ * an empty marker for a content file, {@code i shard} holds the store's id, and {@code w processId}
+ * the number of writes of that process.
  */
 public final class Disk implements AutoCloseable {
   /**

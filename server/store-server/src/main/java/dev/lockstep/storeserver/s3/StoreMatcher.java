@@ -1,7 +1,7 @@
 package dev.lockstep.storeserver.s3;
 
-import dev.lockstep.common.WritePosition;
 import com.google.common.primitives.Ints;
+import dev.lockstep.common.WritePosition;
 import dev.lockstep.storeserver.disk.Disk;
 import dev.lockstep.storeserver.request.S3Error;
 import dev.lockstep.storeserver.request.S3Error.Code;
