@@ -34,4 +34,4 @@ Such a query also sees the transaction's later writes. A retry that computes a w
 
 `RetryTest.readsTheCommittedValueOfAVolatileWrite` and `readsTheCommittedValueOfAWriteFromASnapshotRead` failed without the fix. The reproduction holds.
 
-This fix [counted rolled-back writes](bug-postgres-retry-counts-undone-volatile-write.md), and its query [sees later writes](bug-postgres-retry-sees-later-writes.md).
+This fix [counted rolled-back writes](bug-postgres-retry-counts-undone-volatile-write.md), and its query [sees later writes](bug-postgres-retry-sees-writes-after-random-value.md). A retry now [reuses `now()`](bug-postgres-retry-sees-later-writes.md).

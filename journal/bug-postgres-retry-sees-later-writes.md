@@ -1,31 +1,25 @@
-# A PostgreSQL retry's query sees later writes of its transaction
+# A PostgreSQL retry's query saw later writes of its transaction
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the clients and connectors
-- Known issue: On the PostgreSQL port, if the retry of a committed transaction queries a table to which it has written `now()` or a random value, it also sees the transaction's later writes to that table; nothing is written twice.
 
 ## Symptom
-
 A job ran `UPDATE t SET ts = now()`, `SELECT n FROM t` and `UPDATE t SET n = n + 1`. Its first run read 0. Its retry read 1, and `COMMIT` succeeded.
 
 ## Cause
-
-Such a query [reads the committed version](bug-postgres-retry-reads-uncommitted-values.md), the only place that has the first run's values. The state between two statements is not stored.
+Such a query [read the committed version](bug-postgres-retry-reads-uncommitted-values.md), the only place that had the first run's `now()`. The state between two statements is not stored.
 
 ## Fix
-
-The retry needs the first run's `now()` and random values, which the outcome would have to store. Failing its `COMMIT` with `22L01` instead would break the promise that equal writes replay.
+The intent and the outcome of a keyed transaction record its `now()`. From its first write on, a retry uses that time, so it writes the same rows and queries its own writes.
+If the outcome has no time, a query of any written table reads the committed version. [Random values](bug-postgres-retry-sees-writes-after-random-value.md) still need that version.
 
 ## Failed attempts
-
 None.
 
 ## Cost
-
-Not fixed.
+The request that claims an attempt, the intent and the outcome have one more field, of 10 bytes, only for keyed PostgreSQL transactions. Earlier releases ignore and drop it. Speed not measured.
 
 ## Tests
-
-`RetryTest.readsNoLaterWriteOfATableWithAVolatileValue` is expected to fail.
+`RetryTest.readsNoLaterWriteOfATableWithAVolatileValue` failed without the fix. `readsTheTimeOfTheFirstRunAndNoLaterWrite` covers the other spellings and a view. The reproduction holds.

@@ -1,5 +1,6 @@
 package dev.lockstep.commit;
 
+import java.time.Instant;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.commit.election.LeaseLocator;
@@ -126,11 +127,17 @@ public final class Committer {
     return result;
   }
 
-  /** Replaces an interactive {@code attempt} with one that can be submitted. */
-  public Attempt assignFingerprint(Attempt attempt, Fingerprint fingerprint) {
+  /**
+   * Replaces an interactive {@code attempt} with one that can be submitted.
+   *
+   * @param startTime the transaction's {@code now()}, which its outcome records
+   */
+  public Attempt assignFingerprint(Attempt attempt, Fingerprint fingerprint, Instant startTime) {
     renewer.removeAttempt(attempt);
     OpenResult result =
-        resumeAttempt(attempt.getKey(), attempt.getId(), fingerprint, ClientConnection.ALWAYS_OPEN);
+        sendClaim(
+            createOpenRequest(attempt.getKey()).setStartTimeNanos(Instant.EPOCH.until(startTime).toNanos()),
+            attempt.getId(), fingerprint, ClientConnection.ALWAYS_OPEN);
     attempt.markFinished();
     if (result instanceof OpenResult.Opened(Attempt resumed)) {
       return resumed;
@@ -164,8 +171,13 @@ public final class Committer {
    */
   public OpenResult resumeAttempt(
       String key, String attemptId, Fingerprint fingerprint, ClientConnection connection) {
+    return sendClaim(createOpenRequest(key), attemptId, fingerprint, connection);
+  }
+
+  private OpenResult sendClaim(
+      OpenRequest.Builder open, String attemptId, Fingerprint fingerprint, ClientConnection connection) {
     return sendOpen(
-        createOpenRequest(key).setFingerprint(fingerprint.value()).setClaimedAttemptId(attemptId),
+        open.setFingerprint(fingerprint.value()).setClaimedAttemptId(attemptId),
         locator.readLatestLease().epoch(),
         connection);
   }

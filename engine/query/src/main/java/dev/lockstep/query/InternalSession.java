@@ -71,7 +71,7 @@ public interface InternalSession extends AutoCloseable {
   boolean isDeterministic();
 
   /**
-   * Returns whether a {@link #bindSelect} has read the clock, a session value or a random value.
+   * Returns whether a {@link #bindSelect} can differ between runs with the same rows and {@code now()}.
    */
   boolean hasVolatileValue();
 

@@ -118,7 +118,7 @@ public final class Transaction implements AutoCloseable {
     return Optional.of(recorded);
   }
 
-  /** Sets the {@code now()} of all statements. Call it before the first one. */
+  /** Sets the {@code now()} of all later statements. Call it before the first operation. */
   public void setNow(Instant now) {
     workspace.setNow(now);
   }
@@ -207,10 +207,11 @@ public final class Transaction implements AutoCloseable {
   /**
    * Returns whether {@code scans} see the same rows in each run of the operations so far.
    *
-   * @param hasSnapshotReads whether the runs may have read other versions of their source tables
+   * @param hasOtherInputs whether the runs may differ in {@code now()}, or in the versions of their
+   *     source tables
    */
-  public boolean isRepeatable(List<TableScan> scans, boolean hasSnapshotReads) {
-    return !(hasSnapshotReads
+  public boolean isRepeatable(List<TableScan> scans, boolean hasOtherInputs) {
+    return !(hasOtherInputs
         ? workspace.readsChangedTable(scans)
         : workspace.readsVolatileRows(scans));
   }
@@ -241,7 +242,7 @@ public final class Transaction implements AutoCloseable {
       RequestValidator.checkMessage(message);
       dependencies.resolver().pinHistory(baseVersion);
       if (hasCallerKey) {
-        attempt = dependencies.committer().assignFingerprint(getAttempt(), fingerprint);
+        attempt = dependencies.committer().assignFingerprint(getAttempt(), fingerprint, workspace.getNow());
       }
       ConflictRecording recording = hasCallerKey ? ConflictRecording.NONE : ConflictRecording.ALL;
       return switch (dependencies.submit(getAttempt(), workspace, message, recording)) {

@@ -95,12 +95,15 @@ class RetryTest extends EndpointTestBase {
         "INSERT INTO names VALUES (now()::text)",
         "INSERT INTO names VALUES (statement_timestamp()::text)",
         "INSERT INTO names TABLE clock",
+        "INSERT INTO names TABLE random_names",
+        "INSERT INTO times VALUES (statement_timestamp()); INSERT INTO names SELECT ts::text FROM times",
         "INSERT INTO times VALUES (now()); INSERT INTO names SELECT ts::text FROM times",
         "DROP TABLE names; CREATE TABLE names AS SELECT random()::text AS name"
       })
   void readsTheCommittedValueOfAVolatileWrite(String write) throws Exception {
     execute("CREATE TABLE names (name text); CREATE TABLE copies (name text)");
     execute("CREATE VIEW clock AS SELECT now()::text");
+    execute("CREATE VIEW random_names AS SELECT random()::text");
     List<String> names = new ArrayList<>();
 
     assertReplays(
@@ -139,8 +142,8 @@ class RetryTest extends EndpointTestBase {
 
     assertReplays(
         client -> {
-          execute(client, "BEGIN; INSERT INTO times VALUES (now()); SAVEPOINT after_insert");
-          execute(client, "INSERT INTO times VALUES (now()); ROLLBACK TO after_insert");
+          execute(client, "BEGIN; INSERT INTO times VALUES (statement_timestamp()); SAVEPOINT after_insert");
+          execute(client, "INSERT INTO times VALUES (statement_timestamp()); ROLLBACK TO after_insert");
           times.addAll(query(client, "TABLE times"));
           execute(client, "COMMIT");
         });
@@ -149,9 +152,6 @@ class RetryTest extends EndpointTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-postgres-retry-sees-later-writes.md",
-      withExceptions = AssertionError.class)
   void readsNoLaterWriteOfATableWithAVolatileValue() throws Exception {
     List<String> rowCounts = new ArrayList<>();
     Job job =
@@ -164,6 +164,40 @@ class RetryTest extends EndpointTestBase {
     assertReplays(job);
 
     assertThat(rowCounts).containsExactly("1", "1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-postgres-retry-sees-writes-after-random-value.md",
+      withExceptions = AssertionError.class)
+  void readsNoLaterWriteOfATableWithARandomValue() throws Exception {
+    List<String> rowCounts = new ArrayList<>();
+    Job job =
+        client -> {
+          execute(client, "BEGIN; INSERT INTO times VALUES (to_timestamp(random()))");
+          rowCounts.addAll(query(client, "SELECT count(*) FROM times"));
+          execute(client, "INSERT INTO times VALUES (NULL); COMMIT");
+        };
+
+    assertReplays(job);
+
+    assertThat(rowCounts).containsExactly("1", "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"now()", "current_timestamp", "localtimestamp", "current_date", "(TABLE clock)"})
+  void readsTheTimeOfTheFirstRunAndNoLaterWrite(String time) throws Exception {
+    execute("CREATE VIEW clock AS SELECT now()");
+    List<List<String>> results = new ArrayList<>();
+
+    assertReplays(
+        client -> {
+          execute(client, "BEGIN; INSERT INTO times VALUES (%s)".formatted(time));
+          results.add(query(client, "SELECT ts, now() FROM times"));
+          execute(client, "UPDATE times SET ts = NULL; ALTER TABLE times RENAME ts TO created; COMMIT");
+        });
+
+    assertThat(results.getLast()).hasSize(1).isEqualTo(results.getFirst());
   }
 
   @Test
@@ -186,7 +220,7 @@ class RetryTest extends EndpointTestBase {
   void namesTheCommitIfASystemQueryReadsAVolatileWrite() throws Exception {
     Job job =
         createJob(
-            "BEGIN; INSERT INTO times VALUES (now()); SELECT ts, pg_backend_pid() FROM times; COMMIT");
+            "BEGIN; INSERT INTO times VALUES (statement_timestamp()); SELECT ts, pg_backend_pid() FROM times; COMMIT");
     runWithKey(job);
 
     assertSqlState("22L01", () -> runWithKey(job));
@@ -195,9 +229,9 @@ class RetryTest extends EndpointTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "CREATE TABLE staged AS SELECT now(); TABLE staged; DROP TABLE times; ALTER TABLE staged RENAME TO times",
-        "INSERT INTO times VALUES (now()); SELECT ts FROM times; ALTER TABLE times RENAME ts TO created",
-        "CREATE TABLE pairs AS SELECT 1 AS id, now(); TABLE pairs; ALTER TABLE pairs DROP COLUMN id",
+        "CREATE TABLE staged AS SELECT statement_timestamp(); TABLE staged; DROP TABLE times; ALTER TABLE staged RENAME TO times",
+        "INSERT INTO times VALUES (statement_timestamp()); SELECT ts FROM times; ALTER TABLE times RENAME ts TO created",
+        "CREATE TABLE pairs AS SELECT 1 AS id, statement_timestamp(); TABLE pairs; ALTER TABLE pairs DROP COLUMN id",
         "INSERT INTO log SELECT 1 + random(); SELECT 10 / id FROM log; UPDATE log SET id = 0"
       })
   void namesTheCommitIfLaterWritesBreakAQueryOfAVolatileWrite(String script) throws Exception {

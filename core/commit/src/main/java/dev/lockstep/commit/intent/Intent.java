@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param refusal a conflict that format 1 has answered without recording it in a pack
  * @param isInteractive whether a node renews the attempt although it has no fingerprint
  * @param isDiscarded whether the attempt is resolved, and the record only keeps its files
+ * @param startTimeNanos the {@code now()} of an interactive transaction, or zero if unknown
  */
 public record Intent(
     String key,
@@ -31,7 +32,8 @@ public record Intent(
     long baseVersion,
     @Nullable String refusal,
     boolean isInteractive,
-    boolean isDiscarded) {
+    boolean isDiscarded,
+    long startTimeNanos) {
 
   public static Intent fromBytes(ByteString bytes) {
     IntentRecord proto = Messages.parse(IntentRecord.parser(), bytes);
@@ -45,7 +47,8 @@ public record Intent(
         proto.getBaseVersion(),
         proto.hasRefusal() ? proto.getRefusal() : null,
         proto.getIsInteractive(),
-        proto.getIsDiscarded());
+        proto.getIsDiscarded(),
+        proto.getStartTimeNanos());
   }
 
   public ByteString toBytes() {
@@ -58,6 +61,7 @@ public record Intent(
             .setBaseVersion(baseVersion)
             .setIsInteractive(isInteractive)
             .setIsDiscarded(isDiscarded)
+            .setStartTimeNanos(startTimeNanos)
             .setCreatedAtMillis(createdAt.toEpochMilli());
     if (fingerprint != null) {
       proto.setFingerprint(fingerprint.value());
@@ -79,7 +83,8 @@ public record Intent(
         baseVersion,
         refusal,
         isInteractive,
-        true);
+        true,
+        startTimeNanos);
   }
 
   public boolean isRenewedByNode() {

@@ -1,5 +1,7 @@
 package dev.lockstep.commit.outcome;
 
+import java.util.Optional;
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
@@ -14,9 +16,10 @@ import dev.lockstep.common.ErrorCode;
  * The outcome of one idempotency key, and the fingerprint of the request that caused it.
  *
  * @param attemptHash {@link #hashAttemptId} of the attempt that caused it, or zero if unknown
+ * @param startTimeNanos see {@link #findStartTime}; zero if unknown
  */
 public record KeyOutcome(
-    KeyHash keyHash, Fingerprint fingerprint, Outcome outcome, int attemptHash) {
+    KeyHash keyHash, Fingerprint fingerprint, Outcome outcome, int attemptHash, long startTimeNanos) {
   private static final int MAX_MESSAGE_LENGTH = 1000;
 
   public KeyOutcome {
@@ -34,6 +37,11 @@ public record KeyOutcome(
     return attemptHash != 0 && attemptHash != hashAttemptId(attemptId);
   }
 
+  /** Returns the {@code now()} of the interactive transaction that caused this, if it is known. */
+  public Optional<Instant> findStartTime() {
+    return startTimeNanos == 0 ? Optional.empty() : Optional.of(Instant.EPOCH.plusNanos(startTimeNanos));
+  }
+
   public static KeyOutcome fromProto(OutcomeRecord proto) {
     ErrorRecord refusal = proto.getRefusal();
     return new KeyOutcome(
@@ -42,7 +50,8 @@ public record KeyOutcome(
         proto.hasRefusal()
             ? new Refused(ErrorCode.valueOf(refusal.getCode()), refusal.getMessage())
             : new Committed(proto.getCommittedVersion()),
-        proto.getAttemptHash());
+        proto.getAttemptHash(),
+        proto.getStartTimeNanos());
   }
 
   public OutcomeRecord toProto() {
@@ -51,7 +60,8 @@ public record KeyOutcome(
             .setKeyHashHigh(keyHash.high())
             .setKeyHashLow(keyHash.low())
             .setFingerprint(fingerprint.value())
-            .setAttemptHash(attemptHash);
+            .setAttemptHash(attemptHash)
+            .setStartTimeNanos(startTimeNanos);
     return switch (outcome) {
       case Committed(long version) -> proto.setCommittedVersion(version).build();
       case Refused(ErrorCode code, String message) ->

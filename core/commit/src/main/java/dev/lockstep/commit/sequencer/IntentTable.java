@@ -226,6 +226,7 @@ final class IntentTable {
         baseVersion,
         null,
         request.getIsInteractive(),
-        /* isDiscarded= */ false);
+        /* isDiscarded= */ false,
+        request.getStartTimeNanos());
   }
 }

@@ -185,7 +185,8 @@ final class OpenIntent {
         KeyHash.of(intent.key()),
         requireNonNull(intent.fingerprint()),
         outcome,
-        KeyOutcome.hashAttemptId(intent.getAttemptId()));
+        KeyOutcome.hashAttemptId(intent.getAttemptId()),
+        intent.startTimeNanos());
   }
 
   /** Keeps the intent from being claimed. Returns false unless it was open. */

@@ -172,6 +172,7 @@ class OutcomeIndexTest {
         keyIndex % 50 == 0
             ? new Outcome.Refused(ErrorCode.CONFLICT, "conflict " + keyIndex)
             : new Outcome.Committed(keyIndex),
-        /* attemptHash= */ keyIndex);
+        /* attemptHash= */ keyIndex,
+        /* startTimeNanos= */ keyIndex);
   }
 }

@@ -22,7 +22,8 @@ class OpenIntentTest {
             0,
             null,
             false,
-            false);
+            false,
+            0);
 
     OpenIntent open = new OpenIntent(intent, () -> Duration.ofHours(1).toNanos());
 

@@ -12,7 +12,7 @@ import java.util.function.Function;
  * @param scans every scan of a base table, those inside views included
  * @param relationNames the tables and views that it names
  * @param deterministic whether its text and the content of {@code scans} determine its result
- * @param hasVolatileValue whether it reads the clock, a session value or a random value
+ * @param hasVolatileValue whether it can differ between runs with the same rows and {@code now()}
  * @param hasRandomFilter whether an ON condition calls a random function; the optimizer would move
  *     it to one side of the join
  */

@@ -83,6 +83,11 @@ public final class Functions {
         || SessionValue.findByFunction(name).isPresent();
   }
 
+  /** Like {@link #hasVolatileValue}, except for what the transaction's start time determines. */
+  static boolean hasUnrepeatableValue(JsonNode node) {
+    return hasVolatileValue(node) && !SessionValue.isTransactionTime(node);
+  }
+
   public static boolean isRandom(String name) {
     return RANDOM.contains(name);
   }

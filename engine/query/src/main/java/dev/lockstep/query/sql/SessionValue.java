@@ -1,5 +1,6 @@
 package dev.lockstep.query.sql;
 
+import java.util.EnumSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.sql.SqlLiterals;
@@ -56,6 +57,15 @@ enum SessionValue {
     String name = Identifiers.normalize(node.path("column_names").path(0).asText(""));
     boolean bare = node.path("query_location_length").asInt() == name.length();
     return Stream.of(values()).filter(value -> bare && name.equals(value.keyword)).findFirst();
+  }
+
+  /**
+   * Returns whether {@code node} depends only on {@code now()}. That excludes {@code
+   * get_current_timestamp()}, which marks the translation of {@code statement_timestamp()}.
+   */
+  static boolean isTransactionTime(JsonNode node) {
+    return !Ast.getFunctionName(node).equals("get_current_timestamp")
+        && find(node).filter(EnumSet.of(TIMESTAMP, LOCAL_TIMESTAMP, DATE, TIME, LOCAL_TIME)::contains).isPresent();
   }
 
   Variable toVariable() {

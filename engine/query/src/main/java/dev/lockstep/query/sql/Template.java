@@ -8,7 +8,7 @@ import java.util.Optional;
  * on no version and no user.
  *
  * @param deterministic whether equal arguments and table contents give an equal result
- * @param hasVolatileValue whether it reads the clock, a session value or a random value
+ * @param hasVolatileValue whether it can differ between runs with the same rows and {@code now()}
  * @param hasRandomFilter whether an ON condition calls a random function
  * @param hasAliasedSeries whether the alias of a table function also names its column
  * @param hasSimplifiableCondition whether {@link ConditionSimplifier} may change it

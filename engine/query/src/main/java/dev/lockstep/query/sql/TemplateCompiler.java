@@ -30,7 +30,7 @@ final class TemplateCompiler {
     int parameterCount = addParameterSlots(query);
     ShowStatements.rewrite(execution, query);
     boolean deterministic = !Ast.containsNode(query, Functions::isVolatile);
-    boolean hasVolatileValue = Ast.containsNode(query, Functions::hasVolatileValue);
+    boolean hasVolatileValue = Ast.containsNode(query, Functions::hasUnrepeatableValue);
     SessionKeywords keywords = SessionKeywords.find(query);
     preserveColumnNames(query);
     for (ObjectNode node : Ast.listNodes(query)) {

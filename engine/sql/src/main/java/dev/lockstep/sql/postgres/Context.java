@@ -69,11 +69,11 @@ public final class Context {
     if (isInView) {
       throw DialectException.createUnsupported("statement_timestamp in a view", "use now()");
     }
-    // The call of now() tells the engine that a retry computes another value.
+    // get_current_timestamp() tells the engine that a retry computes another value.
     return Expression.of(
         environment
             .findStatementTime()
-            .map(time -> "coalesce(" + SqlLiterals.render(time) + ", now())")
+            .map(time -> "coalesce(" + SqlLiterals.render(time) + ", get_current_timestamp())")
             .orElse("now()"),
         SqlType.TIMESTAMPTZ);
   }

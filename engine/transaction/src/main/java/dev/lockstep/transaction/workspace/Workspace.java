@@ -94,7 +94,7 @@ public final class Workspace {
     return now;
   }
 
-  /** Replaces {@link #getNow}. Call it before the first statement. */
+  /** Replaces {@link #getNow}. Call it before the first write. */
   public void setNow(Instant newNow) {
     now = newNow;
   }

@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.session;
 
+import java.util.Optional;
+import java.time.Instant;
 import dev.lockstep.commit.KeyReusedException;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
@@ -86,14 +88,21 @@ final class KeyedWrites {
     return executesWrites;
   }
 
+  /** Returns the {@code now()} of the first run, if this replay reads a version before it. */
+  Optional<Instant> findReplayedStartTime() {
+    return earlierCommit != null && transaction.getBaseVersion() < getVersion(earlierCommit)
+        ? earlierCommit.findStartTime()
+        : Optional.empty();
+  }
+
   /**
    * Returns the committed version if this is a replay in which {@code scans} could see rows that
-   * the first run did not write, such as other values of {@code now()}.
+   * the first run did not write, such as other random values.
    */
   OptionalLong findVersionOfVolatileRows(
       Supplier<List<TableScan>> scans, boolean hasSnapshotReads) {
     OptionalLong version =
-        earlierCommit == null || transaction.isRepeatable(scans.get(), hasSnapshotReads)
+        earlierCommit == null || transaction.isRepeatable(scans.get(), hasSnapshotReads || earlierCommit.findStartTime().isEmpty())
             ? OptionalLong.empty()
             : OptionalLong.of(getVersion(earlierCommit));
     readsCommittedVersion = version.isPresent();

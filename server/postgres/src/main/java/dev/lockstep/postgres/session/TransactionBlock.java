@@ -334,6 +334,10 @@ final class TransactionBlock {
       services.resolver().pinHistory(current.getBaseVersion());
       version.holdHistory(current.getBaseVersion());
       keyedWrites = key.map(name -> new KeyedWrites(name, current, settings)).orElse(null);
+      if (keyedWrites != null) {
+        startTime = keyedWrites.findReplayedStartTime().orElse(requireNonNull(startTime));
+        current.setNow(startTime);
+      }
       // A savepoint lets the client write again after any failure above, which must then repeat it.
       hasWritten = true;
     }
