@@ -1,6 +1,5 @@
 package dev.lockstep.commit;
 
-import java.time.Instant;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.commit.election.LeaseLocator;
@@ -28,6 +27,7 @@ import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -136,8 +136,11 @@ public final class Committer {
     renewer.removeAttempt(attempt);
     OpenResult result =
         sendClaim(
-            createOpenRequest(attempt.getKey()).setStartTimeNanos(Instant.EPOCH.until(startTime).toNanos()),
-            attempt.getId(), fingerprint, ClientConnection.ALWAYS_OPEN);
+            createOpenRequest(attempt.getKey())
+                .setStartTimeNanos(Instant.EPOCH.until(startTime).toNanos()),
+            attempt.getId(),
+            fingerprint,
+            ClientConnection.ALWAYS_OPEN);
     attempt.markFinished();
     if (result instanceof OpenResult.Opened(Attempt resumed)) {
       return resumed;
@@ -175,7 +178,10 @@ public final class Committer {
   }
 
   private OpenResult sendClaim(
-      OpenRequest.Builder open, String attemptId, Fingerprint fingerprint, ClientConnection connection) {
+      OpenRequest.Builder open,
+      String attemptId,
+      Fingerprint fingerprint,
+      ClientConnection connection) {
     return sendOpen(
         open.setFingerprint(fingerprint.value()).setClaimedAttemptId(attemptId),
         locator.readLatestLease().epoch(),

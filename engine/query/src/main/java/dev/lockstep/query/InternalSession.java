@@ -71,7 +71,8 @@ public interface InternalSession extends AutoCloseable {
   boolean isDeterministic();
 
   /**
-   * Returns whether a {@link #bindSelect} can differ between runs with the same rows and {@code now()}.
+   * Returns whether a {@link #bindSelect} can differ between runs with the same rows and {@code
+   * now()}.
    */
   boolean hasVolatileValue();
 

@@ -242,7 +242,10 @@ public final class Transaction implements AutoCloseable {
       RequestValidator.checkMessage(message);
       dependencies.resolver().pinHistory(baseVersion);
       if (hasCallerKey) {
-        attempt = dependencies.committer().assignFingerprint(getAttempt(), fingerprint, workspace.getNow());
+        attempt =
+            dependencies
+                .committer()
+                .assignFingerprint(getAttempt(), fingerprint, workspace.getNow());
       }
       ConflictRecording recording = hasCallerKey ? ConflictRecording.NONE : ConflictRecording.ALL;
       return switch (dependencies.submit(getAttempt(), workspace, message, recording)) {

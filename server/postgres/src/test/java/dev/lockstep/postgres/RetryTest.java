@@ -142,8 +142,11 @@ class RetryTest extends EndpointTestBase {
 
     assertReplays(
         client -> {
-          execute(client, "BEGIN; INSERT INTO times VALUES (statement_timestamp()); SAVEPOINT after_insert");
-          execute(client, "INSERT INTO times VALUES (statement_timestamp()); ROLLBACK TO after_insert");
+          execute(
+              client,
+              "BEGIN; INSERT INTO times VALUES (statement_timestamp()); SAVEPOINT after_insert");
+          execute(
+              client, "INSERT INTO times VALUES (statement_timestamp()); ROLLBACK TO after_insert");
           times.addAll(query(client, "TABLE times"));
           execute(client, "COMMIT");
         });
@@ -185,7 +188,8 @@ class RetryTest extends EndpointTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"now()", "current_timestamp", "localtimestamp", "current_date", "(TABLE clock)"})
+  @ValueSource(
+      strings = {"now()", "current_timestamp", "localtimestamp", "current_date", "(TABLE clock)"})
   void readsTheTimeOfTheFirstRunAndNoLaterWrite(String time) throws Exception {
     execute("CREATE VIEW clock AS SELECT now()");
     List<List<String>> results = new ArrayList<>();
@@ -194,7 +198,8 @@ class RetryTest extends EndpointTestBase {
         client -> {
           execute(client, "BEGIN; INSERT INTO times VALUES (%s)".formatted(time));
           results.add(query(client, "SELECT ts, now() FROM times"));
-          execute(client, "UPDATE times SET ts = NULL; ALTER TABLE times RENAME ts TO created; COMMIT");
+          execute(
+              client, "UPDATE times SET ts = NULL; ALTER TABLE times RENAME ts TO created; COMMIT");
         });
 
     assertThat(results.getLast()).hasSize(1).isEqualTo(results.getFirst());

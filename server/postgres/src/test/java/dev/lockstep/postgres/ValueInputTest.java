@@ -73,11 +73,12 @@ final class ValueInputTest extends EndpointTestBase {
   }
 
   @Test
-  void keepsEveryDigitOfADecimalParameterOrRefusesIt() throws SQLException {
+  void keepsEveryDigitOfADecimalParameter() throws SQLException {
     BigDecimal value = new BigDecimal("1234567890123456789.12345678900000000000000");
     insertParameter("DECIMAL(38,10)", value);
     assertThat(query("SELECT v FROM t")).containsExactly("1234567890123456789.1234567890");
-    assertSqlState("22003", () -> query("SELECT ?", value.add(value.ulp())));
+    assertThat(query("SELECT ?", value.add(value.ulp())))
+        .containsExactly("1234567890123456789.12345678900000000000001");
   }
 
   private void insertParameter(String type, Object value) throws SQLException {

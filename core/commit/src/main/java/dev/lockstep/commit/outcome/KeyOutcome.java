@@ -1,7 +1,5 @@
 package dev.lockstep.commit.outcome;
 
-import java.util.Optional;
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
@@ -11,6 +9,8 @@ import dev.lockstep.commit.outcome.Outcome.Refused;
 import dev.lockstep.commit.proto.CommitProtos.ErrorRecord;
 import dev.lockstep.commit.proto.CommitProtos.OutcomeRecord;
 import dev.lockstep.common.ErrorCode;
+import java.time.Instant;
+import java.util.Optional;
 
 /**
  * The outcome of one idempotency key, and the fingerprint of the request that caused it.
@@ -19,7 +19,11 @@ import dev.lockstep.common.ErrorCode;
  * @param startTimeNanos see {@link #findStartTime}; zero if unknown
  */
 public record KeyOutcome(
-    KeyHash keyHash, Fingerprint fingerprint, Outcome outcome, int attemptHash, long startTimeNanos) {
+    KeyHash keyHash,
+    Fingerprint fingerprint,
+    Outcome outcome,
+    int attemptHash,
+    long startTimeNanos) {
   private static final int MAX_MESSAGE_LENGTH = 1000;
 
   public KeyOutcome {
@@ -39,7 +43,9 @@ public record KeyOutcome(
 
   /** Returns the {@code now()} of the interactive transaction that caused this, if it is known. */
   public Optional<Instant> findStartTime() {
-    return startTimeNanos == 0 ? Optional.empty() : Optional.of(Instant.EPOCH.plusNanos(startTimeNanos));
+    return startTimeNanos == 0
+        ? Optional.empty()
+        : Optional.of(Instant.EPOCH.plusNanos(startTimeNanos));
   }
 
   public static KeyOutcome fromProto(OutcomeRecord proto) {

@@ -84,7 +84,8 @@ class ReservationsTest {
   }
 
   private void recordRounds(String key, int tableIndex, int roundCount) {
-    Intent intent = new Intent(key, PREFIX, "node", 0, null, Instant.EPOCH, 0, null, false, false, 0);
+    Intent intent =
+        new Intent(key, PREFIX, "node", 0, null, Instant.EPOCH, 0, null, false, false, 0);
     ChangeSet changeSet = TestCommits.appendAfterRead(tableIndex, 1).apply(createDataPack());
     for (int round = 0; round < roundCount; round++) {
       reservations.recordRound(intent, changeSet, ++version);

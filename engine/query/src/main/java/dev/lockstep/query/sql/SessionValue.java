@@ -1,11 +1,11 @@
 package dev.lockstep.query.sql;
 
-import java.util.EnumSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.sql.SqlLiterals;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -65,7 +65,9 @@ enum SessionValue {
    */
   static boolean isTransactionTime(JsonNode node) {
     return !Ast.getFunctionName(node).equals("get_current_timestamp")
-        && find(node).filter(EnumSet.of(TIMESTAMP, LOCAL_TIMESTAMP, DATE, TIME, LOCAL_TIME)::contains).isPresent();
+        && find(node)
+            .filter(EnumSet.of(TIMESTAMP, LOCAL_TIMESTAMP, DATE, TIME, LOCAL_TIME)::contains)
+            .isPresent();
   }
 
   Variable toVariable() {

@@ -1,7 +1,5 @@
 package dev.lockstep.postgres.session;
 
-import java.util.Optional;
-import java.time.Instant;
 import dev.lockstep.commit.KeyReusedException;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
@@ -15,7 +13,9 @@ import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.transaction.AlreadyCommittedException;
 import dev.lockstep.transaction.RequestFingerprints;
 import dev.lockstep.transaction.Transaction;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +102,9 @@ final class KeyedWrites {
   OptionalLong findVersionOfVolatileRows(
       Supplier<List<TableScan>> scans, boolean hasSnapshotReads) {
     OptionalLong version =
-        earlierCommit == null || transaction.isRepeatable(scans.get(), hasSnapshotReads || earlierCommit.findStartTime().isEmpty())
+        earlierCommit == null
+                || transaction.isRepeatable(
+                    scans.get(), hasSnapshotReads || earlierCommit.findStartTime().isEmpty())
             ? OptionalLong.empty()
             : OptionalLong.of(getVersion(earlierCommit));
     readsCommittedVersion = version.isPresent();
