@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -56,6 +57,21 @@ class ClientFilesTest extends StagingTestBase {
             TestRows.generateRows(TestRows.ALL_TYPES, rowCount, distinctCount, new Random(1)));
 
     assertThat(describeFile(SCHEMA, falsify(staged.file()))).isEqualTo(staged);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,1", "7,2", "500,2", "500,400", "15000,3", "60000,3", "60000,60000"})
+  void contradictsOnlyAFalseStoredDescription(int rowCount, int distinctCount) {
+    DataFile file =
+        stageFile(
+                SCHEMA,
+                TestRows.generateRows(TestRows.ALL_TYPES, rowCount, distinctCount, new Random(1)))
+            .file();
+
+    assertThat(StoredDescriptions.findTrueRowCount(store, SCHEMA, file)).isEmpty();
+    Bounds onlyNulls = new Bounds(Maps.toMap(file.columnIds(), _ -> ColumnBounds.ONLY_NULLS));
+    DataFile falsified = new DataFile(file.location(), rowCount, file.schemaId(), file.columnIds(), List.of(), onlyNulls);
+    assertThat(StoredDescriptions.findTrueRowCount(store, SCHEMA, falsified)).hasValue(rowCount);
   }
 
   @Test

@@ -31,6 +31,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Runs the two kinds of compaction, which never share an input file. A minor round merges the small
@@ -55,6 +56,7 @@ public final class DatasetCompactor {
   private final InputClaims claims;
   private final PlanRunner runner;
   private final OversizedFiles oversizedFiles;
+  private final MisdescribedFiles misdescribedFiles;
   private final Executor minorPool = createPool("compaction-", /* coresPerThread= */ 2);
 
   /** The ids of the tables in which a recent check found no replaced rows due. */
@@ -65,6 +67,9 @@ public final class DatasetCompactor {
 
   /** The ids of the tables in which a recent search found no oversized file, or failed. */
   private final Cache<Long, Boolean> sizeChecks;
+
+  /** The same for files with a false description. */
+  private final Cache<Long, Boolean> descriptionChecks;
 
   public DatasetCompactor(
       MaintenanceContext context,
@@ -93,7 +98,9 @@ public final class DatasetCompactor {
     this.erasureChecks = cacheBuilder.build();
     this.checksumChecks = cacheBuilder.build();
     this.sizeChecks = cacheBuilder.build();
+    this.descriptionChecks = cacheBuilder.build();
     this.oversizedFiles = new OversizedFiles(context.store(), engine);
+    this.misdescribedFiles = new MisdescribedFiles(context.store());
     this.claims = new InputClaims(scheduler);
     SortOrders sortOrders =
         new SortOrders(
@@ -225,7 +232,8 @@ public final class DatasetCompactor {
                     .findPlan(agedVersion, scheduler.getWallTime())
                     .or(() -> findChecksumPlan(planner))
                     .or(() -> findErasurePlan(planner))
-                    .or(() -> findSplitPlan(snapshot, planner)));
+                    .or(() -> findSplitPlan(snapshot, planner))
+.or(() -> findCorrectionPlan(planner)));
     if (plan.isEmpty()) {
       return false;
     }
@@ -266,12 +274,21 @@ public final class DatasetCompactor {
   }
 
   private Optional<CompactionPlan> findSplitPlan(Snapshot snapshot, MajorPlanner planner) {
-    Table table = planner.table();
-    if (sizeChecks.asMap().putIfAbsent(table.getId(), true) != null) {
+    return findRewritePlan(planner, sizeChecks, () -> oversizedFiles.findFile(snapshot, planner.table(), planner.isAvailable()));
+  }
+
+  private Optional<CompactionPlan> findCorrectionPlan(MajorPlanner planner) {
+    return findRewritePlan(planner, descriptionChecks, () -> misdescribedFiles.findFile(planner.table(), planner.isAvailable()));
+  }
+
+  private static Optional<CompactionPlan> findRewritePlan(
+      MajorPlanner planner, Cache<Long, Boolean> recentChecks, Supplier<Optional<FileEntry>> search) {
+    long tableId = planner.table().getId();
+    if (recentChecks.asMap().putIfAbsent(tableId, true) != null) {
       return Optional.empty();
     }
-    Optional<FileEntry> file = oversizedFiles.findFile(snapshot, table, planner.isAvailable());
-    file.ifPresent(_ -> sizeChecks.invalidate(table.getId()));
+    Optional<FileEntry> file = search.get();
+    file.ifPresent(_ -> recentChecks.invalidate(tableId));
     return file.map(planner::planRewrite);
   }
 

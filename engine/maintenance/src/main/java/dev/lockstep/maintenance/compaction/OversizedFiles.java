@@ -10,11 +10,8 @@ import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.staging.StoredTail;
 import dev.lockstep.storage.ObjectStore;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -25,9 +22,7 @@ import java.util.stream.Collectors;
 final class OversizedFiles {
   private final ObjectStore store;
   private final QueryEngine engine;
-
-  /** By table id, the entry id up to which no file needs a rewrite. */
-  private final Map<Long, Long> checkedEntryIds = new ConcurrentHashMap<>();
+  private final EntryCursor cursor = new EntryCursor(OversizedFiles::mayBeOversized);
 
   OversizedFiles(ObjectStore store, QueryEngine engine) {
     this.store = store;
@@ -36,27 +31,10 @@ final class OversizedFiles {
 
   /** Returns the oldest available file that a rewrite would bring within the limit. */
   Optional<FileEntry> findFile(Snapshot snapshot, Table table, Predicate<FileEntry> isAvailable) {
-    long checkedId = checkedEntryIds.getOrDefault(table.getId(), -1L);
-    List<FileEntry> candidates =
-        table
-            .listEntries(
-                _ -> true,
-                entry -> entry.id() > checkedId && mayBeOversized(entry),
-                Integer.MAX_VALUE)
-            .stream()
-            .sorted(Comparator.comparingLong(FileEntry::id))
-            .toList();
-    boolean hasSkippedFile = false;
-    for (FileEntry candidate : candidates) {
-      if (!isAvailable.test(candidate)) {
-        hasSkippedFile = true;
-      } else if (isOversized(candidate) && canSplit(snapshot, table, candidate)) {
-        return Optional.of(candidate);
-      } else if (!hasSkippedFile) {
-        checkedEntryIds.merge(table.getId(), candidate.id(), Math::max);
-      }
-    }
-    return Optional.empty();
+    return cursor.findFile(
+        table,
+        isAvailable,
+        entry -> Optional.of(entry).filter(_ -> isOversized(entry) && canSplit(snapshot, table, entry)));
   }
 
   // Minor compaction rewrites every packed file by itself.

@@ -1,0 +1,67 @@
+package dev.lockstep.maintenance.compaction;
+
+import dev.lockstep.format.filter.Bounds;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.staging.StoredDescriptions;
+import dev.lockstep.storage.ObjectStore;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Finds the files for which an earlier release stored a client's false row count or bounds. See
+ * journal/bug-stored-false-file-description.md. Thread-safe.
+ */
+final class MisdescribedFiles {
+  private final ObjectStore store;
+  private final EntryCursor cursor = new EntryCursor(MisdescribedFiles::mayBeFromClient);
+
+  MisdescribedFiles(ObjectStore store) {
+    this.store = store;
+  }
+
+  /**
+   * Returns the oldest such entry that is available. It has the true row count and no bounds, so
+   * that its rewrite sees every later delete and upsert.
+   */
+  Optional<FileEntry> findFile(Table table, Predicate<FileEntry> isAvailable) {
+    return cursor.findFile(
+        table,
+        isAvailable,
+        entry ->
+            StoredDescriptions.findTrueRowCount(store, table.getSchema(), FileWeights.getFile(entry))
+                .stream()
+                .mapToObj(rowCount -> replaceDescription(entry, rowCount))
+                .findFirst());
+  }
+
+  // Minor compaction rewrites every packed file by itself.
+  private static boolean mayBeFromClient(FileEntry entry) {
+    if (entry.isDelete()) {
+      return false;
+    }
+    DataFile file = FileWeights.getFile(entry);
+    boolean isKeptInput = entry.objectVersion() < entry.getAddedVersion();
+    return !file.location().isPacked()
+        && file.findImportUri().isEmpty()
+        && (!entry.isCompacted() || isKeptInput);
+  }
+
+  private static FileEntry replaceDescription(FileEntry entry, long rowCount) {
+    DataFile file = FileWeights.getFile(entry);
+    DataFile corrected =
+        new DataFile(file.location(), rowCount, file.schemaId(), file.columnIds(), List.of(), Bounds.UNKNOWN)
+            .withLevel(file.level())
+            .withImportIds(file.importIds());
+    return new FileEntry(
+        entry.id(),
+        entry.sequence(),
+        entry.position(),
+        entry.objectVersion(),
+        new EntryContent.Rows(corrected),
+        entry.epochSecond());
+  }
+}
