@@ -5,6 +5,7 @@ import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.ParquetColumn;
 import dev.lockstep.parquet.ParquetFooter;
 import dev.lockstep.parquet.SmallColumns;
@@ -43,17 +44,27 @@ public final class StoredDescriptions {
     if (stored == null || fileColumn.isEmpty()) {
       return false;
     }
-    boolean isDecodable =
-        file.location().tail() == null
-            && file.rowCount() <= ClientFiles.MAX_DECODED_VALUE_COUNT / footer.getColumns().size()
-            && fileColumn.get().hasTypeOf(column);
-    Optional<ColumnBounds> decoded =
-        isDecodable
-            ? SmallColumns.decodeColumn(tail.getBytes(), footer, fileColumn.get(), column)
-                .map(SmallColumns::computeBounds)
-            : Optional.empty();
     return contradicts(
-        decoded.orElseGet(() -> footer.computeBounds(fileColumn.get(), column.type())), stored);
+        decodeBounds(file, tail, footer, fileColumn.get(), column)
+            .orElseGet(() -> footer.computeBounds(fileColumn.get(), column.type())),
+        stored);
+  }
+
+  /** Returns empty unless the column is small. A small file may have no statistics. */
+  private static Optional<ColumnBounds> decodeBounds(
+      DataFile file, StoredTail tail, ParquetFooter footer, ParquetColumn fileColumn, Column column) {
+    if (file.location().tail() != null
+        || file.rowCount() > ClientFiles.MAX_DECODED_VALUE_COUNT / footer.getColumns().size()
+        || !fileColumn.hasTypeOf(column)) {
+      return Optional.empty();
+    }
+    try {
+      return SmallColumns.decodeColumn(tail.getBytes(), footer, fileColumn, column)
+          .map(SmallColumns::computeBounds);
+    } catch (InvalidInputException _) {
+      // Earlier releases wrote pages beyond this decoder's limit.
+      return Optional.empty();
+    }
   }
 
   /** An unknown part of {@code actual} contradicts nothing, so that no intact file is rewritten. */
