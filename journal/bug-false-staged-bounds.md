@@ -26,7 +26,7 @@ their checksum. It discards the client's bounds, key hashes, decoded size, level
 - Any other file gets no key hashes and no decoded size, like a large file of DML. For its bounds, see
   bug-malformed-large-staged-file.md.
 
-Descriptions that are already stored stay until their file is rewritten. `CLUSTER BY` does that for a whole table.
+Maintenance [checks the descriptions that are already stored](bug-stored-false-file-description.md).
 
 ## Failed attempts
 

@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing SQL over HTTP and storage
-- Known issue: If a custom client gave an earlier release a false row count or false bounds for a staged file, `count(*)` and filters stay wrong after the upgrade until that file is rewritten; `ALTER TABLE ... CLUSTER BY` rewrites it.
 
 ## Symptom
 
@@ -12,13 +11,17 @@ A file of 10 rows, which the previous release had accepted with a count of 3 or 
 
 ## Cause
 
-New commits [describe a staged file by its content](bug-false-staged-bounds.md), but stored descriptions are not checked.
+New commits [describe a staged file by its content](bug-false-staged-bounds.md), but stored descriptions were not checked.
 A packed file is rewritten within 6 minutes; a file with its own object may never be. The Java client reports true values.
 
 ## Fix
 
-Maintenance must compare each older entry with its file once, and record that it has. Entries do not say whether a client
-described them, so that reads the footer of every file of the warehouse.
+Only a file that compaction has not written can have a client's description. `MisdescribedFiles` compares each one that has its own object
+with its footer, and up to 1 MiB with its values. If they contradict its row count or bounds, maintenance rewrites it. The rewrite ignores
+the stored bounds, so that it sees later upserts of the keys outside them.
+
+The check starts with the first full round, within a minute of a node's start, when no other major step of the table is due.
+[Some false descriptions and effects remain](bug-stored-false-value-list.md).
 
 ## Failed attempts
 
@@ -26,8 +29,12 @@ None.
 
 ## Cost
 
-None so far.
+One GET for each such file, repeated by each process that compacts its table, because nothing records the check. Its time was not measured.
 
 ## Tests
 
-`StoredRowCountTest.correctsFalseRowCountOfStandaloneFile` is expected to fail.
+Five cases of `StoredRowCountTest` failed without the fix. `keepsFileWithTrueDescription` and
+`ClientFilesTest.contradictsOnlyAFalseStoredDescription` check that a true description of any type causes no rewrite.
+
+A real cluster of `989b95bc` stored counts of 3, 250,000 and 2,000,000,000 for files of 200,000 rows. They were still false 15 s after the
+upgrade, and in another run all were right after 75 s. With true counts, maintenance committed nothing.

@@ -22,7 +22,8 @@ public final class StoredDescriptions {
    * Returns the row count of {@code file} if its footer, or for a small file its values, contradict
    * its description. It makes one GET.
    */
-  public static OptionalLong findTrueRowCount(ObjectStore store, TableSchema schema, DataFile file) {
+  public static OptionalLong findTrueRowCount(
+      ObjectStore store, TableSchema schema, DataFile file) {
     StoredTail tail = StoredTail.read(store, file.location());
     ParquetFooter footer = tail.parseFooter();
     boolean isFalse =
@@ -52,7 +53,11 @@ public final class StoredDescriptions {
 
   /** Returns empty unless the column is small. A small file may have no statistics. */
   private static Optional<ColumnBounds> decodeBounds(
-      DataFile file, StoredTail tail, ParquetFooter footer, ParquetColumn fileColumn, Column column) {
+      DataFile file,
+      StoredTail tail,
+      ParquetFooter footer,
+      ParquetColumn fileColumn,
+      Column column) {
     if (file.location().tail() != null
         || file.rowCount() > ClientFiles.MAX_DECODED_VALUE_COUNT / footer.getColumns().size()
         || !fileColumn.hasTypeOf(column)) {

@@ -70,7 +70,9 @@ class ClientFilesTest extends StagingTestBase {
 
     assertThat(StoredDescriptions.findTrueRowCount(store, SCHEMA, file)).isEmpty();
     Bounds onlyNulls = new Bounds(Maps.toMap(file.columnIds(), _ -> ColumnBounds.ONLY_NULLS));
-    DataFile falsified = new DataFile(file.location(), rowCount, file.schemaId(), file.columnIds(), List.of(), onlyNulls);
+    DataFile falsified =
+        new DataFile(
+            file.location(), rowCount, file.schemaId(), file.columnIds(), List.of(), onlyNulls);
     assertThat(StoredDescriptions.findTrueRowCount(store, SCHEMA, falsified)).hasValue(rowCount);
   }
 

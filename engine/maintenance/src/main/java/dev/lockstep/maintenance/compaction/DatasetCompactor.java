@@ -233,7 +233,7 @@ public final class DatasetCompactor {
                     .or(() -> findChecksumPlan(planner))
                     .or(() -> findErasurePlan(planner))
                     .or(() -> findSplitPlan(snapshot, planner))
-.or(() -> findCorrectionPlan(planner)));
+                    .or(() -> findCorrectionPlan(planner)));
     if (plan.isEmpty()) {
       return false;
     }
@@ -274,15 +274,23 @@ public final class DatasetCompactor {
   }
 
   private Optional<CompactionPlan> findSplitPlan(Snapshot snapshot, MajorPlanner planner) {
-    return findRewritePlan(planner, sizeChecks, () -> oversizedFiles.findFile(snapshot, planner.table(), planner.isAvailable()));
+    return findRewritePlan(
+        planner,
+        sizeChecks,
+        () -> oversizedFiles.findFile(snapshot, planner.table(), planner.isAvailable()));
   }
 
   private Optional<CompactionPlan> findCorrectionPlan(MajorPlanner planner) {
-    return findRewritePlan(planner, descriptionChecks, () -> misdescribedFiles.findFile(planner.table(), planner.isAvailable()));
+    return findRewritePlan(
+        planner,
+        descriptionChecks,
+        () -> misdescribedFiles.findFile(planner.table(), planner.isAvailable()));
   }
 
   private static Optional<CompactionPlan> findRewritePlan(
-      MajorPlanner planner, Cache<Long, Boolean> recentChecks, Supplier<Optional<FileEntry>> search) {
+      MajorPlanner planner,
+      Cache<Long, Boolean> recentChecks,
+      Supplier<Optional<FileEntry>> search) {
     long tableId = planner.table().getId();
     if (recentChecks.asMap().putIfAbsent(tableId, true) != null) {
       return Optional.empty();

@@ -23,7 +23,9 @@ final class EntryCursor {
 
   /** Returns the result of {@code check} for the oldest available candidate that has one. */
   Optional<FileEntry> findFile(
-      Table table, Predicate<FileEntry> isAvailable, Function<FileEntry, Optional<FileEntry>> check) {
+      Table table,
+      Predicate<FileEntry> isAvailable,
+      Function<FileEntry, Optional<FileEntry>> check) {
     long checkedId = checkedEntryIds.getOrDefault(table.getId(), -1L);
     List<FileEntry> candidates =
         table

@@ -32,7 +32,8 @@ final class MisdescribedFiles {
         table,
         isAvailable,
         entry ->
-            StoredDescriptions.findTrueRowCount(store, table.getSchema(), FileWeights.getFile(entry))
+            StoredDescriptions.findTrueRowCount(
+                    store, table.getSchema(), FileWeights.getFile(entry))
                 .stream()
                 .mapToObj(rowCount -> replaceDescription(entry, rowCount))
                 .findFirst());
@@ -53,7 +54,13 @@ final class MisdescribedFiles {
   private static FileEntry replaceDescription(FileEntry entry, long rowCount) {
     DataFile file = FileWeights.getFile(entry);
     DataFile corrected =
-        new DataFile(file.location(), rowCount, file.schemaId(), file.columnIds(), List.of(), Bounds.UNKNOWN)
+        new DataFile(
+                file.location(),
+                rowCount,
+                file.schemaId(),
+                file.columnIds(),
+                List.of(),
+                Bounds.UNKNOWN)
             .withLevel(file.level())
             .withImportIds(file.importIds());
     return new FileEntry(

@@ -34,7 +34,8 @@ final class OversizedFiles {
     return cursor.findFile(
         table,
         isAvailable,
-        entry -> Optional.of(entry).filter(_ -> isOversized(entry) && canSplit(snapshot, table, entry)));
+        entry ->
+            Optional.of(entry).filter(_ -> isOversized(entry) && canSplit(snapshot, table, entry)));
   }
 
   // Minor compaction rewrites every packed file by itself.

@@ -145,14 +145,15 @@ class StoredRowCountTest {
   }
 
   private long countRows(String condition) {
-    return (Long) warehouse
-        .engine
-        .execute(
-            QueryContext.of(warehouse.getLatest(), AccessPolicy.ALLOW_ALL),
-            "SELECT count(*) FROM fleet.events WHERE " + condition,
-            List.of())
-        .readAllRows()
-        .getFirst()
-        .getFirst();
+    return (Long)
+        warehouse
+            .engine
+            .execute(
+                QueryContext.of(warehouse.getLatest(), AccessPolicy.ALLOW_ALL),
+                "SELECT count(*) FROM fleet.events WHERE " + condition,
+                List.of())
+            .readAllRows()
+            .getFirst()
+            .getFirst();
   }
 }
