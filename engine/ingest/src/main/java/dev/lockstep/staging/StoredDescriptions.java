@@ -45,9 +45,9 @@ public final class StoredDescriptions {
     if (stored == null || fileColumn.isEmpty()) {
       return false;
     }
+    Optional<ColumnBounds> decoded = decodeBounds(file, tail, footer, fileColumn.get(), column);
     return contradicts(
-        decodeBounds(file, tail, footer, fileColumn.get(), column)
-            .orElseGet(() -> footer.computeBounds(fileColumn.get(), column.type())),
+        decoded.isPresent() ? decoded.get() : footer.computeBounds(fileColumn.get(), column.type()),
         stored);
   }
 
