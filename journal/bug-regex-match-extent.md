@@ -27,8 +27,9 @@ None.
 
 ## Cost
 
-The search runs in each translation of an extracting pattern, and refuses one that needs over 5 million steps, such as `.*a.{40}`. Not measured.
+The search runs in each translation of an extracting pattern, and refuses one that needs over 5 million steps, such as `.*a.{40}(?:bc)?`. Not measured.
+It [also refused simple patterns](bug-regex-context-refused.md).
 
 ## Tests
 
-Six cases of `RefusedStatementTest.refusesAndChangesNothing`; the two of the symptom gave wrong text before. The last case of `rewrites.sql` has ordinary patterns that must work.
+Six cases of `RefusedStatementTest.refusesAndChangesNothing`, which all fail at `9f13285c`. The last case of `rewrites.sql` has ordinary patterns that must work.

@@ -39,7 +39,7 @@ class RefusedStatementTest extends EndpointTestBase {
         "SELECT regexp_match('aaa', '(a+)+')",
         "SELECT regexp_match('xy', '(?:(x)|(y))+')",
         "SELECT regexp_replace('xyy', '(?:(x)?y)+', '\\1')",
-        "SELECT substring('x' FROM '.*a.{40}')",
+        "SELECT substring('x' FROM '.*a.{40}(?:bc)?')",
         "SELECT ntile(g) OVER (ORDER BY g) FROM generate_series(1, 4) g",
         "SET TimeZone = 'Europe/Berlin'; SELECT generate_series(timestamptz '2026-10-24 02:30', '2026-10-25 02:45+02', '1 day')",
         "SET TimeZone = 'Europe/Berlin'; SELECT generate_series(timestamptz '2026-10-25 02:30+02', '2026-10-27', '1 day')",

@@ -79,6 +79,14 @@ class ValueSemanticsTest extends EndpointTestBase {
   }
 
   @Test
+  void extractsTheContextOfAWord() throws SQLException {
+    assertThat(query("SELECT substring('a timeout after 30 s' FROM '.{0,100}timeout.{0,100}')"))
+        .containsExactly("a timeout after 30 s");
+    assertThat(query("SELECT regexp_replace('an ERROR, an ERROR', '(.{0,50})ERROR.{0,50}', '\\1')"))
+        .containsExactly("an ERROR, an ");
+  }
+
+  @Test
   void printsAnOidAliasAsItsName() throws SQLException {
     execute("CREATE TABLE t (id int)");
 

@@ -380,7 +380,7 @@ record Regex(String flags, List<String> tokens) {
     return index < tokens.size() ? tokens.get(index) : ")";
   }
 
-  private static boolean isQuantifier(String token) {
+  static boolean isQuantifier(String token) {
     return QUANTIFIER.matcher(token).matches();
   }
 }

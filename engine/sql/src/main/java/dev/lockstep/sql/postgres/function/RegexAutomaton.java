@@ -86,9 +86,23 @@ final class RegexAutomaton {
 
   /** Returns whether the first match of {@code regex} can differ from the longest or shortest. */
   static boolean hasOtherFirstMatch(Regex regex, boolean prefersShortest) {
+    if (isAtomSequence(regex.tokens())) {
+      return false;
+    }
     RegexAutomaton automaton = new RegexAutomaton(regex);
     return automaton.searchDifference(
         automaton.readBranches(0).applyAsInt(ACCEPTING_STATE), prefersShortest);
+  }
+
+  /**
+   * Returns whether there is no alternative and no quantified group. Of two matches, the later (or
+   * earlier) ends of each atom then form a match too, so the first is the longest (or shortest).
+   */
+  private static boolean isAtomSequence(List<String> tokens) {
+    return !tokens.contains("|")
+        && IntStream.range(1, tokens.size())
+            .noneMatch(
+                index -> tokens.get(index - 1).equals(")") && Regex.isQuantifier(tokens.get(index)));
   }
 
   /**
