@@ -2,21 +2,24 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
-- Finder: an independent tester (a model), testing the PostgreSQL port; this is what remains after [the fix of rare differences](bug-rare-silent-differences.md)
-- Known issue: On the PostgreSQL port, a `regclass` or `regtype` made from a literal prints as its number if it passes a subquery or a function such as `format`, or has an alias without `AS`; cast it to `text`, and give it an alias, since its default column name can differ too.
+- Status: fixed
+- Finder: an independent tester (a model), testing the PostgreSQL port; this is what remained after [the fix of rare differences](bug-rare-silent-differences.md)
 
 ## Symptom
 
 `SELECT t FROM (SELECT 'int8'::regtype AS t) s` returns 20 instead of `bigint`. `oid::regclass` has the column name `from_regclass`.
+`to_regclass('t')` is a number before `LIMIT`, `WHERE` or `UNION`, so one column can have both names and numbers.
+`table_name::regclass` and `attrelid::regclass = 't'::regclass` fail.
 
 ## Cause
 
-`CatalogRewriter` reads tokens and not types, so it chooses between the number and the name from the neighboring tokens.
+`CatalogRewriter` read tokens and not types, so it chose between the number and the name from the neighboring tokens.
 
 ## Fix
 
-The translator needs these types. A refusal would break the catalog queries of tools, which pass such values through subqueries as numbers.
+The translator has the three types (`OidAliases`). A value is its name, and becomes its OID in a comparison with an integer, in a cast to an
+integer, and as the argument of a catalog function. So a use that lacks a conversion fails instead of printing a number. An OID without a name
+prints as its number, as in PostgreSQL. [System relations and indexes](bug-system-relation-has-no-regclass.md) have no name.
 
 ## Failed attempts
 
@@ -24,8 +27,8 @@ None.
 
 ## Cost
 
-None.
+Values sort by name and not by OID. `USING` on a `regclass` and an `oid` column fails. Speed is not measured.
 
 ## Tests
 
-`KnownDifferenceTest.printsTheRegtypeOfASubqueryAsItsName` is expected to fail.
+`OidAliasTest`, of whose 14 cases 12 failed without the fix; the other two are comparisons that must keep working. `rewrites.sql` has further cases.

@@ -20,8 +20,7 @@ setting; the series compares local times; `Numbers.storeNumeric` refuses lost di
 
 ## Fix
 
-- A `regclass`, `regtype` or `regnamespace` becomes its name as a column of the result, beside `||` and in a cast to text. A table on the search path has no qualifier.
-  [Other uses](bug-oid-alias-printed-as-number.md) remain.
+- A `regclass`, `regtype` or `regnamespace` [prints as its name](bug-oid-alias-printed-as-number.md). A table on the search path has no qualifier.
 - `ntile` fails if its argument differs from that of the previous row.
 - `extra_float_digits` accepts only 1 to 3.
 - A series of days fails if it starts in the first pass of a repeated hour, or ends there within an hour of its own time of day.
@@ -37,5 +36,5 @@ None.
 
 ## Tests
 
-`ValueSemanticsTest.printsAnOidAliasAsItsName`, `RefusedStatementTest.acceptsOnlyExactFloatDigits` and three cases of `refusesAndChangesNothing`, whose
-statements gave wrong results before. The last section of `rewrites.sql` has the neighboring forms that must work.
+`ValueSemanticsTest.printsAnOidAliasAsItsName`, `RefusedStatementTest.acceptsOnlyExactFloatDigits` and three cases of `refusesAndChangesNothing`, which
+all fail at `9f13285c`. The last section of `rewrites.sql` has the neighboring forms that must work.

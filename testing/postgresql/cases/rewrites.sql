@@ -91,3 +91,9 @@ substring(v FROM '\d+(?:\.\d+)?'), substring(v FROM '-?\d*\.?\d+(?:[eE][-+]?\d+)
   substring(v FROM '[\w.+-]+@[\w-]+(?:\.[\w-]+)+'), regexp_replace(v, '(?:(a)|(o))+', '_', 'g'), substring(v FROM '//(.*?)/'),
   regexp_replace(v, '\s*[[:punct:]]+\s*', ' ', 'g'), regexp_match(v, '^([a-z]+)://([^:/]+)(?::([[:digit:]]+))?(/[^?]*)?(?:\?(.*))?')
   FROM (VALUES ('https://www.a.org:80/x/12.5e3?q=1'), ('bo@a.org, 10.0.12.1')) t (v)
+-- A regclass prints as its name and compares as its OID.
+oid::regclass, oid::regclass::text, relnamespace::regnamespace, to_json(oid::regclass) FROM pg_class WHERE oid::regclass = 'events'::regclass
+to_regclass('events') UNION ALL SELECT to_regclass('customers')
+relname FROM pg_class WHERE oid IN (SELECT t::regclass FROM unnest(ARRAY['events', 'customers']) t) AND relnamespace <> 'pg_catalog'::regnamespace
+relname FROM pg_class WHERE oid = ANY ($1::regclass[]) <<< {events,customers}
+0::regclass, 99::regclass AS r, format('%s', 'int8'::regtype), pg_typeof(1) = 'int4'::regtype

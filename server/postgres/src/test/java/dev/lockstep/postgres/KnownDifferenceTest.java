@@ -20,10 +20,10 @@ class KnownDifferenceTest extends EndpointTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-oid-alias-printed-as-number.md",
+      value = "journal/bug-system-relation-has-no-regclass.md",
       withExceptions = AssertionError.class)
-  void printsTheRegtypeOfASubqueryAsItsName() throws SQLException {
-    assertThat(query("SELECT t FROM (SELECT 'int8'::regtype AS t) s")).containsExactly("bigint");
+  void findsTheRegclassOfASystemRelation() throws SQLException {
+    assertThat(query("SELECT to_regclass('pg_type')")).containsExactly("pg_type");
   }
 
   @Test

@@ -88,8 +88,21 @@ final class Calls {
       }
       case "generate_series" -> SetFunctions.translateSeries(call);
       default ->
-          FunctionRules.findRule(call.name()).orElse(Call::render).translate(replaceKeys(call));
+          FunctionRules.findRule(call.name())
+              .orElse(Call::render)
+              .translate(replaceKeys(passOids(call)));
     };
+  }
+
+  /** The functions of the system catalog take OIDs, and any other takes the printed name. */
+  private static Call passOids(Call call) {
+    return call.name().startsWith(OidAliases.MACRO_PREFIX)
+        ? new Call(
+            call.context(),
+            call.name(),
+            OidAliases.convertToOids(call.context(), call.arguments()),
+            call.clauses())
+        : call;
   }
 
   private static Expression selectExtreme(Call call, List<Expression> values, SqlType type) {

@@ -71,6 +71,15 @@ final class Casts {
       }
       return renderCast(Numerics.replaceKeys(context, value), target);
     }
+    if (OidAliases.isAlias(target)) {
+      return OidAliases.castToAlias(context, value, target);
+    }
+    if (OidAliases.isAlias(source) && target.isInteger()) {
+      return context.cast(OidAliases.convertToOid(context, value), target);
+    }
+    if (source.kind() == Kind.UNKNOWN && OidAliases.isAlias(target.getElementType())) {
+      return context.cast(context.cast(value, TEXT.toArrayType()), target);
+    }
     if (target.isUnscaled()) {
       context.recordParameterType(value, target);
       return Numerics.fromText(

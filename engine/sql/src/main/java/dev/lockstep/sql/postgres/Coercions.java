@@ -20,6 +20,9 @@ final class Coercions {
     if (left.equals(right)) {
       return left;
     }
+    if (OidAliases.isAlias(left) || OidAliases.isAlias(right)) {
+      return left.isInteger() || right.isInteger() ? left : SqlType.TEXT;
+    }
     SqlType wider = left.kind().compareTo(right.kind()) >= 0 ? left : right;
     if (left.isNumber() && right.isNumber()) {
       if (wider.kind() != Kind.NUMERIC) {
@@ -56,7 +59,7 @@ final class Coercions {
     if (value.getKind() != Kind.UNKNOWN || type.kind() == Kind.OTHER) {
       return value;
     }
-    if (type.kind() == Kind.TEXT && value.findConstant().isPresent()) {
+    if (type.kind() == Kind.TEXT && !OidAliases.isAlias(type) && value.findConstant().isPresent()) {
       return value.withType(type);
     }
     if (type.getElementType().isDecimal() && !value.isNull()) {
@@ -96,6 +99,9 @@ final class Coercions {
   static Expression coerceOperand(Context context, Expression value, SqlType type) {
     if (type.holdsNumericKeys() || isWidestDecimal(type.getElementType())) {
       return context.cast(resolveUnknown(context, value, type), type);
+    }
+    if (OidAliases.isAlias(type) || OidAliases.isAlias(value.getType())) {
+      return context.cast(value, type);
     }
     if (value.getType().holdsNumericKeys()) {
       return Numerics.replaceKeys(context, context.cast(value, type));

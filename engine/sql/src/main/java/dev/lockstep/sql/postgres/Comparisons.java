@@ -21,7 +21,10 @@ final class Comparisons {
 
   /** Converts values that are compared with each other. */
   static List<Expression> coerceOperands(Context context, List<Expression> operands) {
-    List<Expression> values = Coercions.resolveNumerics(context, operands);
+    boolean hasInteger = operands.stream().anyMatch(value -> value.getType().isInteger());
+    List<Expression> values =
+        Coercions.resolveNumerics(
+            context, hasInteger ? OidAliases.convertToOids(context, operands) : operands);
     SqlType type = Coercions.findCommonType(values);
     checkComparable(type);
     // PostgreSQL compares a real with any other number in double precision.

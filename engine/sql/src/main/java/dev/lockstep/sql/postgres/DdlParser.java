@@ -201,9 +201,10 @@ final class DdlParser {
           "a serial column",
           "use bigint or uuid with keys from the client (in SQLAlchemy, autoincrement=False)");
     }
-    if (Set.of("bpchar", "name", "oid").contains(name.name())) {
+    if (Set.of("bpchar", "name", "oid").contains(name.name())
+        || OidAliases.TYPES.containsKey(name.name())) {
       throw DialectException.createUnsupported(
-          "a column of type character, name or oid", "use varchar(n), text or bigint");
+          "a column of type character, name, oid or regclass", "use varchar(n), text or bigint");
     }
     if (type.kind() == Kind.JSONB) {
       throw DialectException.createUnsupported(

@@ -98,6 +98,7 @@ public record SqlType(Kind kind, String engineName, boolean hasVariableScale) {
       case "FLOAT" -> REAL;
       case "DOUBLE" -> DOUBLE;
       case "VARCHAR" -> TEXT;
+      case "varchar", "nvarchar", "string" -> new SqlType(Kind.TEXT, name); // See OidAliases.
       case "BLOB" -> BYTEA;
       case "UUID" -> UUID;
       case "JSON" -> JSON;
@@ -215,6 +216,7 @@ public record SqlType(Kind kind, String engineName, boolean hasVariableScale) {
       case TIMESTAMP -> "timestamp without time zone";
       case TIMESTAMPTZ -> "timestamp with time zone";
       case ARRAY -> getElementType().getDisplayName() + "[]";
+      case TEXT -> OidAliases.TYPES.inverse().getOrDefault(this, "text");
       case OTHER -> engineName;
       default -> Ascii.toLowerCase(kind.name());
     };

@@ -51,6 +51,7 @@ record TypeName(String name, SqlType type, List<Integer> modifiers) {
     addType(SqlType.INTEGER, "int4", "integer", "int", "int32");
     addType(SqlType.BIGINT, "int8", "bigint", "int64", "long");
     addType(SqlType.BIGINT, "oid");
+    OidAliases.TYPES.forEach((name, type) -> addType(type, name));
     addType(SqlType.UNSCALED_NUMERIC, "numeric", "decimal", "dec");
     addType(SqlType.REAL, "float4", "real");
     addType(SqlType.DOUBLE, "float8", "float", "double");

@@ -3,6 +3,7 @@ package dev.lockstep.postgres.catalog;
 import com.google.common.base.Ascii;
 import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.sql.lexer.Token.Kind;
+import dev.lockstep.sql.postgres.OidAliases;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * like any other query.
  */
 public final class CatalogRewriter {
-  private static final Set<String> OID_ALIAS_TYPES = Set.of("regclass", "regtype", "regnamespace");
   private static final Map<String, String> ENGINE_TYPES =
       Map.of(
           "oid", "BIGINT", "name", "VARCHAR", "char", "VARCHAR", "regproc", "VARCHAR", "regrole",
@@ -34,33 +34,25 @@ public final class CatalogRewriter {
 
   /** An open bracket, or the statement itself. */
   private static final class Scope {
-    /** The piece at which the call or the parenthesized expression starts. */
-    final int start;
-
     final String functionName;
 
     boolean isInFromClause;
-    boolean isInSelectList;
 
-    Scope(int start, String functionName) {
-      this.start = start;
+    Scope(String functionName) {
       this.functionName = functionName;
     }
   }
 
   private final List<Token> tokens;
 
-  /** The output for each token, and the text that goes in front of it, innermost first. */
+  /** The output for each token that is replaced. */
   private final @Nullable String[] pieces;
 
-  private final Map<Integer, List<String>> prefixes = new HashMap<>();
-  private final Map<Integer, String> suffixes = new HashMap<>();
-  private final Deque<Scope> scopes = new ArrayDeque<>(List.of(new Scope(0, "")));
+  private final Deque<Scope> scopes = new ArrayDeque<>(List.of(new Scope("")));
   private final Set<String> objectNames = new HashSet<>();
   private final Map<Integer, String> oidParameterTypes = new HashMap<>();
   private int sideEffectCount;
   private boolean usesCatalog;
-  private int operandStart;
 
   private CatalogRewriter(List<Token> source) {
     tokens = removeQualifiers(source);
@@ -115,18 +107,13 @@ public final class CatalogRewriter {
 
   private void visitToken(int index) {
     Token token = tokens.get(index);
-    boolean continuesOperand = isAt(index - 1, ".") || isAt(index - 1, "::");
-    if (token.kind() != Kind.SYMBOL && !continuesOperand) {
-      operandStart = index;
-    }
     if (token.getNestingChange() > 0) {
       openScope(index);
     } else if (token.getNestingChange() < 0 && scopes.size() > 1) {
-      Scope closed = scopes.pop();
-      operandStart = closed.start;
-      String function = closed.functionName;
-      if (function.startsWith("to_") && OID_ALIAS_TYPES.contains(function.substring(3))) {
-        showName(function.substring(3), closed.start, index, scopes.size(), function);
+      Optional<String> type = findReturnedAlias(scopes.pop().functionName);
+      if (type.isPresent()) {
+        useAlias(type.get());
+        pieces[index] = ")::" + type.get();
       }
     } else if (token.isIdentifier()) {
       visitIdentifier(index, getName(tokens, index));
@@ -140,13 +127,13 @@ public final class CatalogRewriter {
   }
 
   private void openScope(int index) {
-    Token bracket = tokens.get(index);
+    String name = getName(tokens, index - 1);
     boolean isCall =
-        index > 0
-            && tokens.get(index - 1).isIdentifier()
-            && (bracket.separator().isEmpty() || isAt(index - 1, "CAST"));
-    int start = isCall || bracket.matches("[") ? operandStart : index;
-    Scope scope = new Scope(start, isCall ? getName(tokens, index - 1) : "");
+        !name.isEmpty()
+            && (tokens.get(index).separator().isEmpty()
+                || isAt(index - 1, "CAST")
+                || findReturnedAlias(name).isPresent());
+    Scope scope = new Scope(isCall ? name : "");
     scope.isInFromClause = !isCall && isTablePosition(index);
     scopes.push(scope);
   }
@@ -174,10 +161,8 @@ public final class CatalogRewriter {
       scope.isInFromClause =
           !isAt(index - 1, "DISTINCT")
               && !Set.of("trim", "extract", "substring").contains(scope.functionName);
-      scope.isInSelectList &= !scope.isInFromClause;
     } else if (isKeyword && KEYWORDS_AFTER_FROM.contains(name)) {
       scope.isInFromClause = false;
-      scope.isInSelectList = name.equals("select");
     }
   }
 
@@ -196,7 +181,9 @@ public final class CatalogRewriter {
           Integer.valueOf(tokens.get(index - 2).text().substring(1)),
           isAt(index + 1, "[") ? "OID[]" : "OID");
     }
-    if (!OID_ALIAS_TYPES.contains(name)) {
+    if (OidAliases.TYPES.containsKey(name)) {
+      useAlias(name);
+    } else {
       // Without quotes, char is character(1) and not the type of catalog columns. SQLAlchemy
       // casts parameters to it, and compares them with those columns.
       pieces[index] =
@@ -204,45 +191,19 @@ public final class CatalogRewriter {
                   && (index < 2 || tokens.get(index - 2).kind() != Kind.PARAMETER)
               ? name
               : ENGINE_TYPES.get(name);
-      return;
-    }
-    usesCatalog = true;
-    // Such a type is both a number and a name. A column is cast to show its name, and any other
-    // expression to look up its number.
-    boolean isColumn = index >= 2 && tokens.get(index - 2).isIdentifier();
-    boolean isPostfix = isAt(index - 1, "::");
-    int operand = isPostfix ? operandStart : Math.min(index, scopes.element().start + 2);
-    int start = isPostfix ? operandStart : scopes.element().start;
-    int end = isPostfix ? index : index + 1;
-    int depth = scopes.size() - (isPostfix ? 0 : 1);
-    addPrefix(operand, useMacro((isColumn ? "from_" : "to_") + name) + "(");
-    pieces[index - 1] = isPostfix ? ")::" : ") AS";
-    pieces[index] = isColumn ? "VARCHAR" : "INTEGER";
-    if (!isColumn) {
-      showName(name, start, end, depth, name);
     }
   }
 
-  /**
-   * Converts the OID of {@code type} in the tokens from {@code start} to {@code end} to its name,
-   * if it is a column of the result or becomes text.
-   */
-  private void showName(String type, int start, int end, int depth, String label) {
-    boolean isUnnamed = end + 1 == tokens.size() || isAt(end + 1, ",") || isAt(end + 1, "FROM");
-    boolean isResult =
-        depth == 1
-            && scopes.getLast().isInSelectList
-            && Stream.of("SELECT", "DISTINCT", ",").anyMatch(text -> isAt(start - 1, text))
-            && (isUnnamed || isAt(end + 1, "AS"));
-    boolean isText =
-        isAt(start - 1, "|")
-            || isAt(end + 1, "|")
-            || ((isAt(end + 1, "::") || (isAt(end + 1, "AS") && isAt(start - 2, "CAST")))
-                && getName(tokens, end + 2).matches("text|varchar|name"));
-    if (end < tokens.size() && (isResult || isText)) {
-      addPrefix(start, useMacro("from_" + type) + "(");
-      suffixes.put(end, isResult && isUnnamed ? ") AS " + label : ")");
-    }
+  /** Returns the type of a function such as {@code to_regclass}, whose macro returns the OID. */
+  private static Optional<String> findReturnedAlias(String functionName) {
+    return OidAliases.TYPES.keySet().stream()
+        .filter(type -> functionName.equals("to_" + type))
+        .findFirst();
+  }
+
+  private void useAlias(String type) {
+    useObject(Definitions.MACRO_PREFIX + "to_" + type);
+    useObject(Definitions.MACRO_PREFIX + "from_" + type);
   }
 
   private String useMacro(String name) {
@@ -260,24 +221,15 @@ public final class CatalogRewriter {
         && Stream.of("FROM", "JOIN", ",", "(").anyMatch(previous -> isAt(index - 1, previous));
   }
 
-  private void addPrefix(int index, String prefix) {
-    prefixes.computeIfAbsent(index, _ -> new ArrayList<>()).add(prefix);
-  }
-
   private String renderSql() {
     StringBuilder sql = new StringBuilder();
     for (int index = 0; index < tokens.size(); index++) {
       Token token = tokens.get(index);
       sql.append(token.separator());
-      prefixes
-          .getOrDefault(index, List.of())
-          .reversed()
-          .forEach(prefix -> sql.append(' ').append(prefix));
       // Clients expect the labels of columns in lower case, as PostgreSQL folds them.
       sql.append(
           Objects.requireNonNullElse(
               pieces[index], token.kind() == Kind.WORD ? getName(tokens, index) : token.text()));
-      sql.append(suffixes.getOrDefault(index, ""));
     }
     return sql + (needsColumnOrder() ? " ORDER BY attnum" : "");
   }

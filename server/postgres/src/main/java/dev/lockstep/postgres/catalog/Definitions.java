@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.io.Resources;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
+import dev.lockstep.sql.postgres.OidAliases;
 import dev.lockstep.transaction.sql.SqlStatements;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,7 +22,7 @@ import java.util.stream.Collectors;
 /** The statements of {@code pg_catalog.sql}. Each creates one temporary table, view or macro. */
 final class Definitions {
   /** Starts the name of each macro, so that none is mistaken for one of the engine's functions. */
-  static final String MACRO_PREFIX = "postgres_";
+  static final String MACRO_PREFIX = OidAliases.MACRO_PREFIX;
 
   /** One statement, and the names of the earlier objects that it uses. */
   record Definition(String name, boolean isTable, String sql, Set<String> dependencies) {}

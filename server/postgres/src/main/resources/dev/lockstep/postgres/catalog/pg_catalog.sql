@@ -114,15 +114,21 @@ CREATE TEMP VIEW pg_type AS
     NULL::VARCHAR AS typdefault
   FROM lockstep_all_types;
 
-CREATE TEMP MACRO postgres_from_regtype(given_oid) AS
+-- An OID without a name prints as its number.
+CREATE TEMP MACRO postgres_format_oid(given_oid) AS if(given_oid = 0, '-', given_oid::VARCHAR);
+CREATE TEMP MACRO postgres_parse_oid(given_name) AS if(given_name::VARCHAR = '-', 0, TRY_CAST(given_name AS INTEGER));
+
+CREATE TEMP MACRO postgres_find_type_name(given_oid) AS
   (SELECT min(type_sql_name) FROM lockstep_all_types WHERE type_oid = given_oid);
+CREATE TEMP MACRO postgres_from_regtype(given_oid) AS
+  coalesce(postgres_find_type_name(given_oid), postgres_format_oid(given_oid));
 CREATE TEMP MACRO postgres_to_regtype(given_name) AS
-  (SELECT min(type_oid) FROM lockstep_all_types
-    WHERE lower(given_name::VARCHAR) IN (type_short_name, type_sql_name, type_oid::VARCHAR));
+  coalesce(postgres_parse_oid(given_name), (SELECT min(type_oid) FROM lockstep_all_types
+    WHERE lower(given_name::VARCHAR) IN (type_short_name, type_sql_name)));
 CREATE TEMP MACRO postgres_decimal_precision(modifier) AS CASE WHEN modifier > 0 THEN (modifier - 4) >> 16 END;
 CREATE TEMP MACRO postgres_decimal_scale(modifier) AS CASE WHEN modifier > 0 THEN (modifier - 4) & 65535 END;
 CREATE TEMP MACRO postgres_format_type(given_oid, modifier) AS
-  nullif(concat(postgres_from_regtype(given_oid), CASE
+  nullif(concat(postgres_find_type_name(given_oid), CASE
     WHEN modifier > 0 AND given_oid = 1043 THEN '(' || (modifier - 4) || ')'
     ELSE '(' || postgres_decimal_precision(modifier) || ',' || postgres_decimal_scale(modifier) || ')' END), '');
 CREATE TEMP MACRO postgres_pg_type_is_visible(given_oid) AS true;
@@ -231,7 +237,7 @@ CREATE TEMP VIEW lockstep_relation_paths AS
   UNION ALL VALUES (1259, ['pg_class']), (1259, ['pg_catalog', 'pg_class']);
 
 CREATE TEMP MACRO postgres_to_regclass(given_name) AS
-  coalesce(TRY_CAST(given_name AS INTEGER), (SELECT min(path_oid) FROM lockstep_relation_paths
+  coalesce(postgres_parse_oid(given_name), (SELECT min(path_oid) FROM lockstep_relation_paths
     WHERE path_parts = postgres_parse_ident(lower(given_name::VARCHAR))));
 CREATE TEMP MACRO postgres_from_regclass(given_oid) AS
   coalesce(
@@ -239,12 +245,16 @@ CREATE TEMP MACRO postgres_from_regclass(given_oid) AS
       FROM lockstep_visible_relations WHERE rel_oid = given_oid AND nsp_path_position > 0),
     (SELECT min(postgres_quote_ident(nsp_name) || '.' || postgres_quote_ident(rel_name))
       FROM lockstep_named_relations WHERE rel_oid = given_oid),
-    CASE WHEN given_oid = 1259 THEN 'pg_class' END);
+    CASE WHEN given_oid = 1259 THEN 'pg_class' ELSE postgres_format_oid(given_oid) END);
+
+-- These column names cannot capture a column in the argument of a macro.
+CREATE TEMP VIEW lockstep_namespaces AS SELECT oid AS space_oid, nspname AS space_name FROM pg_namespace;
 CREATE TEMP MACRO postgres_to_regnamespace(given_name) AS
-  coalesce(TRY_CAST(given_name AS INTEGER), (SELECT min(nsp_oid) FROM lockstep_schemas
-    WHERE lower(nsp_name) = lower(trim(given_name::VARCHAR, '"'))));
+  coalesce(postgres_parse_oid(given_name), (SELECT min(space_oid) FROM lockstep_namespaces
+    WHERE lower(space_name) = lower(trim(given_name::VARCHAR, '"'))));
 CREATE TEMP MACRO postgres_from_regnamespace(given_oid) AS
-  (SELECT min(postgres_quote_ident(nsp_name)) FROM lockstep_schemas WHERE nsp_oid = given_oid);
+  coalesce((SELECT min(postgres_quote_ident(space_name)) FROM lockstep_namespaces WHERE space_oid = given_oid),
+    postgres_format_oid(given_oid));
 
 -- Without a search path every relation counts as visible, so that \dt lists them all.
 CREATE TEMP MACRO postgres_pg_table_is_visible(given_oid) AS

@@ -1,0 +1,57 @@
+package dev.lockstep.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code regclass} and {@code regtype}. The expected rows are those of PostgreSQL 15. */
+class OidAliasTest extends EndpointTestBase {
+  @BeforeEach
+  void createTable() throws SQLException {
+    execute("CREATE TABLE orders (id int)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT t FROM (SELECT 'orders'::regclass AS t) s",
+        "SELECT to_regclass('orders') t",
+        "SELECT to_regclass ('orders') LIMIT 1",
+        "SELECT coalesce(to_regclass('missing'), to_regclass('orders'))",
+        "SELECT format('%s', 'orders'::regclass)",
+        "SELECT 'orders'::regclass UNION SELECT 'orders'::regclass::oid",
+        "SELECT t::regclass FROM (VALUES ('orders')) v (t)"
+      })
+  void printsTheName(String sql) throws SQLException {
+    assertThat(query(sql)).containsExactly("orders");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "attrelid = 'orders'::text::regclass",
+        "attrelid::regclass = 'orders'::regclass",
+        "attrelid IN (SELECT 'orders'::regclass)",
+        "attrelid = (SELECT t FROM (SELECT 'orders'::regclass AS t) s)",
+        "attrelid = ANY ('{orders}'::regclass[])"
+      })
+  void comparesTheOid(String condition) throws SQLException {
+    assertThat(query("SELECT attname FROM pg_attribute WHERE " + condition)).containsExactly("id");
+  }
+
+  @Test
+  void passesTheOidToACastAndACatalogFunction() throws SQLException {
+    assertThat(query("SELECT t, t::int, format_type(t, NULL) FROM (SELECT 'int8'::regtype AS t) s"))
+        .containsExactly("bigint|20|bigint");
+  }
+
+  @Test
+  void keepsTheColumnNameOfTheOperand() throws SQLException {
+    assertThat(query("SELECT oid FROM (SELECT oid::regtype FROM pg_type WHERE oid = 20) s"))
+        .containsExactly("bigint");
+  }
+}
