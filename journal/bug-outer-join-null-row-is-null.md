@@ -29,4 +29,4 @@ One more translation pass for such a statement. Not measured.
 
 ## Tests
 
-`NameResolutionTest.keepsAMatchedRowWhoseColumnsAreAllNull`, whose form with `count` failed before, and nine cases of `names.sql`.
+`NameResolutionTest.keepsAMatchedRowWhoseColumnsAreAllNull`, which fails at `9f13285c`, and nine cases of `names.sql`.

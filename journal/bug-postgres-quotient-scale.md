@@ -30,9 +30,10 @@ None.
 
 Such a statement takes one more translation pass, and one more aggregate for each aggregate of quotients. A checked quotient is
 computed twice. Not measured. The check also refuses a quotient of 1e16 or more that is an integer.
+The translation grows exponentially with nested quotients of scalar subqueries or of `greatest`: 12 and 6 levels exceeded 256 MiB of query memory.
 
 ## Tests
 
-`ValueSemanticsTest.keepsTheScaleOfAQuotientAcrossASubquery`, whose first case failed before, and
-`refusesAQuotientWhoseDecimalsDependOnAnUnknownScale`. The last section of `quotients.sql` compares all digits with PostgreSQL.
+All cases of `ValueSemanticsTest.keepsTheScaleOfAQuotientAcrossASubquery` and
+`refusesAQuotientWhoseDecimalsDependOnAnUnknownScale` fail at `9f13285c`. The last section of `quotients.sql` compares all digits with PostgreSQL.
 All written cases also passed with scales tracked in every statement. The reproduction holds.

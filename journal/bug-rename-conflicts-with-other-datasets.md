@@ -28,8 +28,10 @@ None.
 ## Cost
 
 One new protobuf field. While the sequencer is a node of `989b95bc`, a rename on the PostgreSQL port of an upgraded node fails with `40001`.
+A lone statement is repeated for 30 s and then fails with `53000`. Both were seen on a cluster with one node of each version, where a rename over HTTP worked.
 The sequencer lists all datasets for each such rename, as it did for an admin's. Not measured.
 
 ## Tests
 
-`TransactionTest.renamesDespiteANewTableInAnotherDataset`, which failed before, and `refusesARenameAfterAConcurrentViewHasNamedTheTable`. The reproduction holds.
+`TransactionTest.renamesDespiteANewTableInAnotherDataset` fails at `9f13285c`. `refusesARenameAfterAConcurrentViewHasNamedTheTable` passes there too, and
+guards against a missed conflict. The reproduction holds.

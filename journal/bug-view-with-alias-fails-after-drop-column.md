@@ -31,5 +31,5 @@ One more translation pass for each level of aliases in `CREATE VIEW`.
 
 ## Tests
 
-`NameResolutionTest.keepsAViewOfAnAliasedJoinAfterAnUnusedColumnIsDropped`, which failed before, `neverShiftsTheColumnAliasesOfAViewAfterDropColumn`,
-`refusesTheRowOfATableWithColumnAliases`, and the last section of `names.sql`.
+`NameResolutionTest.keepsAViewOfAnAliasedJoinAfterAnUnusedColumnIsDropped`, `neverShiftsTheColumnAliasesOfAViewAfterDropColumn` and
+`refusesTheRowOfATableWithColumnAliases` fail at `9f13285c`. The last section of `names.sql` has further cases.
