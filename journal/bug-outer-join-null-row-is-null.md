@@ -26,6 +26,7 @@ None.
 ## Cost
 
 One more translation pass for such a statement. Not measured.
+Such a row can no longer be selected where `GROUP BY` lists all its columns; group by the row.
 
 ## Tests
 

@@ -19,7 +19,8 @@ The view names every column that the alias covers, so that [none shifts](bug-vie
 unqualified name counts for every alias that has such a column, and syntax such as `COLUMNS` counts for all columns.
 
 An aliased join now also hides its tables from the translator. The whole row of a table with column aliases is refused, since
-PostgreSQL gives its fields the stored names.
+PostgreSQL gives its fields the stored names. At first this also refused the row of any other relation with the same alias, which
+`NameResolutionTest.acceptsTheRowOfAnotherRelationWithTheSameAlias` showed.
 
 ## Failed attempts
 

@@ -146,6 +146,14 @@ class NameResolutionTest extends EndpointTestBase {
   }
 
   @Test
+  void acceptsTheRowOfAnotherRelationWithTheSameAlias() throws SQLException {
+    assertThat(
+            query(
+                "SELECT (SELECT count(x) FROM t r(x)), (SELECT to_json(r) FROM (SELECT 1 AS z) r)"))
+        .containsExactly("3|{\"z\":1}");
+  }
+
+  @Test
   void sortsAParenthesizedQueryByItsInputColumn() throws SQLException {
     assertThat(query("(SELECT -n AS n FROM t) ORDER BY n::int"))
         .containsExactly("-9", "-10", "-25");

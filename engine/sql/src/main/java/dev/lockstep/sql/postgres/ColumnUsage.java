@@ -15,7 +15,7 @@ final class ColumnUsage {
   private final Set<String> references = new HashSet<>();
   private final Set<List<String>> assumedUnusedColumns = new HashSet<>();
   private final Set<String> requestedMarkers = new HashSet<>();
-  private final Set<String> renamedTables = new HashSet<>();
+  private final Set<Relation> renamedTables = new HashSet<>();
   private Set<String> markedRelations = Set.of();
   private boolean isScaleRequested;
   private boolean tracksScales;
@@ -44,13 +44,13 @@ final class ColumnUsage {
     return markedRelations.contains(relationName);
   }
 
-  /** Records the alias of a table or view that has a list of column aliases. */
-  void addRenamedTable(String alias) {
-    renamedTables.add(alias);
+  /** Records a table or view that has a list of column aliases. */
+  void addRenamedTable(Relation relation) {
+    renamedTables.add(relation);
   }
 
-  boolean isRenamedTable(String alias) {
-    return renamedTables.contains(alias);
+  boolean isRenamedTable(Relation relation) {
+    return renamedTables.contains(relation);
   }
 
   /** Records a use of a column or a whole row. {@code sql} is its quoted name or path. */

@@ -287,17 +287,10 @@ final class FromParser {
     return readAlias("(" + query.render() + ")", new Relation(name, query::listColumns), _ -> true);
   }
 
-  /** In a view, names the columns of a table with column aliases, which DROP COLUMN would shift. */
-  private String pinColumns(String source, Relation relation, Relation aliased) {
-    if (source.endsWith(")")
-        || relation.columns().get().contains(Scope.OPAQUE_COLUMNS)
-        || scope.findCommonTable(relation.name()).isPresent()) {
-      return source;
-    }
-    context.getColumnUsage().addRenamedTable(aliased.name());
-    return context.isInView()
-        ? selectColumns(source, relation.qualifyColumns().columns().get(), aliased)
-        : source;
+  private boolean isTableOrView(String source, Relation relation) {
+    return !source.endsWith(")")
+        && !relation.columns().get().contains(Scope.OPAQUE_COLUMNS)
+        && scope.findCommonTable(relation.name()).isEmpty();
   }
 
   /** {@code needsColumnList} tells whether the SQL must name every column of the relation. */
@@ -316,13 +309,15 @@ final class FromParser {
       columnNames =
           Stream.concat(relation.listEngineNames().stream(), scaleNames.stream()).toList();
     }
+    boolean isRenamedTable = !columnNames.isEmpty() && isTableOrView(source, original);
+    // A view names the columns that it has aliases for, which DROP COLUMN would shift.
     String sql =
-        hasAlias || !columnNames.isEmpty()
-            ? (columnNames.isEmpty() ? source : pinColumns(source, original, relation))
-                + " AS "
-                + Cursor.quoteName(alias)
-                + Cursor.quoteNames(columnNames)
+        isRenamedTable && context.isInView()
+            ? selectColumns(source, original.qualifyColumns().columns().get(), relation)
             : source;
+    if (hasAlias || !columnNames.isEmpty()) {
+      sql += " AS " + Cursor.quoteName(alias) + Cursor.quoteNames(columnNames);
+    }
     if (cursor.isAt("pivot") || cursor.isAt("unpivot")) {
       context.markOpaqueSyntax();
       String pivot = sql + cursor.copyUntil(Set.of("(")) + cursor.copyItem();
@@ -349,6 +344,9 @@ final class FromParser {
               .formatted(markerName, sql, Cursor.quoteName(alias));
     }
     Relation qualified = relation.qualifyColumns(scaleNames, markerName);
+    if (isRenamedTable) {
+      context.getColumnUsage().addRenamedTable(qualified);
+    }
     scope.addRelation(qualified);
     return new Source(sql, qualified.columns());
   }

@@ -113,7 +113,7 @@ final class Scope {
   /** DuckDB has a row of NULL fields where an outer join has found no match. */
   private Expression createRowReference(Relation relation, ColumnUsage usage) {
     // PostgreSQL gives the fields of such a row the stored names.
-    if (usage.isRenamedTable(relation.name())) {
+    if (usage.isRenamedTable(relation)) {
       throw DialectException.createUnsupported(
           "the whole row of a table with column aliases", "rename the columns in a subquery");
     }

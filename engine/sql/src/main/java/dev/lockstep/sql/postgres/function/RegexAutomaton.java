@@ -102,7 +102,8 @@ final class RegexAutomaton {
     return !tokens.contains("|")
         && IntStream.range(1, tokens.size())
             .noneMatch(
-                index -> tokens.get(index - 1).equals(")") && Regex.isQuantifier(tokens.get(index)));
+                index ->
+                    tokens.get(index - 1).equals(")") && Regex.isQuantifier(tokens.get(index)));
   }
 
   /**
