@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -45,12 +46,14 @@ public final class ClientFiles {
   private final ObjectStore store;
   private final Path scratchDirectory;
   private final LoadQueue loadQueue;
+  private final BiFunction<Object, Column, Object> converter;
   private final Runnable checkpoint;
   private final BooleanSupplier hasDeadlinePassed;
 
   /**
-   * Creates the describer for one request.
+   * Creates the describer for one table in one request.
    *
+   * @param converter converts a value that was staged before its column was widened
    * @param checkpoint throws if the request was cancelled
    * @param hasDeadlinePassed once true, only the required columns of a large file are decoded
    */
@@ -58,11 +61,13 @@ public final class ClientFiles {
       ObjectStore store,
       Path scratchDirectory,
       LoadQueue loadQueue,
+      BiFunction<Object, Column, Object> converter,
       Runnable checkpoint,
       BooleanSupplier hasDeadlinePassed) {
     this.store = store;
     this.scratchDirectory = scratchDirectory;
     this.loadQueue = loadQueue;
+    this.converter = converter;
     this.checkpoint = checkpoint;
     this.hasDeadlinePassed = hasDeadlinePassed;
   }
@@ -87,7 +92,8 @@ public final class ClientFiles {
       return describeLargeFile(schema, file, tail, footer, columns);
     }
     StagedColumns content =
-        new StagedColumns(schema, ByteSource.ofRange(tail.getBytes(), 0), _ -> {}, footer, columns);
+        new StagedColumns(
+            schema, converter, ByteSource.ofRange(tail.getBytes(), 0), _ -> {}, footer, columns);
     boolean isDecodable =
         footer.getRowGroups().size() == 1
             && file.rowCount() <= MAX_DECODED_VALUE_COUNT / Math.max(1, columns.size())
@@ -110,7 +116,8 @@ public final class ClientFiles {
     try (DownloadedChunks chunks =
         new DownloadedChunks(store, file.location(), tail, scratchDirectory)) {
       StagedColumns content =
-          new StagedColumns(schema, chunks.getSource(), chunks::downloadChunks, footer, columns);
+          new StagedColumns(
+              schema, converter, chunks.getSource(), chunks::downloadChunks, footer, columns);
       return describeByBounds(file, inspectColumns(content));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot check staged file " + file.location(), e);

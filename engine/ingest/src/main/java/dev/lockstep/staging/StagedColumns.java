@@ -7,8 +7,6 @@ import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
-import dev.lockstep.input.InputOptions;
-import dev.lockstep.input.value.ValueConverter;
 import dev.lockstep.parquet.ByteSource;
 import dev.lockstep.parquet.ChunkLocation;
 import dev.lockstep.parquet.ColumnCopier;
@@ -21,6 +19,7 @@ import dev.lockstep.parquet.UniqueKeys;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -32,6 +31,7 @@ import java.util.stream.Stream;
  */
 record StagedColumns(
     TableSchema schema,
+    BiFunction<Object, Column, Object> converter,
     ByteSource source,
     Consumer<List<ChunkLocation>> downloader,
     ParquetFooter footer,
@@ -77,9 +77,8 @@ record StagedColumns(
       return new ColumnInspector(
           source, footer, fileColumn, column, ColumnCopier.getIdentityConverter(column));
     }
-    ValueConverter converter = new ValueConverter(schema, InputOptions.DEFAULT);
     return new ColumnInspector(
-        source, footer, fileColumn, column, value -> converter.convertValue(value, column));
+        source, footer, fileColumn, column, value -> converter.apply(value, column));
   }
 
   /** Returns whether only the values of {@code column} show that it meets its constraints. */

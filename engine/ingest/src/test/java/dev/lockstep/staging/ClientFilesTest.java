@@ -17,6 +17,8 @@ import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.value.ValueConverter;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.ParquetEncoder;
 import java.io.IOException;
@@ -253,7 +255,13 @@ class ClientFilesTest extends StagingTestBase {
 
   private StagedFile describeFile(TableSchema schema, DataFile file) {
     LoadQueue loadQueue = new MemoryBudget(1L << 30).getLoadQueue();
-    return new ClientFiles(store, directory, loadQueue, () -> {}, hasDeadlinePassed)
+    return new ClientFiles(
+            store,
+            directory,
+            loadQueue,
+            new ValueConverter(schema, InputOptions.DEFAULT)::convertValue,
+            () -> {},
+            hasDeadlinePassed)
         .describeFile(schema, file);
   }
 

@@ -12,6 +12,8 @@ import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.value.ValueConverter;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.staging.ClientFiles;
 import dev.lockstep.staging.LocalParquet;
@@ -126,6 +128,7 @@ final class RowLoader {
             dependencies.store(),
             dependencies.config().scratchDirectory(),
             workspace.getEngine().getMemoryBudget().getLoadQueue(),
+            new ValueConverter(table.schema(), InputOptions.DEFAULT)::convertValue,
             workspace.getCancellation()::checkActive,
             inspectionDeadline::hasPassed);
     try {
