@@ -18,6 +18,7 @@ Nodes commit from cached metadata. [The check for another directory](bug-store-r
 
 Each store process counts its writes in an index row of its own, within the same batch. An unreplicated store reports the process and the count in S3 responses.
 A client sends the latest ones back, and gets 503 if the directory has a lower count for that process. This replaces the id.
+That [missed a node that had been idle since the snapshot](bug-idle-node-stages-into-old-copy.md).
 
 The commits that only the lost disk had stay lost if it never returns. Another vendor's store that is rolled back is noticed only by a new sequencer.
 

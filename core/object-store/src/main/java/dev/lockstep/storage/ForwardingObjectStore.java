@@ -23,6 +23,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public long getServerStartCount() {
+    return delegate.getServerStartCount();
+  }
+
+  @Override
   public void putIfAbsent(String key, byte[] content) {
     delegate.putIfAbsent(key, content);
   }

@@ -95,6 +95,14 @@ public interface ObjectStore extends AutoCloseable {
   }
 
   /**
+   * Returns a count that grows when a response comes from another process of an unreplicated
+   * bundled store, which may serve another data directory. Does no I/O.
+   */
+  default long getServerStartCount() {
+    return 0;
+  }
+
+  /**
    * Checks that all endpoints belong to one store. An endpoint that does not respond now is checked
    * before its first request, and is not used if it fails. Call it before any other method.
    *

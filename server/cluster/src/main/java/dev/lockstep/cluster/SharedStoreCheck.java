@@ -45,7 +45,9 @@ public final class SharedStoreCheck {
   private final String selfAddress;
 
   private volatile BooleanSupplier isSequencer = () -> false;
-  private volatile boolean isProven;
+
+  /** A proof ends when the store restarts, because it can restart on an older copy. */
+  private volatile long provenStartCount = -1;
 
   public SharedStoreCheck(
       ObjectStore store, RpcServer server, RpcClient client, String selfAddress) {
@@ -112,6 +114,8 @@ public final class SharedStoreCheck {
   }
 
   private Result checkPeer(String address) {
+    long startCount = store.getServerStartCount();
+    boolean isProven = startCount == provenStartCount;
     if (isProven || address.equals(selfAddress)) {
       return isProven ? Result.SAME_STORE : Result.UNKNOWN;
     }
@@ -124,7 +128,7 @@ public final class SharedStoreCheck {
             "the sequencer at %s does not see what this node writes to %s, so one of them uses a copy; correct the store endpoint"
                 .formatted(address, store.getLocation()));
       }
-      isProven = true;
+      provenStartCount = startCount;
       return Result.SAME_STORE;
     } catch (PeerUnavailableException e) {
       if (!e.isRejected()) {

@@ -9,11 +9,14 @@ import dev.lockstep.cluster.rpc.RpcSecurity;
 import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.commit.request.SequencerTransport;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +62,37 @@ class SharedStoreCheckTest {
     assertThat(transport.sendRequest(getAddress(server), REQUEST)).isEqualTo(REQUEST);
 
     String sequencer = startPeer(server, store, /* isSequencer= */ true);
+
+    assertThatThrownBy(() -> transport.sendRequest(sequencer, REQUEST))
+        .hasMessageContaining("store endpoint");
+  }
+
+  @Test
+  void repeatsCheckOnlyAfterStoreRestart() {
+    AtomicLong startCount = new AtomicLong();
+    AtomicInteger probeCount = new AtomicInteger();
+    String sequencer = startPeer(startServer(), store, /* isSequencer= */ true);
+    SequencerTransport transport =
+        createTransport(
+            new ForwardingObjectStore(store) {
+              @Override
+              public long getServerStartCount() {
+                return startCount.get();
+              }
+
+              @Override
+              public void putIfAbsent(String key, byte[] content) {
+                probeCount.incrementAndGet();
+                // The second restart is on a copy.
+                (startCount.get() < 2 ? store : copy).putIfAbsent(key, content);
+              }
+            });
+    for (int expectedCount = 1; expectedCount <= 2; expectedCount++) {
+      assertThat(transport.sendRequest(sequencer, REQUEST)).isEqualTo(REQUEST);
+      assertThat(transport.sendRequest(sequencer, REQUEST)).isEqualTo(REQUEST);
+      assertThat(probeCount).hasValue(expectedCount);
+      startCount.incrementAndGet();
+    }
 
     assertThatThrownBy(() -> transport.sendRequest(sequencer, REQUEST))
         .hasMessageContaining("store endpoint");

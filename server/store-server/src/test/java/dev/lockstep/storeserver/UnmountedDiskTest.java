@@ -96,6 +96,22 @@ class UnmountedDiskTest {
     }
   }
 
+  @Test
+  void countsEachServerStartOnce() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1);
+        ObjectStore store = openClient(cluster)) {
+      store.putIfAbsent("first", new byte[1]);
+      store.putIfAbsent("second", new byte[1]);
+      assertThat(store.getServerStartCount()).isEqualTo(1);
+
+      cluster.stopMember(0);
+      cluster.startMember(0);
+      store.putIfAbsent("third", new byte[1]);
+
+      assertThat(store.getServerStartCount()).isEqualTo(2);
+    }
+  }
+
   private static ObjectStore openClient(TestCluster cluster) {
     return S3ObjectStore.open(
         S3Config.forEndpoints(LOCATION, cluster.getUrls(), TestCluster.CREDENTIALS),

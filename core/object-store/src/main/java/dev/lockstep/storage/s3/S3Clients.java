@@ -5,6 +5,7 @@ import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.S3Credentials;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.TrustManager;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -28,16 +29,16 @@ final class S3Clients {
 
   private S3Clients() {}
 
-  static List<S3Client> createClients(S3Config config) {
+  static List<S3Client> createClients(S3Config config, AtomicLong serverStartCount) {
     MemberCountInterceptor interceptor = new MemberCountInterceptor();
     if (config.endpoints().isEmpty()) {
       // Imported files can be in buckets of other regions.
-      return List.of(createBuilder(config, interceptor).crossRegionAccessEnabled(true).build());
+      return List.of(createBuilder(config, interceptor, serverStartCount).crossRegionAccessEnabled(true).build());
     }
     return config.endpoints().stream()
         .map(
             url ->
-                createBuilder(config, interceptor)
+                createBuilder(config, interceptor, serverStartCount)
                     .endpointOverride(url)
                     .forcePathStyle(true)
                     .build())
@@ -45,7 +46,7 @@ final class S3Clients {
   }
 
   private static S3ClientBuilder createBuilder(
-      S3Config config, MemberCountInterceptor interceptor) {
+      S3Config config, MemberCountInterceptor interceptor, AtomicLong serverStartCount) {
     Apache5HttpClient.Builder httpClient =
         Apache5HttpClient.builder()
             .maxConnections(MAX_CONNECTIONS_PER_ENDPOINT)
@@ -74,7 +75,7 @@ final class S3Clients {
                     override
                         .retryStrategy(AwsRetryStrategy.doNotRetry())
                         .addExecutionInterceptor(interceptor)
-                        .addExecutionInterceptor(new WritePositionInterceptor()));
+                        .addExecutionInterceptor(new WritePositionInterceptor(serverStartCount)));
     S3Credentials credentials = config.credentials();
     if (credentials != null) {
       builder.credentialsProvider(

@@ -23,6 +23,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -41,6 +42,7 @@ public final class S3ObjectStore implements ObjectStore {
   private final StoreLocation location;
   private final List<S3Client> clients;
   private final EndpointVerifier endpointVerifier = new EndpointVerifier();
+  private final AtomicLong serverStartCount = new AtomicLong();
   private final RequestRunner runner;
   private final ObjectReader reader;
   private final ObjectWriter writer;
@@ -50,7 +52,7 @@ public final class S3ObjectStore implements ObjectStore {
   private S3ObjectStore(
       S3Config config, Duration retryTimeout, MonotonicClock clock, Predicate<String> isSentTwice) {
     location = config.location();
-    clients = S3Clients.createClients(config);
+    clients = S3Clients.createClients(config, serverStartCount);
     runner = new RequestRunner(clients, endpointVerifier, retryTimeout, clock);
     reader = new ObjectReader(location, runner, clock);
     writer = new ObjectWriter(config, runner, reader, clock, isSentTwice);
@@ -83,6 +85,11 @@ public final class S3ObjectStore implements ObjectStore {
   @Override
   public StoreLocation getLocation() {
     return location;
+  }
+
+  @Override
+  public long getServerStartCount() {
+    return serverStartCount.get();
   }
 
   @Override

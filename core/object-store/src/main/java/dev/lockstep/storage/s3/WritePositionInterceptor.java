@@ -1,6 +1,7 @@
 package dev.lockstep.storage.s3;
 
 import dev.lockstep.common.WritePosition;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
@@ -13,7 +14,12 @@ import software.amazon.awssdk.http.SdkHttpRequest;
  * splitting the objects.
  */
 final class WritePositionInterceptor implements ExecutionInterceptor {
+  private final AtomicLong serverStartCount;
   private volatile @Nullable WritePosition latestPosition;
+
+  WritePositionInterceptor(AtomicLong serverStartCount) {
+    this.serverStartCount = serverStartCount;
+  }
 
   @Override
   public SdkHttpRequest modifyHttpRequest(
@@ -38,6 +44,9 @@ final class WritePositionInterceptor implements ExecutionInterceptor {
   /** Responses arrive in any order. */
   private synchronized void recordPosition(WritePosition position) {
     WritePosition known = latestPosition;
+    if (known == null || !known.processId().equals(position.processId())) {
+      serverStartCount.incrementAndGet();
+    }
     if (known == null || !known.includes(position)) {
       latestPosition = position;
     }
