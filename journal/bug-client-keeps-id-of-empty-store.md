@@ -13,7 +13,7 @@ That client's next upload failed with "the store has restarted on another data d
 
 ## Cause
 
-`StoreIdInterceptor` keeps the first id that it sees, and `LockstepClient` keeps its store client. Unlike a node, a client does not check `warehouse-id` first.
+`WritePositionInterceptor` keeps the position of that directory, and `LockstepClient` keeps its store client. Unlike a node, a client does not check `warehouse-id` first.
 The bug came with the fix of `bug-store-restarts-on-empty-directory.md`, which lost commits.
 
 ## Fix

@@ -16,12 +16,13 @@ A node takes over the catalog entry of its name, which may be that of its previo
 
 ## Fix
 
-A starting node waits while the registered node of its name answers at another address. That cannot detect a paused node, or two that start together,
+A starting node waits while the registered node of its name answers at another address. That cannot detect a paused node, one of the previous release, or two that start together,
 so a node that is missing from the view also registers again once its entry is gone. It never takes the entry back from a running duplicate.
 
 ## Failed attempts
 
-None.
+The first check was a ping, which any node answers. After a kill, a node that advertised another host name pinged itself, and two nodes that had swapped ports pinged each other.
+They waited about 5 s more, until the old catalog session expired. The peer now returns its member entry, which must equal the registered one.
 
 ## Cost
 
@@ -30,4 +31,5 @@ One catalog read at the start, and up to 5 s if the previous process had another
 ## Tests
 
 `DuplicateNameTest.delaysStartUntilTheNodeWithTheSameNameHasStopped` and `MembershipTest.registersAgainOnlyAfterANodeWithItsNameHasLeft` failed without the fix.
+`MembershipTest.refusesANameOnlyWhileItsRegisteredNodeAnswers` failed with the ping.
 With real processes, the first node stays ready, or returns after the duplicate has stopped if it was paused at the duplicate's start.

@@ -18,7 +18,7 @@ Those clients return as soon as a lookup says `committed`, so the node never see
 The outcome tells which client committed: only later ones ask for a comparison, and an implied one has its own fingerprint tag. For a `key#N` without an explicit comparison, `UncheckedReplays`
 refuses the intent of an unmarked Java client. An unmarked Python client gets the state without the version, which makes it send its commit; that replays or fails by its rows. Current clients send a `User-Agent`.
 
-A 0.1.0 client still takes a key for a replay if a later client committed it, or, for Python, if a node of the previous release did, until that outcome expires. That [stays open](bug-old-client-replays-newer-commit.md).
+A 0.1.0 client still takes a key for a replay if a later client committed it, or, for Python, if it was committed while [a node of the previous release ran](bug-implied-fingerprint-in-mixed-cluster.md), until that outcome expires. That [stays open](bug-old-client-replays-newer-commit.md).
 
 ## Failed attempts
 

@@ -33,7 +33,10 @@ final class S3Clients {
     MemberCountInterceptor interceptor = new MemberCountInterceptor();
     if (config.endpoints().isEmpty()) {
       // Imported files can be in buckets of other regions.
-      return List.of(createBuilder(config, interceptor, serverStartCount).crossRegionAccessEnabled(true).build());
+      return List.of(
+          createBuilder(config, interceptor, serverStartCount)
+              .crossRegionAccessEnabled(true)
+              .build());
     }
     return config.endpoints().stream()
         .map(

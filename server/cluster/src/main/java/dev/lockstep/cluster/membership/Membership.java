@@ -1,6 +1,7 @@
 package dev.lockstep.cluster.membership;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.AtomicLongMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -11,6 +12,7 @@ import dev.lockstep.catalog.Revision;
 import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.cluster.proto.DatasetLoadsMessage;
 import dev.lockstep.cluster.proto.LoadReportMessage;
+import dev.lockstep.cluster.proto.MemberMessage;
 import dev.lockstep.cluster.rpc.PeerUnavailableException;
 import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.cluster.rpc.RpcMethod;
@@ -33,6 +35,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +65,8 @@ public final class Membership implements AutoCloseable {
       new RpcMethod<>("ReportLoad", Codec.forMessage(LoadReportMessage.parser()), Codec.EMPTY);
   private static final RpcMethod<Empty, DatasetLoadsMessage> READ_LOADS =
       new RpcMethod<>("ReadLoads", Codec.EMPTY, Codec.forMessage(DatasetLoadsMessage.parser()));
+  private static final RpcMethod<Empty, MemberMessage> READ_MEMBER =
+      new RpcMethod<>("ReadMember", Codec.EMPTY, Codec.forMessage(MemberMessage.parser()));
 
   private final Member self;
   private final Catalog catalog;
@@ -69,6 +74,7 @@ public final class Membership implements AutoCloseable {
   private final MonotonicClock clock;
   private final LoadEstimator loads;
   private final LinkKeeper links;
+  private final Supplier<Boolean> impliedFingerprintSupport;
   private final AtomicLongMap<String> unreportedMicros = AtomicLongMap.create();
   private final AtomicLongMap<String> unreportedRefusals = AtomicLongMap.create();
   private final Set<DatasetJoin> unreportedJoins = ConcurrentHashMap.newKeySet();
@@ -100,6 +106,12 @@ public final class Membership implements AutoCloseable {
     this.clock = clock;
     this.loads = new LoadEstimator(clock);
     this.links = new LinkKeeper(rpcClient::keepConnected);
+    this.impliedFingerprintSupport =
+        Suppliers.memoizeWithExpiration(
+            () ->
+                ViewPublisher.listMembers(catalog).stream()
+                    .allMatch(MemberMessage::getSupportsImpliedFingerprints),
+            REGISTRATION_CHECK_INTERVAL);
     this.lastReportNanos = clock.getNanos();
     this.lastViewCheckNanos = clock.getNanos();
     this.lastRegistrationCheckNanos = clock.getNanos();
@@ -108,6 +120,7 @@ public final class Membership implements AutoCloseable {
             catalog.watch(VIEW_PATH, () -> hasViewChanged.set(true)),
             catalog.watchSession(() -> needsRegistration.set(true)));
     rpcServer.registerMethod(REPORT_LOAD, this::receiveLoadReport);
+    rpcServer.registerMethod(READ_MEMBER, _ -> self.toMessage(isStandby));
     rpcServer.registerMethod(
         READ_LOADS,
         _ -> DatasetLoadsMessage.newBuilder().putAllCoresByDataset(loads.getLoads()).build());
@@ -141,19 +154,31 @@ public final class Membership implements AutoCloseable {
             .read(getMemberPath())
             .map(entry -> Member.fromMessage(ViewPublisher.parseMember(entry)))
             .filter(member -> !member.rpcAddress().equals(self.rpcAddress()));
-    if (holder.isEmpty()) {
-      return;
-    }
-    try {
-      rpcClient.checkReachable(holder.get().rpcAddress(), timeout);
-    } catch (PeerUnavailableException e) {
-      LOG.debug("the registered node with name={} does not answer", self.name(), e);
+    if (holder.isEmpty() || !isRunning(holder.get(), timeout)) {
       return;
     }
     throw new LockstepException(
         ErrorCode.UNAVAILABLE,
         "name=%s belongs to the running node at %s; stop that node, or give this one another name"
             .formatted(self.name(), holder.get().url()));
+  }
+
+  /** The address of a killed node can reach another node, or this one under a new host name. */
+  private boolean isRunning(Member member, Duration timeout) {
+    try {
+      MemberMessage response =
+          rpcClient.call(
+              member.rpcAddress(), READ_MEMBER, Empty.getDefaultInstance(), timeout, timeout);
+      return Member.fromMessage(response).equals(member);
+    } catch (PeerUnavailableException e) {
+      LOG.debug("the registered node with name={} does not answer", member.name(), e);
+      return false;
+    }
+  }
+
+  /** Returns whether every node that was recently registered replays implied fingerprints. */
+  public boolean supportsImpliedFingerprints() {
+    return impliedFingerprintSupport.get();
   }
 
   /** Joins the cluster. Call it once the node can serve other nodes. */
@@ -299,6 +324,7 @@ public final class Membership implements AutoCloseable {
     ByteString value =
         self.toMessage(isStandby).toBuilder()
             .setFormatVersion(FormatVersion.CURRENT)
+            .setSupportsImpliedFingerprints(true)
             .build()
             .toByteString();
     Optional<Entry> entry = catalog.read(path);

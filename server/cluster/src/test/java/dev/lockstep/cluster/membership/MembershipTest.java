@@ -1,6 +1,8 @@
 package dev.lockstep.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.catalog.Operation;
@@ -10,6 +12,7 @@ import dev.lockstep.cluster.rpc.RpcServer;
 import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +26,7 @@ import org.junit.jupiter.api.Test;
 
 class MembershipTest {
   private static final RpcSecurity SECURITY = new RpcSecurity("cluster-secret", null);
+  private static final Duration NAME_CHECK_TIMEOUT = Duration.ofSeconds(60);
 
   private final InMemoryCatalog catalog = new InMemoryCatalog();
   private final AtomicLong nowNanos = new AtomicLong();
@@ -146,6 +150,34 @@ class MembershipTest {
     runTicks(10, Duration.ofSeconds(1));
 
     assertThat(nodes.getFirst().getView().getMembers()).contains(original);
+  }
+
+  @Test
+  void refusesANameOnlyWhileItsRegisteredNodeAnswers() {
+    String address = "127.0.0.1:" + server.getPort();
+    Member holder = createMember("node", address);
+    Membership duplicate = createMembership(createMember("node", "127.0.0.1:1"));
+    createMembership(holder).runTick(false);
+
+    assertThatThrownBy(() -> duplicate.checkNameUnused(NAME_CHECK_TIMEOUT))
+        .hasMessageContaining("belongs to the running node");
+
+    // The holder was killed, and another node has its address.
+    createMembership(createMember("other", address));
+    assertThatNoException().isThrownBy(() -> duplicate.checkNameUnused(NAME_CHECK_TIMEOUT));
+
+    // The holder has restarted on the same port, and advertises another host name.
+    Membership restarted = createMembership(createMember("node", "localhost:" + server.getPort()));
+    assertThatNoException().isThrownBy(() -> restarted.checkNameUnused(NAME_CHECK_TIMEOUT));
+  }
+
+  private static Member createMember(String name, String rpcAddress) {
+    return new Member(name, rpcAddress, URI.create("http://127.0.0.1:1"), Set.of(Duty.QUERY), 1);
+  }
+
+  /** The result replaces the RPC handlers of earlier instances. */
+  private Membership createMembership(Member member) {
+    return new Membership(member, catalog.openSession(), server, client, nowNanos::get);
   }
 
   @Test

@@ -66,6 +66,8 @@ final class CommitApi {
                 exchange.getMemory())) {
       CommitFields fields = readRequest(exchange, parts);
       isUnmarkedRun = isUnmarkedRun && fields.enableOperationComparison();
+      // A node of the previous release would take a marked fingerprint for another request's.
+      boolean marksImplied = isUnmarkedRun && services.membership().supportsImpliedFingerprints();
       CommitRequest request =
           fields
               .toRequest(key, principal, parts, services.snapshots())
@@ -76,7 +78,8 @@ final class CommitApi {
           () -> {
             CommitRequest compared =
                 loads.runLoad(
-                    cancellation::checkActive, () -> fields.addWritesFingerprint(request));
+                    cancellation::checkActive,
+                    () -> fields.addWritesFingerprint(request, marksImplied));
             return services.transactions().commit(compared, connection, cancellation);
           };
       List<String> statements = listStatements(request);

@@ -66,16 +66,16 @@ final class CommitFields {
   }
 
   /** Applies {@code "compare"} or {@code content_digest}. The former reads all uploaded rows. */
-  CommitRequest addWritesFingerprint(CommitRequest request) {
+  CommitRequest addWritesFingerprint(CommitRequest request, boolean marksImplied) {
     if (contentDigest != null) {
       return request.withWritesFingerprint(RequestFingerprints.computeForDigest(contentDigest));
     }
-    if (isComparisonImplied) {
+    if (isComparisonImplied && marksImplied) {
       return request.withWritesFingerprint(
           RequestFingerprints.markImplied(
               RequestFingerprints.computeForWrites(request.operations())));
     }
-    return comparesOnlyOperations
+    return comparesOnlyOperations || isComparisonImplied
         ? request.withWritesFingerprint(RequestFingerprints.computeForWrites(request.operations()))
         : request;
   }
