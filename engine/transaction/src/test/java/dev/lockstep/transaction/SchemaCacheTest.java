@@ -63,4 +63,36 @@ class SchemaCacheTest extends WarehouseTestBase {
     warehouse.assertRefused(
         ErrorCode.CONFLICT, () -> commitThroughNode(base, createUpsert(VEHICLES, "{'id':1}")));
   }
+
+  @Test
+  void refusesAChangedReadOfANameWhoseCachedTableIsWrittenUnderAnotherName() {
+    BaseVersion base = replaceEvents();
+    warehouse.execute("INSERT INTO fleet.events VALUES (7, 1)");
+
+    warehouse.assertRefused(ErrorCode.CONFLICT, () -> readEventsAndAppendToArchive(base));
+  }
+
+  @Test
+  void acceptsAnUnchangedReadOfANameWhoseCachedTableIsWrittenUnderAnotherName() {
+    BaseVersion base = replaceEvents();
+    warehouse.execute("INSERT INTO fleet.archive VALUES (7, 1)");
+
+    readEventsAndAppendToArchive(base);
+
+    assertThat(warehouse.query("SELECT id FROM fleet.archive WHERE id IN (7, 8) ORDER BY id"))
+        .containsExactly("7", "8");
+  }
+
+  private BaseVersion replaceEvents() {
+    return BaseVersion.of(
+        warehouse.execute(
+            "ALTER TABLE fleet.events RENAME TO archive",
+            "CREATE TABLE fleet.events (id BIGINT, distance INT)"));
+  }
+
+  private void readEventsAndAppendToArchive(BaseVersion base) {
+    List<DeclaredRead> reads = List.of(new DeclaredRead.Rows(TableName.parse(EVENTS), "id = 7"));
+    Operation append = createAppend("fleet.archive", "{'id':8}");
+    var _ = node.commit(createRequest(base, reads, DatasetRights.ALL, append));
+  }
 }

@@ -55,6 +55,7 @@ public final class Workspace {
   private final Supplier<Stager> stagerFactory;
   private final boolean hasAssumedTables;
   private final Map<TableName, BoundTable> resolvedTables;
+  private final Map<Long, TableName> namesByTableId = new HashMap<>();
   private final List<Change> changes = new ArrayList<>();
   private final SequencedSet<Long> volatileTableIds = new LinkedHashSet<>();
   private final ReadTracker reads;
@@ -198,7 +199,23 @@ public final class Workspace {
       table = BoundTable.of(found);
       resolvedTables.put(name, table);
     }
+    if (hasAssumedTables) {
+      checkSingleName(name, table);
+    }
     return table;
+  }
+
+  /**
+   * Reads are merged by table id and keep one name, so the sequencer could not see that another
+   * name of that id is stale.
+   */
+  private void checkSingleName(TableName name, BoundTable table) {
+    TableName firstName = namesByTableId.computeIfAbsent(table.id(), _ -> name);
+    if (!firstName.equals(name)) {
+      throw new LockstepException(
+          ErrorCode.INTERNAL,
+          "%s and %s resolve to one table, so an assumed name is stale".formatted(firstName, name));
+    }
   }
 
   private LockstepException createNotFoundError(Snapshot snapshot, TableName name) {
