@@ -37,7 +37,8 @@ A member's status has one more byte, which earlier releases ignore.
 ## Tests
 
 Five cases of `OldHistoryTest` failed without the fix. Three others check that the most advanced of intact histories is kept. The class
-replaces a test that expected a refusal from one disk alone.
+replaces a test that expected a refusal from one disk alone. `replacesAHistoryWithoutTheLogOfOneEpoch` has the damage of that test, and
+failed with the comparison disabled.
 
 On real clusters of `a850cde` and `989b95bc`, a follower's older log was cut before the record of a token's revocation. After the upgrade
 all three members found that history, and the token stayed revoked. Without the cut, none found a difference.

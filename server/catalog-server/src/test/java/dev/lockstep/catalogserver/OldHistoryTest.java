@@ -41,6 +41,19 @@ final class OldHistoryTest extends EnsembleTest {
     assertRecoversTransactions(2);
   }
 
+  /** Member 0 has no log of the second epoch, and is the most advanced in the third. */
+  @Test
+  void replacesAHistoryWithoutTheLogOfOneEpoch() throws Exception {
+    ensemble = new LoopbackEnsemble(directory, 3, null);
+    for (int index = 0; index < 3; index++) {
+      writeDisk(index, FIRST_EPOCH_COUNT, index == 0 ? 0 : 2);
+      writeLog(getHistoryRoot(index), listZxids(3, index == 0 ? 2 : 1));
+      new HistoryFiles(getHistoryRoot(index)).writeEpochs(3, 3);
+    }
+
+    assertRecoversTransactions(2);
+  }
+
   @Test
   void replacesAHistoryThatLostWholeRecordsAlthoughAnotherDiskIsOld() throws Exception {
     ensemble = new LoopbackEnsemble(directory, 5, null);
