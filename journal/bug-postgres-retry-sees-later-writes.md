@@ -13,7 +13,7 @@ Such a query [read the committed version](bug-postgres-retry-reads-uncommitted-v
 
 ## Fix
 The intent and the outcome of a keyed transaction record its `now()`. From its first write on, a retry uses that time, so it writes the same rows and queries its own writes.
-If the outcome has no time, a query of any written table reads the committed version. [Random values](bug-postgres-retry-sees-writes-after-random-value.md) still need that version.
+If the outcome has no time, `now()` [counts as a random value](bug-postgres-retry-of-old-outcome-sees-later-writes.md). [Random values](bug-postgres-retry-sees-writes-after-random-value.md) still need that version.
 
 ## Failed attempts
 None.

@@ -9,6 +9,8 @@
 ## Symptom
 A job inserts a random value, counts the table's rows, and inserts another row. Its first run counts 1. Its retry counts 2, and `COMMIT` succeeds.
 
+`now()` has the same effect if the outcome lacks the first run's time, because a node or a sequencer of an earlier release has handled it.
+
 ## Cause
 Such a query [reads the committed version](bug-postgres-retry-reads-uncommitted-values.md), the only place that has the first run's values. The state between two statements is not stored.
 

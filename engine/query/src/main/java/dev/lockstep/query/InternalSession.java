@@ -76,6 +76,9 @@ public interface InternalSession extends AutoCloseable {
    */
   boolean hasVolatileValue();
 
+  /** Returns whether a {@link #bindSelect} so far depends on {@code now()}. */
+  boolean readsNow();
+
   /** Returns the scans of base tables in every {@link #bindSelect} so far. */
   List<TableScan> getScans();
 

@@ -115,6 +115,9 @@ public final class Transaction implements AutoCloseable {
       dependencies.checkReplayRights(callerKey, version, workspace.getRights());
       throw new AlreadyCommittedException(callerKey, version);
     }
+    if (recorded.findStartTime().isEmpty()) {
+      workspace.markNowVolatile();
+    }
     return Optional.of(recorded);
   }
 
@@ -207,11 +210,10 @@ public final class Transaction implements AutoCloseable {
   /**
    * Returns whether {@code scans} see the same rows in each run of the operations so far.
    *
-   * @param hasOtherInputs whether the runs may differ in {@code now()}, or in the versions of their
-   *     source tables
+   * @param hasSnapshotReads whether the runs may have read other versions of their source tables
    */
-  public boolean isRepeatable(List<TableScan> scans, boolean hasOtherInputs) {
-    return !(hasOtherInputs
+  public boolean isRepeatable(List<TableScan> scans, boolean hasSnapshotReads) {
+    return !(hasSnapshotReads
         ? workspace.readsChangedTable(scans)
         : workspace.readsVolatileRows(scans));
   }

@@ -15,6 +15,7 @@ import java.sql.SQLException;
 import java.sql.Timestamp;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -246,6 +247,30 @@ class RetryTest extends EndpointTestBase {
     assertSqlState("22L01", () -> runWithKey(job));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      INSERT INTO times VALUES (now())                | SELECT ts, pg_backend_pid() > 0 FROM times | DELETE FROM times
+      CREATE TABLE staged AS SELECT now()             | TABLE staged | DROP TABLE times; ALTER TABLE staged RENAME TO times
+      CREATE TABLE pairs AS SELECT 1 AS id, now()     | TABLE pairs  | ALTER TABLE pairs DROP COLUMN id
+      INSERT INTO times VALUES (now()); SAVEPOINT s; INSERT INTO times VALUES (now()); ROLLBACK TO s | TABLE times | DELETE FROM times
+      """)
+  void replaysAQueryOfTheTimeWhateverLaterWritesDo(String writes, String select, String laterWrites)
+      throws Exception {
+    List<List<String>> results = new ArrayList<>();
+
+    assertReplays(
+        client -> {
+          createJob("BEGIN; " + writes).runJob(client);
+          results.add(query(client, select));
+          createJob(laterWrites + "; COMMIT").runJob(client);
+        });
+
+    assertThat(results.getLast()).hasSize(1).isEqualTo(results.getFirst());
+  }
+
   @Test
   void replaysAWriteThatIsComputedAfterAGuardedDivision() throws Exception {
     assertReplays(
@@ -470,8 +495,7 @@ class RetryTest extends EndpointTestBase {
   void replaysTheFingerprintsOfEarlierReleases(boolean coversOnlyWrites, String wrapper)
       throws Exception {
     String sql = "INSERT INTO log VALUES (1)";
-    List<Operation> operations =
-        List.of(new Operation.Sql(sql, List.of(), new Operation.SqlOptions(dataset, true, null)));
+    List<Operation> operations = List.of(createOperation(sql));
     CommitRequest request =
         new CommitRequest(
             dataset, BaseVersion.LATEST, "", operations, List.of(), DatasetRights.ALL, null);
@@ -490,6 +514,59 @@ class RetryTest extends EndpointTestBase {
     assertThat(runWithKey(createJob(wrapper.formatted(sql)))).isEqualTo(Long.toString(version));
     assertSqlState("22023", () -> runWithKey(createJob(wrapper.formatted(sql + ", (2)"))));
     assertThat(query("TABLE log")).containsExactly("1");
+  }
+
+  /** Commits as an earlier release does, whose outcomes have no {@code now()}. */
+  private void commitWithoutStartTime(String... statements) {
+    List<Operation> operations = Stream.of(statements).map(this::createOperation).toList();
+    var _ =
+        endpoint
+            .node()
+            .getServices()
+            .transactions()
+            .commit(
+                new CommitRequest(
+                        dataset, BaseVersion.LATEST, "", operations, List.of(), DatasetRights.ALL, null)
+                    .withWritesFingerprint(RequestFingerprints.computeForWrites(operations)));
+  }
+
+  private Operation createOperation(String sql) {
+    return new Operation.Sql(sql, List.of(), new Operation.SqlOptions(dataset, true, null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"balance - 10", "balance * 9 / 10 / id"})
+  void readsNoLaterWriteIfTheOutcomeHasNoStartTime(String balance) throws Exception {
+    String update = "UPDATE accounts SET balance = " + balance;
+    commitWithoutStartTime(update, "UPDATE accounts SET balance = 85");
+
+    runWithKey(
+        client -> {
+          execute(client, "BEGIN; " + update);
+          assertThat(query(client, "SELECT balance FROM accounts")).containsExactly("90");
+          execute(client, "UPDATE accounts SET balance = 85; COMMIT");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO times VALUES (now())",
+        "INSERT INTO times VALUES (current_timestamp)",
+        "INSERT INTO times SELECT * FROM clock",
+        "CREATE TABLE staged AS SELECT now() AS ts; INSERT INTO times SELECT ts FROM staged"
+      })
+  void readsTheCommittedTimeIfTheOutcomeHasNoStartTime(String writes) throws Exception {
+    execute("CREATE VIEW clock AS SELECT now()");
+    commitWithoutStartTime(writes.split("; ", -1));
+    List<String> committedTimes = query("TABLE times");
+
+    runWithKey(
+        client -> {
+          createJob("BEGIN; " + writes).runJob(client);
+          assertThat(query(client, "TABLE times")).hasSize(1).isEqualTo(committedTimes);
+          execute(client, "COMMIT");
+        });
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.function.Function;
  * @param relationNames the tables and views that it names
  * @param deterministic whether its text and the content of {@code scans} determine its result
  * @param hasVolatileValue whether it can differ between runs with the same rows and {@code now()}
+ * @param readsNow whether it depends on {@code now()}
  * @param hasRandomFilter whether an ON condition calls a random function; the optimizer would move
  *     it to one side of the join
  */
@@ -22,6 +23,7 @@ public record BoundStatement(
     Set<TableName> relationNames,
     boolean deterministic,
     boolean hasVolatileValue,
+    boolean readsNow,
     boolean hasRandomFilter) {
   /** Produces SQL, given the subquery for each scan. */
   @FunctionalInterface

@@ -69,6 +69,7 @@ public final class StatementBinder {
 
     boolean deterministic = true;
     boolean hasVolatileValue;
+    boolean readsNow;
     boolean hasRandomFilter;
     int relationCount;
     long expansionLength;
@@ -134,6 +135,7 @@ public final class StatementBinder {
         findings.names,
         findings.deterministic,
         findings.hasVolatileValue,
+        findings.readsNow,
         findings.hasRandomFilter);
   }
 
@@ -282,6 +284,7 @@ public final class StatementBinder {
     String defaultDataset = arguments.defaultDataset();
     findings.deterministic &= template.deterministic();
     findings.hasVolatileValue |= template.hasVolatileValue();
+    findings.readsNow |= template.readsNow();
     reserveExpansion(template.body().countRepeatedCharacters(arguments), findings);
     findings.hasRandomFilter |= template.hasRandomFilter();
     prefetchTables(template, defaultDataset, context);

@@ -50,6 +50,7 @@ final class Session implements InternalSession {
   private boolean deterministic = true;
   private boolean bypassesLoadQueue;
   private boolean hasVolatileValue;
+  private boolean readsNow;
 
   Session(Components components, QueryContext context, Workload workload) {
     this.components = components;
@@ -96,6 +97,7 @@ final class Session implements InternalSession {
     scans.addAll(statement.listTableScans());
     deterministic &= statement.deterministic();
     hasVolatileValue |= statement.hasVolatileValue();
+    readsNow |= statement.readsNow();
     if (statement.hasRandomFilter()) {
       execution.disableOptimizer();
     }
@@ -126,6 +128,11 @@ final class Session implements InternalSession {
   @Override
   public boolean hasVolatileValue() {
     return hasVolatileValue;
+  }
+
+  @Override
+  public boolean readsNow() {
+    return readsNow;
   }
 
   @Override

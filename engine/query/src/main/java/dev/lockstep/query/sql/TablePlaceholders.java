@@ -157,6 +157,7 @@ final class TablePlaceholders {
         shared.parameterCount(),
         shared.deterministic(),
         shared.hasVolatileValue(),
+        shared.readsNow(),
         shared.hasRandomFilter(),
         shared.hasAliasedSeries(),
         shared.hasSimplifiableCondition(),

@@ -9,6 +9,7 @@ import java.util.Optional;
  *
  * @param deterministic whether equal arguments and table contents give an equal result
  * @param hasVolatileValue whether it can differ between runs with the same rows and {@code now()}
+ * @param readsNow whether it depends on {@code now()}
  * @param hasRandomFilter whether an ON condition calls a random function
  * @param hasAliasedSeries whether the alias of a table function also names its column
  * @param hasSimplifiableCondition whether {@link ConditionSimplifier} may change it
@@ -21,6 +22,7 @@ public record Template(
     int parameterCount,
     boolean deterministic,
     boolean hasVolatileValue,
+    boolean readsNow,
     boolean hasRandomFilter,
     boolean hasAliasedSeries,
     boolean hasSimplifiableCondition,

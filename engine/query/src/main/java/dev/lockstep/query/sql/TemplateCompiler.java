@@ -31,6 +31,7 @@ final class TemplateCompiler {
     ShowStatements.rewrite(execution, query);
     boolean deterministic = !Ast.containsNode(query, Functions::isVolatile);
     boolean hasVolatileValue = Ast.containsNode(query, Functions::hasUnrepeatableValue);
+    boolean readsNow = Ast.containsNode(query, SessionValue::isTransactionTime);
     SessionKeywords keywords = SessionKeywords.find(query);
     preserveColumnNames(query);
     for (ObjectNode node : Ast.listNodes(query)) {
@@ -71,6 +72,7 @@ final class TemplateCompiler {
         parameterCount,
         deterministic,
         hasVolatileValue,
+        readsNow,
         Ast.containsNode(query, RandomFilters::hasRandomJoinCondition),
         Ast.containsNode(query, TemplateCompiler::isAliasedSeries),
         Ast.containsNode(query, ConditionSimplifier::appliesTo),

@@ -64,6 +64,7 @@ public final class Workspace {
   private Cancellation cancellation = new Cancellation();
   private @Nullable Stager stager;
   private Instant now;
+  private boolean isNowVolatile;
 
   /**
    * Creates an empty workspace.
@@ -98,6 +99,15 @@ public final class Workspace {
   /** Replaces {@link #getNow}. Call it before the first write. */
   public void setNow(Instant newNow) {
     now = newNow;
+  }
+
+  /** Records that another run of the same operations had another {@link #getNow}. */
+  public void markNowVolatile() {
+    isNowVolatile = true;
+  }
+
+  boolean isNowVolatile() {
+    return isNowVolatile;
   }
 
   /** Sets the signal that stops the queries of later operations. */

@@ -104,7 +104,7 @@ final class KeyedWrites {
     OptionalLong version =
         earlierCommit == null
                 || transaction.isRepeatable(
-                    scans.get(), hasSnapshotReads || earlierCommit.findStartTime().isEmpty())
+                    scans.get(), hasSnapshotReads)
             ? OptionalLong.empty()
             : OptionalLong.of(getVersion(earlierCommit));
     readsCommittedVersion = version.isPresent();
