@@ -20,6 +20,7 @@ None.
 
 ## Cost
 Like any [such numeric](postgres-numeric.md), it has 64 decimals in a comparison or a result, and expressions with it take a slower path. Not measured.
+That rounding [could make it equal a column's value](bug-postgres-long-numeric-equals-column.md).
 
 ## Tests
 All eight cases of `LongNumericParameterTest` failed without the fix. On a cluster, asyncpg's inserts, updates, comparisons and `executemany` agree with PostgreSQL 15.

@@ -49,6 +49,24 @@ class LongNumericParameterTest extends EndpointTestBase {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1e-71, 0", "1, -1e-71, 1", "-1, 1e-71, 1", "-1, -1e-71, 2", "1, 0e-71, 0"})
+  void comparesDigitsAfterThe64thDecimal(BigDecimal price, BigDecimal offset, int greaterCount)
+      throws SQLException {
+    execute("CREATE TABLE prices (price numeric(10,2)); INSERT INTO prices VALUES (1), (-1)");
+    BigDecimal value = price.add(offset);
+
+    assertThat(query("SELECT price FROM prices WHERE price > ?", value)).hasSize(greaterCount);
+    assertThat(query("SELECT price FROM prices WHERE price = ?", value))
+        .hasSize(offset.signum() == 0 ? 1 : 0);
+  }
+
+  @Test
+  void roundsOnceAfterAComparison() throws SQLException {
+    assertThat(query("SELECT round(greatest(0, ?), 2)", new BigDecimal("0.004" + "9".repeat(80))))
+        .containsExactly("0.00");
+  }
+
   @Test
   void roundsTheElementsOfAnArray() throws SQLException {
     execute("CREATE TABLE prices (price numeric(10,2))");

@@ -24,6 +24,9 @@ final class NumericMath {
   private static final double LOG10_E = Math.log10(Math.E);
   private static final BigDecimal ONE_TENTH = new BigDecimal("0.1");
 
+  /** Divides the key of every DECIMAL (38 decimals), and of every midpoint between two. */
+  private static final BigDecimal DECIMAL_KEY_STEP = BigDecimal.TEN.pow(NumericFunction.KEY_SCALE - 39);
+
   private NumericMath() {}
 
   static BigDecimal parseNumber(String text) {
@@ -77,7 +80,10 @@ final class NumericMath {
       throw new ArithmeticException(
           "22003: a numeric below 1e-40 is not supported; round it, or use double precision");
     }
-    return rounded;
+    // An inexact key must not equal a DECIMAL, or become a tie for a later rounding.
+    return rounded.remainder(DECIMAL_KEY_STEP).signum() == 0
+        ? rounded.add(BigDecimal.valueOf(key.compareTo(rounded)))
+        : rounded;
   }
 
   static BigDecimal round(BigDecimal value, BigDecimal scale, RoundingMode mode) {
