@@ -13,7 +13,7 @@ The readers ignored Arrow's extension types, and loaded their storage.
 
 ## Fix
 A number with an extension type other than `arrow.bool8` is refused, as a duration is. Extension types that store text or bytes still load, and an unnamed index is still ignored.
-The extension type of a dictionary's values now counts too.
+The extension type of a dictionary's values now counts too. This fix also [refused annotated plain numbers](bug-arrow-annotated-number-refused.md).
 
 ## Failed attempts
 None.

@@ -108,6 +108,23 @@ class ArrowExtensionTest {
     assertThat(TestInput.readRows(source, SCHEMA)).containsExactly(List.of(1L));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"google:sqlType:integer", ""})
+  void loadsAnAnnotatedPlainNumber(String extensionName, @TempDir Path directory) throws Exception {
+    Field field = createField("id", extensionName);
+    String recordedSchema =
+        Base64.getEncoder().encodeToString(new Schema(List.of(field)).serializeAsMessage());
+    RowSource parquet =
+        InputFiles.open(
+            TestInput.writeParquet(
+                directory,
+                "SELECT 1::BIGINT AS id",
+                ", KV_METADATA {'ARROW:schema': '%s'}".formatted(recordedSchema)));
+
+    assertThat(TestInput.readRows(openStream(field), SCHEMA)).containsExactly(List.of(1L));
+    assertThat(TestInput.readRows(parquet, SCHEMA)).containsExactly(List.of(1L));
+  }
+
   @Test
   void loadsBool8() throws IOException {
     assertThat(

@@ -526,7 +526,13 @@ class RetryTest extends EndpointTestBase {
             .transactions()
             .commit(
                 new CommitRequest(
-                        dataset, BaseVersion.LATEST, "", operations, List.of(), DatasetRights.ALL, null)
+                        dataset,
+                        BaseVersion.LATEST,
+                        "",
+                        operations,
+                        List.of(),
+                        DatasetRights.ALL,
+                        null)
                     .withWritesFingerprint(RequestFingerprints.computeForWrites(operations)));
   }
 

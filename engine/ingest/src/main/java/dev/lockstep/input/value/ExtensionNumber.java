@@ -9,7 +9,10 @@ import dev.lockstep.parquet.InvalidInputException;
 public record ExtensionNumber(String extensionName, Number storedValue) {
   /** Returns whether the numbers of the type {@code extensionName} are such codes. */
   public static boolean appliesTo(String extensionName) {
-    return !extensionName.equals("arrow.bool8");
+    // BigQuery annotates plain numbers with their SQL type, such as google:sqlType:integer.
+    return !(extensionName.isEmpty()
+        || extensionName.equals("arrow.bool8")
+        || extensionName.startsWith("google:sqlType:"));
   }
 
   public static InvalidInputException createError(String extensionName) {

@@ -25,7 +25,8 @@ final class NumericMath {
   private static final BigDecimal ONE_TENTH = new BigDecimal("0.1");
 
   /** Divides the key of every DECIMAL (38 decimals), and of every midpoint between two. */
-  private static final BigDecimal DECIMAL_KEY_STEP = BigDecimal.TEN.pow(NumericFunction.KEY_SCALE - 39);
+  private static final BigDecimal DECIMAL_KEY_STEP =
+      BigDecimal.TEN.pow(NumericFunction.KEY_SCALE - 39);
 
   private NumericMath() {}
 

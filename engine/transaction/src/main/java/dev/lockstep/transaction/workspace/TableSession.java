@@ -67,7 +67,9 @@ public final class TableSession implements AutoCloseable {
    */
   public String bindSelect(String sql) {
     String relation = session.bindSelect(sql, List.of());
-    if (session.hasVolatileValue() || (session.readsNow() && workspace.isNowVolatile()) || workspace.readsVolatileRows(getScans())) {
+    if (session.hasVolatileValue()
+        || (session.readsNow() && workspace.isNowVolatile())
+        || workspace.readsVolatileRows(getScans())) {
       workspace.markVolatile(table.id());
     }
     getScans().stream()

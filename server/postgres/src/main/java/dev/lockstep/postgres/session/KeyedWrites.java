@@ -102,9 +102,7 @@ final class KeyedWrites {
   OptionalLong findVersionOfVolatileRows(
       Supplier<List<TableScan>> scans, boolean hasSnapshotReads) {
     OptionalLong version =
-        earlierCommit == null
-                || transaction.isRepeatable(
-                    scans.get(), hasSnapshotReads)
+        earlierCommit == null || transaction.isRepeatable(scans.get(), hasSnapshotReads)
             ? OptionalLong.empty()
             : OptionalLong.of(getVersion(earlierCommit));
     readsCommittedVersion = version.isPresent();
