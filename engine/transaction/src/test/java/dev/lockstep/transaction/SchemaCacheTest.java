@@ -50,6 +50,22 @@ class SchemaCacheTest extends WarehouseTestBase {
   }
 
   @Test
+  void comparesWithAnAddedColumnThatIsNamedLikeAKeyword() {
+    warehouse.execute("CREATE TABLE fleet.tasks (id BIGINT, due DATE)");
+    commitThroughNode(BaseVersion.LATEST, createAppend("fleet.tasks", "{'id':1}"));
+    warehouse.execute(
+        "ALTER TABLE fleet.tasks ADD COLUMN \"current_date\" DATE",
+        "INSERT INTO fleet.tasks VALUES (2, '1960-01-02', '1960-01-01')",
+        "INSERT INTO fleet.tasks VALUES (3, '1960-01-02', '1960-01-03')");
+
+    commitThroughNode(
+        BaseVersion.LATEST,
+        new Operation.Delete(TableName.parse("fleet.tasks"), "due < current_date"));
+
+    assertThat(warehouse.query("SELECT id FROM fleet.tasks ORDER BY id")).containsExactly("1", "2");
+  }
+
+  @Test
   void refusesABaseAtWhichTheNameBelongedToAnotherTable() {
     String[] swap = {
       "ALTER TABLE fleet.vehicles RENAME TO swapped",

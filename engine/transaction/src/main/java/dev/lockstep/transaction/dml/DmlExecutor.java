@@ -73,6 +73,11 @@ public final class DmlExecutor {
 
   /** Deletes the rows that match {@code where}, without reading them if it can be stored. */
   public OptionalLong deleteWhere(TableName table, SqlFragment where) {
+    if (where.hasSessionKeyword()) {
+      // A column takes precedence over the keyword, and a cached schema may lack that column.
+      // This call refuses cached tables, so the commit is bound again on its snapshot.
+      var _ = workspace.getQueryContext();
+    }
     return execute(new Delete(new Target(table, null, null), null, where), false);
   }
 

@@ -59,9 +59,12 @@ public record SqlFragment(List<Token> tokens) {
    * Returns false only if the fragment's value depends on nothing but the columns that it names.
    */
   public boolean mayBeVolatile() {
-    return mayHaveSubquery()
-        || hasCall(Functions::isVolatile)
-        || tokens.stream().anyMatch(ConstantFolder::isSessionKeyword);
+    return mayHaveSubquery() || hasCall(Functions::isVolatile) || hasSessionKeyword();
+  }
+
+  /** Returns whether the fragment has a function without parentheses, such as current_date. */
+  public boolean hasSessionKeyword() {
+    return tokens.stream().anyMatch(ConstantFolder::isSessionKeyword);
   }
 
   /** Returns whether the fragment has an unnest or a window function outside its subqueries. */
