@@ -46,7 +46,7 @@ final class OperationExecutor {
       boolean isPreview) {
     this.pendingResults =
         clientAttemptId != null && workspace.hasNumericBase()
-            ? new PendingResults(dependencies.store(), workspace, clientAttemptId, isPreview)
+            ? new PendingResults(dependencies, workspace, clientAttemptId, isPreview)
             : null;
     RandomGenerator random = dependencies.config().scheduler().getRandom();
     this.workspace = workspace;

@@ -1,5 +1,10 @@
 package dev.lockstep.transaction;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.lockstep.format.change.TableRead;
+import java.security.MessageDigest;
+import com.google.protobuf.ByteString;
+import com.google.common.hash.HashFunction;
 import com.google.common.base.Suppliers;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -25,12 +30,14 @@ import java.util.stream.Collectors;
  * the clock, random values or the order of rows. So the first query that sees an operation stores
  * its result under the attempt's prefix, and later queries and the commit reuse it.
  *
- * <p>Each {@link PendingResult} is one pack. Not thread-safe.
+ * <p>Each {@link PendingResult} is one pack. It is signed, because the client can write under that
+ * prefix too. Not thread-safe.
  */
 final class PendingResults {
   private static final String NAME_PREFIX = "pending-";
 
   private final ObjectStore store;
+  private final HashFunction signer;
   private final Workspace workspace;
   private final StagingPrefix prefix;
   private final boolean isPreview;
@@ -42,16 +49,17 @@ final class PendingResults {
   private boolean hasEvaluated;
 
   /** With {@code isPreview}, the workspace must upload each file that it stages. */
-  PendingResults(ObjectStore store, Workspace workspace, String attemptId, boolean isPreview) {
+  PendingResults(Dependencies dependencies, Workspace workspace, String attemptId, boolean isPreview) {
     StagingPrefix attemptPrefix = new StagingPrefix(attemptId);
-    this.store = store;
+    this.store = dependencies.store();
+    this.signer = dependencies.config().resultSigner();
     this.workspace = workspace;
     this.prefix = attemptPrefix;
     this.isPreview = isPreview;
     this.storedKeys =
         Suppliers.memoize(
             () ->
-                store
+                dependencies.store()
                     .streamObjects(attemptPrefix.getPrefix() + NAME_PREFIX)
                     .map(ObjectSummary::key)
                     .collect(Collectors.toSet()));
@@ -76,7 +84,7 @@ final class PendingResults {
     String key = prefix.getPrefix() + NAME_PREFIX + historyHash + StagingPrefix.PACK_SUFFIX;
     // After an evaluation, a stored result would depend on another one of the same operation.
     if (!hasEvaluated && storedKeys.get().contains(key)) {
-      applyResult(PendingResult.fromBytes(DataPack.readChangeSet(key, store.getObject(key))));
+      applyResult(readResult(key));
       return OptionalLong.empty();
     }
     hasEvaluated = true;
@@ -91,9 +99,10 @@ final class PendingResults {
   private void storeResult(String key, int firstChangeIndex) {
     ChangeSet all = workspace.toChangeSet(/* message= */ "");
     List<Change> changes = all.changes().subList(firstChangeIndex, all.changes().size());
-    PendingResult result = new PendingResult(changes, all.readSet(), workspace.getNow());
+    ByteString result = new PendingResult(changes, all.readSet(), workspace.getNow()).toBytes();
+    ByteString signature = ByteString.copyFrom(computeSignature(key, result));
     try {
-      store.putIfAbsent(key, new DataPack(key).finish(result.toBytes()));
+      store.putIfAbsent(key, new DataPack(key).finish(signature.concat(result)));
     } catch (ObjectAlreadyExistsException e) {
       throw new LockstepException(
           ErrorCode.UNAVAILABLE,
@@ -103,7 +112,35 @@ final class PendingResults {
     }
   }
 
+  private PendingResult readResult(String key) {
+    ByteString signed = DataPack.readChangeSet(key, store.getObject(key));
+    int signatureLength = Math.min(signer.bits() / Byte.SIZE, signed.size());
+    ByteString result = signed.substring(signatureLength);
+    if (!MessageDigest.isEqual(
+        signed.substring(0, signatureLength).toByteArray(), computeSignature(key, result))) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "object %s was not stored by a node with the current cluster-secret; abandon attempt=%s and open a new one"
+              .formatted(key, prefix.attemptId()));
+    }
+    return PendingResult.fromBytes(result);
+  }
+
+  /** {@code key} binds {@code result} to its attempt and operations. */
+  private byte[] computeSignature(String key, ByteString result) {
+    return signer
+        .newHasher()
+        .putString(key, UTF_8)
+        .putBytes(result.asReadOnlyByteBuffer())
+        .hash()
+        .asBytes();
+  }
+
+  /** The request that stored {@code result} may have had another token. */
   private void applyResult(PendingResult result) {
+    for (TableRead read : result.readSet().reads()) {
+      workspace.getRights().checkReadable(read.target().name().dataset());
+    }
     for (Change change : result.changes()) {
       checkWritable(change, workspace.getRights());
       workspace.addDefinitionChange(change);
@@ -112,7 +149,6 @@ final class PendingResults {
     workspace.setNow(result.now());
   }
 
-  /** The request that stored the change may have had another token. */
   private static void checkWritable(Change change, DatasetRights rights) {
     List<String> datasets =
         switch (change) {

@@ -1,5 +1,8 @@
 package dev.lockstep.transaction;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashFunction;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import java.nio.file.Path;
@@ -11,18 +14,23 @@ import java.util.List;
  * @param scratchDirectory an existing directory for large files on their way to the store
  * @param importPrefixes the {@code s3://bucket/prefix/} locations that imports may reference. The
  *     node reads them with its own credentials, so none is allowed by default.
+ * @param resultSigner authenticates the results that nodes store where clients can write
  */
 public record TransactionConfig(
-    Path scratchDirectory, List<String> importPrefixes, Scheduler scheduler) {
+    Path scratchDirectory, List<String> importPrefixes, Scheduler scheduler, HashFunction resultSigner) {
   public TransactionConfig {
     importPrefixes = List.copyOf(importPrefixes);
   }
 
-  public static TransactionConfig createDefault(Path scratchDirectory) {
-    return new TransactionConfig(scratchDirectory, List.of(), SystemScheduler.INSTANCE);
+  public static TransactionConfig createDefault(Path scratchDirectory, String clusterSecret) {
+    return new TransactionConfig(scratchDirectory, List.of(), SystemScheduler.INSTANCE, Hashing.hmacSha256(("pending " + clusterSecret).getBytes(UTF_8)));
   }
 
   public TransactionConfig withImportPrefixes(List<String> prefixes) {
-    return new TransactionConfig(scratchDirectory, prefixes, scheduler);
+    return new TransactionConfig(scratchDirectory, prefixes, scheduler, resultSigner);
+  }
+
+  TransactionConfig withScheduler(Scheduler newScheduler) {
+    return new TransactionConfig(scratchDirectory, importPrefixes, newScheduler, resultSigner);
   }
 }

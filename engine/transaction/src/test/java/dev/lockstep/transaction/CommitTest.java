@@ -224,7 +224,7 @@ class CommitTest extends WarehouseTestBase {
   @Test
   void losesNoIncrementOfCounterThatManyNodesUpdate(@TempDir Path directory) {
     TransactionConfig config =
-        new TransactionConfig(directory, List.of(), new BackoffCountingScheduler());
+        TransactionConfig.createDefault(directory, TestWarehouse.CLUSTER_SECRET).withScheduler(new BackoffCountingScheduler());
     List<TransactionManager> nodes =
         Stream.generate(
                 () ->

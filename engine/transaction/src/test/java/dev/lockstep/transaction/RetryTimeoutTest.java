@@ -27,7 +27,7 @@ class RetryTimeoutTest extends WarehouseTestBase {
   void cacheStaleSchema(@TempDir Path directory) {
     manager =
         new TransactionManager(
-            new TransactionConfig(directory, List.of(), scheduler),
+            TransactionConfig.createDefault(directory, TestWarehouse.CLUSTER_SECRET).withScheduler(scheduler),
             warehouse.getCommitService().getCommitter(),
             warehouse.getResolver(),
             warehouse.getEngine(),

@@ -44,6 +44,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 /** One node on an in-memory catalog and store. */
 public final class TestWarehouse implements AutoCloseable {
   public static final String IMPORT_PREFIX = "s3://lake/allowed/";
+  static final String CLUSTER_SECRET = "cluster-secret-for-tests";
   private static final long NODE_CACHE_BYTES = 256 << 20;
 
   private final Path directory;
@@ -84,7 +85,7 @@ public final class TestWarehouse implements AutoCloseable {
   /** Creates the write path of another node, which has its own caches and queues. */
   public TransactionManager createManager(SnapshotResolver nodeResolver, ObjectStore nodeStore) {
     return new TransactionManager(
-        TransactionConfig.createDefault(directory).withImportPrefixes(List.of(IMPORT_PREFIX)),
+        TransactionConfig.createDefault(directory, CLUSTER_SECRET).withImportPrefixes(List.of(IMPORT_PREFIX)),
         commitService.getCommitter(),
         nodeResolver,
         engine,
