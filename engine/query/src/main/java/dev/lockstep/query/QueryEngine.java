@@ -55,6 +55,9 @@ public interface QueryEngine extends AutoCloseable {
   List<TableScan> listScans(
       QueryContext context, String sql, List<? extends @Nullable Object> parameters);
 
+  /** Returns whether the query {@code sql}, or a view in it, depends on {@code now()}. */
+  boolean readsNow(QueryContext context, String sql);
+
   /** Returns the columns of a table or a view. Only a view's first description calls DuckDB. */
   List<ResultColumn> describeRelation(QueryContext context, TableName name);
 

@@ -13,7 +13,6 @@ import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.schema.Identifiers;
-import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.staging.Stager;
@@ -62,22 +61,34 @@ record Dependencies(
     if (rights.writePolicy().test("")) {
       return;
     }
-    List<TableName> changedTables;
-    try (SnapshotLease lease = resolver.openSnapshot(new VersionSelector.Exact(version))) {
-      changedTables = lease.getSnapshot().getRootManifest().commit().changedTables();
-    } catch (LockstepException e) {
-      if (e.getCode() == ErrorCode.VERSION_EXPIRED) {
-        return;
-      }
-      throw e;
-    }
-    if (!changedTables.stream()
-        .map(table -> Identifiers.normalize(table.dataset()))
-        .allMatch(rights.writePolicy())) {
+    if (!listChangedDatasets(version).stream().allMatch(rights.writePolicy())) {
       throw new LockstepException(
           ErrorCode.IDEMPOTENCY_KEY_REUSED,
           "idempotency key '%s' was committed as version %d, to tables that this token may not write; this request applied nothing"
               .formatted(key, version));
+    }
+  }
+
+  /** A commit that changed no table, or has expired, may belong to any dataset. */
+  boolean canReadCommit(long version, DatasetRights rights) {
+    if (rights.readPolicy().canRead("")) {
+      return true;
+    }
+    List<String> datasets = listChangedDatasets(version);
+    return !datasets.isEmpty() && datasets.stream().allMatch(rights.readPolicy()::canRead);
+  }
+
+  /** Returns normalized names, or none if {@code version} has expired. */
+  private List<String> listChangedDatasets(long version) {
+    try (SnapshotLease lease = resolver.openSnapshot(new VersionSelector.Exact(version))) {
+      return lease.getSnapshot().getRootManifest().commit().changedTables().stream()
+          .map(table -> Identifiers.normalize(table.dataset()))
+          .toList();
+    } catch (LockstepException e) {
+      if (e.getCode() == ErrorCode.VERSION_EXPIRED) {
+        return List.of();
+      }
+      throw e;
     }
   }
 }

@@ -1,17 +1,17 @@
 package dev.lockstep.transaction;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.lockstep.format.change.TableRead;
-import java.security.MessageDigest;
-import com.google.protobuf.ByteString;
-import com.google.common.hash.HashFunction;
+
 import com.google.common.base.Suppliers;
 import com.google.common.hash.HashCode;
+import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
@@ -19,6 +19,7 @@ import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import dev.lockstep.transaction.workspace.Workspace;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -49,7 +50,8 @@ final class PendingResults {
   private boolean hasEvaluated;
 
   /** With {@code isPreview}, the workspace must upload each file that it stages. */
-  PendingResults(Dependencies dependencies, Workspace workspace, String attemptId, boolean isPreview) {
+  PendingResults(
+      Dependencies dependencies, Workspace workspace, String attemptId, boolean isPreview) {
     StagingPrefix attemptPrefix = new StagingPrefix(attemptId);
     this.store = dependencies.store();
     this.signer = dependencies.config().resultSigner();
@@ -59,7 +61,8 @@ final class PendingResults {
     this.storedKeys =
         Suppliers.memoize(
             () ->
-                dependencies.store()
+                dependencies
+                    .store()
                     .streamObjects(attemptPrefix.getPrefix() + NAME_PREFIX)
                     .map(ObjectSummary::key)
                     .collect(Collectors.toSet()));

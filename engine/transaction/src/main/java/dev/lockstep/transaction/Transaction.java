@@ -115,10 +115,17 @@ public final class Transaction implements AutoCloseable {
       dependencies.checkReplayRights(callerKey, version, workspace.getRights());
       throw new AlreadyCommittedException(callerKey, version);
     }
-    if (recorded.findStartTime().isEmpty()) {
-      workspace.markNowVolatile();
-    }
     return Optional.of(recorded);
+  }
+
+  /** Returns whether this transaction's rights cover all that {@code version} has changed. */
+  public boolean canReadCommit(long version) {
+    return dependencies.canReadCommit(version, workspace.getRights());
+  }
+
+  /** Records that an earlier run of the same operations had another {@code now()}. */
+  public void markNowVolatile() {
+    workspace.markNowVolatile();
   }
 
   /** Sets the {@code now()} of all later statements. Call it before the first operation. */

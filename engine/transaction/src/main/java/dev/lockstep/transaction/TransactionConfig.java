@@ -1,8 +1,9 @@
 package dev.lockstep.transaction;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.google.common.hash.Hashing;
+
 import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import java.nio.file.Path;
@@ -17,13 +18,20 @@ import java.util.List;
  * @param resultSigner authenticates the results that nodes store where clients can write
  */
 public record TransactionConfig(
-    Path scratchDirectory, List<String> importPrefixes, Scheduler scheduler, HashFunction resultSigner) {
+    Path scratchDirectory,
+    List<String> importPrefixes,
+    Scheduler scheduler,
+    HashFunction resultSigner) {
   public TransactionConfig {
     importPrefixes = List.copyOf(importPrefixes);
   }
 
   public static TransactionConfig createDefault(Path scratchDirectory, String clusterSecret) {
-    return new TransactionConfig(scratchDirectory, List.of(), SystemScheduler.INSTANCE, Hashing.hmacSha256(("pending " + clusterSecret).getBytes(UTF_8)));
+    return new TransactionConfig(
+        scratchDirectory,
+        List.of(),
+        SystemScheduler.INSTANCE,
+        Hashing.hmacSha256(("pending " + clusterSecret).getBytes(UTF_8)));
   }
 
   public TransactionConfig withImportPrefixes(List<String> prefixes) {

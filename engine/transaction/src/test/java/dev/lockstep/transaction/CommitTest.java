@@ -224,7 +224,8 @@ class CommitTest extends WarehouseTestBase {
   @Test
   void losesNoIncrementOfCounterThatManyNodesUpdate(@TempDir Path directory) {
     TransactionConfig config =
-        TransactionConfig.createDefault(directory, TestWarehouse.CLUSTER_SECRET).withScheduler(new BackoffCountingScheduler());
+        TransactionConfig.createDefault(directory, TestWarehouse.CLUSTER_SECRET)
+            .withScheduler(new BackoffCountingScheduler());
     List<TransactionManager> nodes =
         Stream.generate(
                 () ->

@@ -9,10 +9,10 @@ import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ReadSet;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.data.DataPack;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
-import dev.lockstep.format.filter.Filter;
 import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import java.time.Instant;
@@ -106,7 +106,8 @@ class PendingResultsTest extends WarehouseTestBase {
 
   /** The node renews an interactive attempt, in place of a client. */
   private Attempt openAttempt(String key) {
-    return ((OpenResult.Opened) warehouse.getCommitService().getCommitter().openInteractiveAttempt(key))
+    return ((OpenResult.Opened)
+            warehouse.getCommitService().getCommitter().openInteractiveAttempt(key))
         .attempt();
   }
 

@@ -27,7 +27,8 @@ class RetryTimeoutTest extends WarehouseTestBase {
   void cacheStaleSchema(@TempDir Path directory) {
     manager =
         new TransactionManager(
-            TransactionConfig.createDefault(directory, TestWarehouse.CLUSTER_SECRET).withScheduler(scheduler),
+            TransactionConfig.createDefault(directory, TestWarehouse.CLUSTER_SECRET)
+                .withScheduler(scheduler),
             warehouse.getCommitService().getCommitter(),
             warehouse.getResolver(),
             warehouse.getEngine(),

@@ -85,7 +85,8 @@ public final class TestWarehouse implements AutoCloseable {
   /** Creates the write path of another node, which has its own caches and queues. */
   public TransactionManager createManager(SnapshotResolver nodeResolver, ObjectStore nodeStore) {
     return new TransactionManager(
-        TransactionConfig.createDefault(directory, CLUSTER_SECRET).withImportPrefixes(List.of(IMPORT_PREFIX)),
+        TransactionConfig.createDefault(directory, CLUSTER_SECRET)
+            .withImportPrefixes(List.of(IMPORT_PREFIX)),
         commitService.getCommitter(),
         nodeResolver,
         engine,

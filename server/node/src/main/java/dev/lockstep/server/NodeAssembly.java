@@ -175,7 +175,8 @@ final class NodeAssembly {
     Path uploadDirectory = createEmptyDirectory("uploads");
     TransactionManager transactions =
         new TransactionManager(
-            TransactionConfig.createDefault(createEmptyDirectory("staging"), config.network().security().clusterSecret())
+            TransactionConfig.createDefault(
+                    createEmptyDirectory("staging"), config.network().security().clusterSecret())
                 .withImportPrefixes(config.importPrefixes()),
             commits.getCommitter(),
             resolver,

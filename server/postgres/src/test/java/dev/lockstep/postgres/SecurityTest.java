@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -135,6 +136,24 @@ class SecurityTest extends EndpointTestBase {
   void validatesCatalogQueriesLikeAnyOther(String source) {
     assertThatThrownBy(() -> query(limited, "SELECT * FROM pg_class, " + source))
         .hasMessageFindingMatch("not allowed|not of the form|does not exist");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "INSERT INTO t VALUES (1), true",
+    "CREATE TABLE secret.keyed AS SELECT 1 AS id, false",
+    "DROP TABLE IF EXISTS secret.missing, false"
+  })
+  void getsTheTimeOfAKeyOnlyIfItCanReadThatCommit(String write, boolean isReadable)
+      throws SQLException {
+    String begin = "BEGIN; SET LOCAL lockstep.idempotency_key = '%s'; ".formatted(dataset);
+    execute(begin + write);
+    String time = query("SELECT now()").getFirst();
+    execute("COMMIT");
+
+    execute(limited, begin + "INSERT INTO t VALUES (1)");
+
+    assertThat(query(limited, "SELECT now()").contains(time)).isEqualTo(isReadable);
   }
 
   @Test

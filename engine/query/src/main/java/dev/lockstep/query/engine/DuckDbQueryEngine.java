@@ -47,6 +47,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -221,19 +222,36 @@ public final class DuckDbQueryEngine implements QueryEngine {
   @Override
   public List<TableScan> listScans(
       QueryContext context, String sql, List<? extends @Nullable Object> parameters) {
+    return inspectQuery(
+        context,
+        sql,
+        parameters,
+        statement ->
+            statement.listTableScans().stream()
+                .map(
+                    scan ->
+                        statement.deterministic()
+                            ? scan
+                            : new TableScan(scan.name(), scan.table(), Filter.all()))
+                .toList());
+  }
+
+  @Override
+  public boolean readsNow(QueryContext context, String sql) {
+    return inspectQuery(context, sql, List.of(), BoundStatement::readsNow);
+  }
+
+  private <T> T inspectQuery(
+      QueryContext context,
+      String sql,
+      List<? extends @Nullable Object> parameters,
+      Function<BoundStatement, T> inspection) {
     try (Execution execution = components.openExecution(context)) {
       StatementBinder binder = components.compiler().createBinder(execution, context);
-      BoundStatement statement =
+      return inspection.apply(
           binder.bind(
               binder.parse(Explain.parse(sql).map(Explain::statement).orElse(sql)),
-              SqlLiterals.renderAll(parameters));
-      return statement.listTableScans().stream()
-          .map(
-              scan ->
-                  statement.deterministic()
-                      ? scan
-                      : new TableScan(scan.name(), scan.table(), Filter.all()))
-          .toList();
+              SqlLiterals.renderAll(parameters)));
     }
   }
 

@@ -88,11 +88,25 @@ final class KeyedWrites {
     return executesWrites;
   }
 
-  /** Returns the {@code now()} of the first run, if this replay reads a version before it. */
-  Optional<Instant> findReplayedStartTime() {
-    return earlierCommit != null && transaction.getBaseVersion() < getVersion(earlierCommit)
-        ? earlierCommit.findStartTime()
-        : Optional.empty();
+  /**
+   * Returns the {@code now()} for the rest of the transaction. A replay that executes its writes
+   * gets that of the first run, if its token can read that commit.
+   *
+   * @param hasReadStartTime whether a query may have returned {@code startTime}, which must then
+   *     stay
+   */
+  Instant chooseStartTime(Instant startTime, boolean hasReadStartTime) {
+    if (earlierCommit == null || !executesWrites) {
+      return startTime;
+    }
+    Optional<Instant> recorded = earlierCommit.findStartTime();
+    if (recorded.isPresent()
+        && !hasReadStartTime
+        && transaction.canReadCommit(getVersion(earlierCommit))) {
+      return recorded.get();
+    }
+    transaction.markNowVolatile();
+    return startTime;
   }
 
   /**

@@ -303,7 +303,11 @@ final class QueryRunner {
             .registerQuery(
                 createCaller(context.cancellation()), sql, settings.getStatementTimeout());
     try {
-      QueryResult result = session.query(session.bindSelect(translation.sql(), List.of()));
+      String boundSql = session.bindSelect(translation.sql(), List.of());
+      if (session.readsNow()) {
+        block.markStartTimeRead();
+      }
+      QueryResult result = session.query(boundSql);
       scanRecorder.accept(result);
       return new Rows(
               Lists.transform(result.getColumns(), CatalogQuery::restoreColumn),

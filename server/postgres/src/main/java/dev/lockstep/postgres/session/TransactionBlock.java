@@ -78,6 +78,7 @@ final class TransactionBlock {
   private @Nullable KeyedWrites keyedWrites;
   private boolean hasWritten;
   private boolean hasQueried;
+  private boolean hasReadStartTime;
 
   /** Whether ROLLBACK TO has undone the key of the first write, and with it all writes. */
   private boolean hasUndoneKey;
@@ -272,6 +273,7 @@ final class TransactionBlock {
     for (RoutedRead read : routedReads) {
       QueryContext context = current.getQueryContext().withDefaultDataset(read.defaultDataset());
       current.recordScans(services.engine().listScans(context, read.sql(), List.of()));
+      hasReadStartTime = hasReadStartTime || services.engine().readsNow(context, read.sql());
     }
     clearRoutedReads();
   }
@@ -284,6 +286,11 @@ final class TransactionBlock {
   /** Records that the client gets a result, from which it may compute its writes. */
   void markQueried() {
     hasQueried = true;
+  }
+
+  /** Records that a query which {@link #recordRead} does not cover has used {@code now()}. */
+  void markStartTimeRead() {
+    hasReadStartTime |= state != State.IDLE;
   }
 
   /**
@@ -333,11 +340,12 @@ final class TransactionBlock {
       bindRoutedReads();
       services.resolver().pinHistory(current.getBaseVersion());
       version.holdHistory(current.getBaseVersion());
-      keyedWrites = key.map(name -> new KeyedWrites(name, current, settings)).orElse(null);
-      if (keyedWrites != null) {
-        startTime = keyedWrites.findReplayedStartTime().orElse(requireNonNull(startTime));
+      KeyedWrites keyed = key.map(name -> new KeyedWrites(name, current, settings)).orElse(null);
+      if (keyed != null) {
+        startTime = keyed.chooseStartTime(requireNonNull(startTime), hasReadStartTime);
         current.setNow(startTime);
       }
+      keyedWrites = keyed;
       // A savepoint lets the client write again after any failure above, which must then repeat it.
       hasWritten = true;
     }
@@ -513,6 +521,7 @@ final class TransactionBlock {
     keyedWrites = null;
     hasWritten = false;
     hasQueried = false;
+    hasReadStartTime = false;
     hasUndoneKey = false;
     clearRoutedReads();
     settings.endTransaction(isCommitted);
