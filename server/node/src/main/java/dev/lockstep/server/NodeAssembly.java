@@ -175,13 +175,7 @@ final class NodeAssembly {
     Path uploadDirectory = createEmptyDirectory("uploads");
     TransactionManager transactions =
         new TransactionManager(
-            TransactionConfig.createDefault(
-                    createEmptyDirectory("staging"), config.network().security().clusterSecret())
-                .withImportPrefixes(config.importPrefixes()),
-            commits.getCommitter(),
-            resolver,
-            engine,
-            store);
+            createTransactionConfig(), commits.getCommitter(), resolver, engine, store);
     if (config.duties().contains(Duty.INGEST)) {
       transactions.loadSchemas();
     }
@@ -358,6 +352,12 @@ final class NodeAssembly {
     } catch (PeerUnavailableException e) {
       LOG.warn("this node cannot reach itself; check advertised-host and TLS: {}", e.getMessage());
     }
+  }
+
+  private TransactionConfig createTransactionConfig() throws IOException {
+    return TransactionConfig.createDefault(
+            createEmptyDirectory("staging"), config.network().security().clusterSecret())
+        .withImportPrefixes(config.importPrefixes());
   }
 
   private Path createEmptyDirectory(String name) throws IOException {
