@@ -23,5 +23,5 @@ None.
 The queries before a transaction's first write are bound once more, and the retry of a limited token reads the commit's root. Not measured.
 
 ## Tests
-`SecurityTest.getsTheTimeOfAKeyOnlyIfItCanReadThatCommit` (two of three cases) and `RetryTest.keepsTheTimeThatItHasReadOnAFixedVersion` failed without the fix.
-`readsNoLaterWriteAfterAQueryWithoutTheTimeOnAFixedVersion` guards a retry whose first query does not use the clock.
+`SecurityTest.getsTheTimeOfAKeyOnlyIfItCanReadThatCommit` (two of three cases) and `FixedVersionRetryTest.keepsTheTimeThatItHasRead` failed without the fix.
+`readsNoLaterWriteAfterAQueryWithoutTheTime` guards a retry whose first query does not use the clock.

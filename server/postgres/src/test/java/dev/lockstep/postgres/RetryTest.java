@@ -206,43 +206,6 @@ class RetryTest extends EndpointTestBase {
     assertThat(results.getLast()).hasSize(1).isEqualTo(results.getFirst());
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"SELECT now()", "TABLE clock", "SELECT now() FROM pg_class LIMIT 1"})
-  void keepsTheTimeThatItHasReadOnAFixedVersion(String timeQuery) throws Exception {
-    execute("CREATE VIEW clock AS SELECT now()");
-    String begin =
-        "BEGIN; SET LOCAL lockstep.version = " + query("SELECT lockstep_version()").getFirst();
-    List<List<String>> writtenTimes = new ArrayList<>();
-
-    assertReplays(
-        client -> {
-          execute(client, begin);
-          List<String> time = query(client, timeQuery);
-          execute(client, "INSERT INTO times VALUES (now())");
-          assertThat(query(client, timeQuery)).isEqualTo(time);
-          writtenTimes.add(query(client, "TABLE times"));
-          execute(client, "COMMIT");
-        });
-
-    assertThat(writtenTimes).containsOnly(query("TABLE times"));
-  }
-
-  @Test
-  void readsNoLaterWriteAfterAQueryWithoutTheTimeOnAFixedVersion() throws Exception {
-    String begin =
-        "BEGIN; SET LOCAL lockstep.version = " + query("SELECT lockstep_version()").getFirst();
-    List<List<String>> results = new ArrayList<>();
-
-    assertReplays(
-        client -> {
-          createJob(begin + "; TABLE log; INSERT INTO times VALUES (now())").runJob(client);
-          results.add(query(client, "SELECT ts, now() FROM times"));
-          execute(client, "UPDATE times SET ts = NULL; COMMIT");
-        });
-
-    assertThat(results.getLast()).hasSize(1).isEqualTo(results.getFirst());
-  }
-
   @Test
   void readsTheCommittedValueOfAWriteFromASnapshotRead() throws Exception {
     List<String> counts = new ArrayList<>();
