@@ -12,7 +12,7 @@ The CSV output of `lockstep sql` for a table with the column `" a"` did not load
 `CsvHeader` trimmed every name, and took leading spaces for padding of the whole file.
 
 ## Fix
-A name that matches a column with its spaces keeps them, and is no sign of padding.
+A name that matches a column with its spaces keeps them, and is no sign of padding. That first [kept the padding of other columns](bug-csv-padding-kept-beside-spaced-name.md).
 
 ## Failed attempts
 None.

@@ -7,18 +7,20 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Column names that start or end with a space. */
 class CsvColumnNameTest {
-  private static List<List<Object>> readRows(String csv, String firstName, String secondName) {
+  private static List<List<Object>> readRows(String csv, String... names) {
     TableSchema schema =
         TableSchema.create(
-            List.of(
-                new Column(1, firstName, TestInput.parseType("VARCHAR"), true),
-                new Column(2, secondName, TestInput.parseType("VARCHAR"), true)),
+            IntStream.range(0, names.length)
+                .mapToObj(i -> new Column(i + 1, names[i], TestInput.parseType("VARCHAR"), true))
+                .toList(),
             List.of(),
             List.of());
     return TestInput.readRows(
@@ -33,6 +35,19 @@ class CsvColumnNameTest {
 
     assertThat(readRows(csv, firstName, secondName))
         .containsExactly(List.of(" x ", " y "), Arrays.asList(null, null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a/ b/c", "a/b/ c"})
+  void trimsAPaddedFileIfOnlySomeNamesHaveSpaces(String columnNames) {
+    assertThat(readRows("a, b, c\nx, y, z\n", columnNames.split("/")))
+        .containsExactly(List.of("x", "y", "z"));
+  }
+
+  @Test
+  void prefersTheTrimmedNameInAPaddedFile() {
+    assertThat(readRows("a, b, c\nx, y, z\n", "a", "b", " b", "c"))
+        .containsExactly(Arrays.asList("x", "y", null, "z"));
   }
 
   @Test

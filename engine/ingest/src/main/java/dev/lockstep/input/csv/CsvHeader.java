@@ -101,11 +101,10 @@ record CsvHeader(
       @Nullable String[] fields,
       ColumnMatcher matcher) {
     List<String> texts = Arrays.stream(fields).map(field -> field == null ? "" : field).toList();
+    // Leading spaces are padding unless each of them belongs to a column's name.
     boolean isPadded =
-        texts.size() > 1
-            && texts.stream()
-                .skip(1)
-                .allMatch(text -> text.startsWith(" ") && !matcher.hasColumn(text));
+        texts.stream().skip(1).allMatch(text -> text.startsWith(" "))
+            && !texts.stream().skip(1).allMatch(matcher::hasColumn);
     // A quote after a space is not recognized until the dialect is known to be padded.
     CharMatcher padding =
         CharMatcher.whitespace().or(isPadded ? CharMatcher.is('"') : CharMatcher.none());
@@ -115,7 +114,13 @@ record CsvHeader(
         recordIndex,
         lineNumber,
         texts.stream()
-            .map(text -> matcher.hasColumn(text) ? text : padding.trimFrom(text))
+            .map(
+                text -> {
+                  String name = padding.trimFrom(text);
+                  boolean keepsSpaces =
+                      matcher.hasColumn(text) && !(isPadded && matcher.hasColumn(name));
+                  return keepsSpaces ? text : name;
+                })
             .toList());
   }
 
