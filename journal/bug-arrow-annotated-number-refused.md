@@ -19,7 +19,7 @@ An empty name, and one that starts with `google:sqlType:`, leave a number plain.
 None.
 
 ## Cost
-None. Other annotations of plain numbers, such as `arrow.opaque`, are still refused.
+None. [`arrow.opaque`](bug-arrow-opaque-number-refused.md) was added later.
 
 ## Tests
 Both cases of `ArrowExtensionTest.loadsAnAnnotatedPlainNumber` failed without the fix.

@@ -109,7 +109,7 @@ class ArrowExtensionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"google:sqlType:integer", ""})
+  @ValueSource(strings = {"google:sqlType:integer", "arrow.opaque", ""})
   void loadsAnAnnotatedPlainNumber(String extensionName, @TempDir Path directory) throws Exception {
     Field field = createField("id", extensionName);
     String recordedSchema =
