@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of the store's identity
-- Known issue: If a Java client's first upload reaches a bundled store of one member that runs on an empty directory, its uploads get `UNAVAILABLE` after the right directory returns, until the client is created again.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ The bug came with the fix of `bug-store-restarts-on-empty-directory.md`, which l
 
 ## Fix
 
-A node would have to send its store's id with each intent, and the client would have to use that one. A client that merely forgot a refused id would upload
-to the empty directory, and its commit would then be refused for a missing file, which is not retryable.
+A client sends the position only after a commit has shown that nodes find its uploads, and the store has not restarted since that upload.
+Until then it accepts any directory, as a new client or a `StagingHandle` does. No commit depends on the client's check, because the node reads each staged file.
 
 ## Failed attempts
 
@@ -27,8 +26,8 @@ None.
 
 ## Cost
 
-None.
+Before a client's first commit of rows, an upload to the wrong directory is not refused. If the right one returns during that commit's retries, the commit fails for a missing file and applies nothing.
 
 ## Tests
 
-`UnmountedStoreTest.commitsAfterVolumeReturns` is aborted while the bug shows.
+`UnmountedStoreTest.commitsAfterVolumeReturns` failed without the fix, on real processes. `refusesUploadOfClientThatHasCommitted` checks that the protection remains.

@@ -100,10 +100,17 @@ public final class LockstepClient implements AutoCloseable {
             attempt,
             baseVersion.orElse(attempt.getBaseVersion()),
             address,
-            () -> stores.computeIfAbsent(address, storeFactory),
+            () -> stores.computeIfAbsent(address, this::openStore),
             random);
       }
     };
+  }
+
+  /** The first response may come from a wrong data directory, so only a commit pins one. */
+  private ObjectStore openStore(StoreAddress address) {
+    ObjectStore store = storeFactory.apply(address);
+    store.setDataDirectoryPinned(false);
+    return store;
   }
 
   /**

@@ -58,6 +58,10 @@ public final class Transaction implements BeginResult, AutoCloseable {
   /** Holds the small files of all tables that are not uploaded yet, so that they share one PUT. */
   private @Nullable Stager stager;
 
+  /** The store's {@link ObjectStore#getServerStartCount} after the last upload. */
+  private long uploadServerStartCount;
+
+  private boolean hasStagedRows;
   private boolean hasRead;
   private boolean allowsEmptyWrites;
   private boolean finished;
@@ -206,6 +210,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
     try {
       JsonNode response =
           transport.sendRequest(new Request("POST", "/v1/commits", attempt.getKey(), request));
+      pinDataDirectory();
       return new Committed(
           response.required("version").asLong(), response.required("replayed").asBoolean());
     } catch (LockstepException e) {
@@ -260,7 +265,18 @@ public final class Transaction implements BeginResult, AutoCloseable {
     if (stager == null) {
       stager = StagingHandle.createStager(store.get(), attempt.getId(), random);
     }
-    return handle.addRows(rows, stager);
+    StagedRows staged = handle.addRows(rows, stager);
+    hasStagedRows |= staged.getRowCount() > 0;
+    return staged;
+  }
+
+  /**
+   * The node has found the uploaded files, so the store process that took them is the right one.
+   */
+  private void pinDataDirectory() {
+    if (hasStagedRows && store.get().getServerStartCount() == uploadServerStartCount) {
+      store.get().setDataDirectoryPinned(true);
+    }
   }
 
   private void uploadPack() {
@@ -270,6 +286,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
     try {
       stager.finish(ByteString.EMPTY);
       stager = null;
+      uploadServerStartCount = store.get().getServerStartCount();
     } catch (RuntimeException e) {
       // The operations refer to files that may not exist, so they must never be committed.
       close();

@@ -28,6 +28,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public void setDataDirectoryPinned(boolean isPinned) {
+    delegate.setDataDirectoryPinned(isPinned);
+  }
+
+  @Override
   public void putIfAbsent(String key, byte[] content) {
     delegate.putIfAbsent(key, content);
   }

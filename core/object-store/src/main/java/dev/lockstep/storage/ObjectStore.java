@@ -103,6 +103,12 @@ public interface ObjectStore extends AutoCloseable {
   }
 
   /**
+   * Sets whether an unreplicated bundled store refuses requests if its data directory lacks the
+   * writes that it last reported to this instance. It does so by default. Does no I/O.
+   */
+  default void setDataDirectoryPinned(boolean isPinned) {}
+
+  /**
    * Checks that all endpoints belong to one store. An endpoint that does not respond now is checked
    * before its first request, and is not used if it fails. Call it before any other method.
    *

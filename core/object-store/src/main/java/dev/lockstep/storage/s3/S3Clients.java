@@ -5,7 +5,7 @@ import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.S3Credentials;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import javax.net.ssl.TrustManager;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -29,19 +29,20 @@ final class S3Clients {
 
   private S3Clients() {}
 
-  static List<S3Client> createClients(S3Config config, AtomicLong serverStartCount) {
+  static List<S3Client> createClients(
+      S3Config config, Supplier<WritePositionInterceptor> positionInterceptors) {
     MemberCountInterceptor interceptor = new MemberCountInterceptor();
     if (config.endpoints().isEmpty()) {
       // Imported files can be in buckets of other regions.
       return List.of(
-          createBuilder(config, interceptor, serverStartCount)
+          createBuilder(config, interceptor, positionInterceptors.get())
               .crossRegionAccessEnabled(true)
               .build());
     }
     return config.endpoints().stream()
         .map(
             url ->
-                createBuilder(config, interceptor, serverStartCount)
+                createBuilder(config, interceptor, positionInterceptors.get())
                     .endpointOverride(url)
                     .forcePathStyle(true)
                     .build())
@@ -49,7 +50,9 @@ final class S3Clients {
   }
 
   private static S3ClientBuilder createBuilder(
-      S3Config config, MemberCountInterceptor interceptor, AtomicLong serverStartCount) {
+      S3Config config,
+      MemberCountInterceptor interceptor,
+      WritePositionInterceptor positionInterceptor) {
     Apache5HttpClient.Builder httpClient =
         Apache5HttpClient.builder()
             .maxConnections(MAX_CONNECTIONS_PER_ENDPOINT)
@@ -78,7 +81,7 @@ final class S3Clients {
                     override
                         .retryStrategy(AwsRetryStrategy.doNotRetry())
                         .addExecutionInterceptor(interceptor)
-                        .addExecutionInterceptor(new WritePositionInterceptor(serverStartCount)));
+                        .addExecutionInterceptor(positionInterceptor));
     S3Credentials credentials = config.credentials();
     if (credentials != null) {
       builder.credentialsProvider(

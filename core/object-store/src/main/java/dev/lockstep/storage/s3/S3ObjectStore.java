@@ -23,6 +23,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ public final class S3ObjectStore implements ObjectStore {
   private final List<S3Client> clients;
   private final EndpointVerifier endpointVerifier = new EndpointVerifier();
   private final AtomicLong serverStartCount = new AtomicLong();
+  private final AtomicBoolean isDataDirectoryPinned = new AtomicBoolean(true);
   private final RequestRunner runner;
   private final ObjectReader reader;
   private final ObjectWriter writer;
@@ -52,7 +54,9 @@ public final class S3ObjectStore implements ObjectStore {
   private S3ObjectStore(
       S3Config config, Duration retryTimeout, MonotonicClock clock, Predicate<String> isSentTwice) {
     location = config.location();
-    clients = S3Clients.createClients(config, serverStartCount);
+    clients =
+        S3Clients.createClients(
+            config, () -> new WritePositionInterceptor(serverStartCount, isDataDirectoryPinned));
     runner = new RequestRunner(clients, endpointVerifier, retryTimeout, clock);
     reader = new ObjectReader(location, runner, clock);
     writer = new ObjectWriter(config, runner, reader, clock, isSentTwice);
@@ -90,6 +94,11 @@ public final class S3ObjectStore implements ObjectStore {
   @Override
   public long getServerStartCount() {
     return serverStartCount.get();
+  }
+
+  @Override
+  public void setDataDirectoryPinned(boolean isPinned) {
+    isDataDirectoryPinned.set(isPinned);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.lockstep.storage.s3;
 
 import dev.lockstep.common.WritePosition;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.interceptor.Context;
@@ -15,9 +16,12 @@ import software.amazon.awssdk.http.SdkHttpRequest;
  */
 final class WritePositionInterceptor implements ExecutionInterceptor {
   private final AtomicLong serverStartCount;
+  private final AtomicBoolean isEnabled;
   private volatile @Nullable WritePosition latestPosition;
 
-  WritePositionInterceptor(AtomicLong serverStartCount) {
+  /** Positions are always recorded, but sent only while {@code isEnabled} is true. */
+  WritePositionInterceptor(AtomicLong serverStartCount, AtomicBoolean isEnabled) {
+    this.isEnabled = isEnabled;
     this.serverStartCount = serverStartCount;
   }
 
@@ -25,7 +29,7 @@ final class WritePositionInterceptor implements ExecutionInterceptor {
   public SdkHttpRequest modifyHttpRequest(
       Context.ModifyHttpRequest context, ExecutionAttributes attributes) {
     WritePosition position = latestPosition;
-    return position == null
+    return position == null || !isEnabled.get()
         ? context.httpRequest()
         : context
             .httpRequest()
