@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,6 +113,51 @@ final class ProcessFailureTest {
         () ->
             query(
                 "WITH t AS MATERIALIZED (SELECT hash(range) h FROM range(100000000)) SELECT max(h) FROM t WHERE h > (SELECT min(h) FROM t)"));
+  }
+
+  /** Only a neighbor, which may hold a part of the spill space, justifies a second run. */
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 2"})
+  void refusesAStatementBeyondTheSpillLimitAfterTheFewestRuns(
+      boolean hasNeighbor, int expectedRunCount) {
+    database.close();
+    database = new Database(directory, 1, 8 << 20);
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    CompletableFuture<Object> neighbor = startPausedQuery(openExecution("page"), "", resumption);
+    if (!hasNeighbor) {
+      resumption.complete(null);
+      neighbor.join();
+    }
+    Execution execution = openExecution("spill");
+    AtomicInteger runCount = new AtomicInteger();
+    String sql =
+        "WITH t AS MATERIALIZED (SELECT hash(range + (SELECT n FROM %s)) h FROM range(100000000)) SELECT max(h) FROM t WHERE h > (SELECT min(h) FROM t)"
+            .formatted(registerSource(execution, runCount::incrementAndGet));
+
+    try {
+      assertFails(ErrorCode.LIMIT_EXCEEDED, "spill limit", () -> execution.startQuery(sql));
+    } finally {
+      resumption.complete(null);
+    }
+
+    assertThat(runCount).hasValue(expectedRunCount);
+    assertThat(neighbor.join()).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsAnErrorBeforeTheFirstRowAfterOneRun(boolean isArrow) {
+    Execution execution = openExecution("cast");
+    AtomicInteger runCount = new AtomicInteger();
+    String sql =
+        "SELECT ('é' || n)::INT FROM " + registerSource(execution, runCount::incrementAndGet);
+
+    assertFails(
+        ErrorCode.INVALID_SQL,
+        "Could not convert string 'é7'",
+        isArrow ? () -> execution.startArrowQuery(sql) : () -> execution.startQuery(sql));
+
+    assertThat(runCount).hasValue(1);
   }
 
   /** The values are spilled in plain blocks, in compressed blocks and in files of their own. */

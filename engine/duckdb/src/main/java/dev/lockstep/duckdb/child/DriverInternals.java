@@ -10,22 +10,23 @@ import org.duckdb.DuckDBConnection;
 /** Access to private members of the JDBC driver. */
 final class DriverInternals {
   private static final Field CONNECTION_HANDLE = getField(DuckDBConnection.class, "connRef");
-  private static final Method INTERRUPT =
-      getMethod(
-          requireNonNull(
-              Class.forName(DuckDBConnection.class.getModule(), "org.duckdb.DuckDBNative")),
-          "duckdb_jdbc_interrupt",
-          ByteBuffer.class);
+  private static final Class<?> NATIVE_CLASS =
+      requireNonNull(Class.forName(DuckDBConnection.class.getModule(), "org.duckdb.DuckDBNative"));
+  private static final Method INTERRUPT = getNativeMethod("duckdb_jdbc_interrupt", ByteBuffer.class);
 
   private DriverInternals() {}
 
   /** The driver's own {@code cancel} does nothing once a result has started to stream. */
   static void interruptConnection(DuckDBConnection connection) {
     try {
-      INTERRUPT.invoke(null, readField(CONNECTION_HANDLE, connection));
+      INTERRUPT.invoke(null, getHandle(connection));
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot call method=" + INTERRUPT, e);
     }
+  }
+
+  static Object getHandle(DuckDBConnection connection) {
+    return readField(CONNECTION_HANDLE, connection);
   }
 
   static Object readField(Field field, Object target) {
@@ -46,9 +47,13 @@ final class DriverInternals {
     }
   }
 
-  static Method getMethod(Class<?> type, String name, Class<?> parameterType) {
+  static Method getNativeMethod(String name, Class<?>... parameterTypes) {
+    return getMethod(NATIVE_CLASS, name, parameterTypes);
+  }
+
+  static Method getMethod(Class<?> type, String name, Class<?>... parameterTypes) {
     try {
-      Method method = type.getDeclaredMethod(name, parameterType);
+      Method method = type.getDeclaredMethod(name, parameterTypes);
       method.setAccessible(true);
       return method;
     } catch (NoSuchMethodException e) {

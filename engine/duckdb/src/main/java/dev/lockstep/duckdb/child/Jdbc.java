@@ -3,8 +3,6 @@ package dev.lockstep.duckdb.child;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.sql.ResultColumn;
 import java.sql.Connection;
 import java.sql.ParameterMetaData;
@@ -14,18 +12,13 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import org.duckdb.DuckDBConnection;
 
 /**
  * Runs SQL text on a connection. Nothing that runs is prepared, because DuckDB binds and optimizes
  * a prepared statement twice (journal/query-binding.md).
  */
 public final class Jdbc {
-  /**
-   * What the driver reports instead of the cause when a streamed query fails before its first
-   * batch.
-   */
-  private static final String HIDDEN_CAUSE_MESSAGE = "Invalid Input Error: Invalid result set";
-
   private static final CharMatcher FOUR_BYTE_LEAD = CharMatcher.inRange((char) 0xF0, (char) 0xF4);
 
   private Jdbc() {}
@@ -78,23 +71,8 @@ public final class Jdbc {
     return columns.stream().anyMatch(column -> FOUR_BYTE_LEAD.matchesAnyOf(column.type()));
   }
 
-  /** Returns a streamed result, which closes its statement. */
+  /** Returns a streamed result, which must be closed before {@code connection}. */
   public static ResultSet query(Connection connection, String sql) throws SQLException {
-    Statement statement = connection.createStatement();
-    try {
-      statement.closeOnCompletion();
-      return statement.executeQuery(sql);
-    } catch (SQLException e) {
-      statement.close();
-      if (HIDDEN_CAUSE_MESSAGE.equals(e.getMessage())) {
-        // This repeats the work without streaming or keeping rows, and so throws the cause.
-        execute(connection, "EXPLAIN ANALYZE " + sql);
-        throw new LockstepException(
-            ErrorCode.OVERLOADED,
-            "the statement failed for a transient cause, such as the memory use of others; retry later",
-            e);
-      }
-      throw e;
-    }
+    return NativeQuery.startQuery(connection.unwrap(DuckDBConnection.class), sql);
   }
 }
