@@ -98,7 +98,10 @@ final class Lease implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
-    connection.process().getUsage().removeUser();
+    if (!busy) {
+      // A running request holds its memory, and so counts, until its cancellation is complete.
+      connection.process().getUsage().removeUser();
+    }
     if (reusable && !busy) {
       pool.addConnection(connection);
       return;

@@ -80,6 +80,32 @@ final class NeighborIsolationTest {
     assertThat(held.join()).isEqualTo(1999999.0);
   }
 
+  /** A cancelled write keeps its memory for 5 s of CPU time if it is inside a function. */
+  @Test
+  void repeatsAloneAStatementThatLacksTheMemoryOfACancelledOne() {
+    Execution holder = openExecution("holder");
+    holder.setWorkload(Workload.WRITES);
+    CompletableFuture<Void> start = new CompletableFuture<>();
+    String sql =
+        "SELECT median(range) FROM (FROM range(4000000) UNION ALL SELECT levenshtein(repeat('a', n * 1000000), repeat('b', n * 1000000)) FROM %s)"
+            .formatted(registerSource(holder, () -> start.complete(null)));
+    CompletableFuture.anyOf(
+            start,
+            CompletableFuture.supplyAsync(() -> holder.startQuery(sql), Futures.VIRTUAL_THREADS))
+        .join();
+    double initialCpuSeconds = Supervisor.getInstance().readCpuSeconds();
+    waitUntil(() -> Supervisor.getInstance().readCpuSeconds() > initialCpuSeconds + 2);
+    holder.expire();
+
+    try (Execution neighbor = openExecution("neighbor")) {
+      neighbor.setWorkload(Workload.WRITES);
+      assertThat(neighbor.startQuery("SELECT median(range) FROM range(4000001)").getScalar())
+          .isEqualTo(2000000.0);
+    } finally {
+      killProcesses();
+    }
+  }
+
   @Test
   void refusesAStatementThatLacksMemoryAlone() {
     openExecution("stream").startQuery(STREAM);

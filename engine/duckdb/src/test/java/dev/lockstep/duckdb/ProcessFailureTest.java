@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.duckdb.process.ExitCause;
+import dev.lockstep.duckdb.process.Supervisor;
 import dev.lockstep.duckdb.protocol.ProcessControl;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
@@ -121,6 +123,8 @@ final class ProcessFailureTest {
   void refusesAStatementBeyondTheSpillLimitAfterTheFewestRuns(
       boolean hasNeighbor, int expectedRunCount) {
     database.close();
+    // A statement of an earlier test that is still being cancelled would be a neighbor.
+    Supervisor.getInstance().getGroup(Workload.QUERIES).getSharedProcess().kill(ExitCause.STOPPED);
     database = new Database(directory, 1, 8 << 20);
     CompletableFuture<Void> resumption = new CompletableFuture<>();
     CompletableFuture<Object> neighbor = startPausedQuery(openExecution("page"), "", resumption);

@@ -123,5 +123,6 @@ public final class ChildMain {
       IO.println(ProcessControl.UNSTOPPABLE_LINE + id);
       Runtime.getRuntime().halt(ProcessControl.CANCELLATION_EXIT_CODE);
     }
+    IO.println(ProcessControl.CANCELLED_LINE + id);
   }
 }

@@ -152,6 +152,8 @@ public final class ChildProcess {
         } else if (line.startsWith(ProcessControl.UNSTOPPABLE_LINE)) {
           String connectionId = line.substring(ProcessControl.UNSTOPPABLE_LINE.length());
           unstoppableListeners.getOrDefault(connectionId, () -> {}).run();
+        } else if (line.startsWith(ProcessControl.CANCELLED_LINE)) {
+          usage.removeUser();
         } else {
           LOG.warn("{}: {}", this, line);
         }
@@ -200,7 +202,10 @@ public final class ChildProcess {
     return exitCause;
   }
 
-  /** Runs {@code onUnstoppable} if the process exits because the request does not stop. */
+  /**
+   * Removes one user from {@link #getUsage} once the request has stopped. Runs {@code
+   * onUnstoppable} if the process exits because it does not stop.
+   */
   public void cancelRequest(long connectionId, Runnable onUnstoppable) {
     String key = Long.toString(connectionId);
     unstoppableListeners.put(key, onUnstoppable);

@@ -28,6 +28,9 @@ public final class ProcessControl {
   /** Precedes the id of the connection because of which the process is about to exit. */
   public static final String UNSTOPPABLE_LINE = "unstoppable ";
 
+  /** Precedes the id of a cancelled connection that has ended, and so has freed its memory. */
+  public static final String CANCELLED_LINE = "cancelled ";
+
   private static final Pattern RESIDENT_SIZE = Pattern.compile("RssAnon:\\s*(\\d+) kB");
 
   private ProcessControl() {}
