@@ -35,4 +35,4 @@ An error that a repetition would not have, as with `random()`, is now reported a
 
 ## Tests
 
-`ProcessFailureTest.refusesAStatementBeyondTheSpillLimitAfterTheFewestRuns` and `reportsAnErrorBeforeTheFirstRowAfterOneRun` count the runs, and failed without the fix. `duckdb-spill` now gets its refusal, after 119 s on an overloaded machine.
+`ProcessFailureTest.refusesAStatementBeyondTheSpillLimitAfterTheFewestRuns` and `reportsAnErrorBeforeTheFirstRowAfterOneRun` count the runs, and failed without the fix. `duckdb-spill` now gets its refusal, after 119, 125 and 122 s on an overloaded machine.

@@ -12,7 +12,8 @@ final class DriverInternals {
   private static final Field CONNECTION_HANDLE = getField(DuckDBConnection.class, "connRef");
   private static final Class<?> NATIVE_CLASS =
       requireNonNull(Class.forName(DuckDBConnection.class.getModule(), "org.duckdb.DuckDBNative"));
-  private static final Method INTERRUPT = getNativeMethod("duckdb_jdbc_interrupt", ByteBuffer.class);
+  private static final Method INTERRUPT =
+      getNativeMethod("duckdb_jdbc_interrupt", ByteBuffer.class);
 
   private DriverInternals() {}
 

@@ -52,8 +52,7 @@ final class NativeQuery {
     statement.closeOnCompletion();
     Object pending =
         requireNonNull(
-            invokeMethod(
-                SUBMIT_QUERY, DriverInternals.getHandle(connection), sql.getBytes(UTF_8)));
+            invokeMethod(SUBMIT_QUERY, DriverInternals.getHandle(connection), sql.getBytes(UTF_8)));
     ByteBuffer result;
     try {
       result = (ByteBuffer) requireNonNull(invokeMethod(EXECUTE_PENDING, pending));
