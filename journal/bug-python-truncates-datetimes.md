@@ -15,7 +15,7 @@ pyarrow infers a date type for an object column that starts with a date, and tru
 
 ## Fix
 
-`_check_date_columns` raises `ValueError` before anything is sent. A Parquet file that pandas has written has already lost the time.
+`_check_temporal_value` raises `ValueError` before anything is sent. A Parquet file that pandas has written has already lost the time.
 
 ## Failed attempts
 

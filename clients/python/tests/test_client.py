@@ -17,6 +17,7 @@ import pyarrow as pa
 import pytest
 
 import lockstep
+from lockstep.operations import ARROW_STREAM, encode_commit
 
 COMMITTED = (200, {"version": 7, "replayed": True})
 NO_RESPONSE = (0, b"")
@@ -170,6 +171,40 @@ def test_rejects_time_of_day_in_a_column_of_dates(node: ScriptedNode) -> None:
         client.commit("mixed", [lockstep.Append("d.t", pd.DataFrame({"day": mixed}))])
 
     assert len(node.requests) == 1
+
+
+@pytest.mark.parametrize("dtype", ["object", "category"])
+@pytest.mark.parametrize(
+    "values",
+    [
+        [datetime.datetime(2027, 1, 1), 45000.5],
+        [pd.Timestamp("2027-01-01"), None, 0],
+        [datetime.date(2027, 1, 1), 20270102],
+        [datetime.time(1, 2), 7],
+        [datetime.time(1, 2, tzinfo=datetime.timezone(datetime.timedelta(hours=5)))],
+    ],
+)
+def test_rejects_value_that_pyarrow_would_alter(
+    node: ScriptedNode, values: list[object], dtype: str
+) -> None:
+    node.responses.append(COMMITTED)
+    frame = pd.DataFrame({"at": pd.Series(values, dtype=object).astype(dtype)})
+
+    with pytest.raises(ValueError, match="column 'at' "):
+        lockstep.Client(node.url, "t").commit("k", [lockstep.Append("d.t", frame)])
+
+    assert node.requests == []
+
+
+@pytest.mark.parametrize("zone", [None, "Asia/Tokyo"])
+def test_sends_nanoseconds_of_an_object_column(zone: str | None) -> None:
+    values = [pd.Timestamp(1, tz=zone), None, pd.Timestamp(2, tz=zone)]
+    frame = pd.DataFrame({"at": pd.Series(values, dtype=object)})
+
+    commit = encode_commit({}, [lockstep.Upsert("d.t", frame)])
+
+    stream = b"".join(commit.body_chunks).split(ARROW_STREAM.encode() + b"\r\n\r\n")[1]
+    assert pa.ipc.open_stream(stream).read_all()["at"].to_pylist() == values
 
 
 def test_rejects_truncated_result(node: ScriptedNode) -> None:

@@ -2,6 +2,7 @@
 
 import datetime
 import json
+import numbers
 import secrets
 import threading
 import weakref
@@ -151,16 +152,47 @@ def _describe_operation(operation: Operation) -> dict[str, str]:
     raise TypeError(f"expected Append, Upsert, Overwrite, Delete or Sql, got {operation!r}")
 
 
-def _check_date_columns(frame: Any, schema: pa.Schema) -> None:
-    """pyarrow truncates the datetimes in an object column that starts with a date."""
-    for index, column in enumerate(schema):
-        if pa.types.is_date(column.type):
-            for value in frame.iloc[:, index].dropna():
-                if isinstance(value, datetime.datetime) and value.time() != datetime.time.min:
-                    raise ValueError(
-                        f"column {column.name!r} mixes dates with {value}; "
-                        "convert it with pandas.to_datetime"
-                    )
+def _convert_frame(frame: Any) -> pa.Table:
+    """pyarrow infers one temporal type for an object column, and silently coerces its values."""
+    table = pa.Table.from_pandas(frame, preserve_index=False)
+    for index, column in enumerate(table.schema):
+        values, value_type = frame.iloc[:, index], column.type
+        if pa.types.is_dictionary(value_type):
+            values = values.cat.categories if hasattr(values, "cat") else values
+            value_type = value_type.value_type
+        if values.dtype != object or not pa.types.is_temporal(value_type):
+            continue
+        has_nanoseconds = False
+        for value in values.dropna():
+            _check_temporal_value(column.name, value_type, value)
+            has_nanoseconds |= getattr(value, "nanosecond", 0) != 0
+        if has_nanoseconds and pa.types.is_timestamp(column.type):
+            # The node refuses to round a primary key, which could merge rows.
+            exact = pa.array(values, pa.timestamp("ns", value_type.tz), from_pandas=True)
+            table = table.set_column(index, column.name, exact)
+    return table
+
+
+def _check_temporal_value(column_name: str, value_type: pa.DataType, value: object) -> None:
+    is_truncated = (
+        pa.types.is_date(value_type)
+        and isinstance(value, datetime.datetime)
+        and value.time() != datetime.time.min
+    )
+    if is_truncated:
+        raise ValueError(
+            f"column {column_name!r} mixes dates with {value}; convert it with pandas.to_datetime"
+        )
+    if isinstance(value, numbers.Number):
+        raise ValueError(
+            f"column {column_name!r} mixes dates or times with the number {value}; "
+            "convert that value, or replace it with None"
+        )
+    if isinstance(value, datetime.time) and value.tzinfo is not None:
+        raise ValueError(
+            f"column {column_name!r} has the time {value}, whose zone would be lost; "
+            "convert it to text"
+        )
 
 
 def _encode_data(operation: Append | Upsert | Overwrite) -> tuple[list[Any], int]:
@@ -169,8 +201,7 @@ def _encode_data(operation: Append | Upsert | Overwrite) -> tuple[list[Any], int
         # A named pandas index level holds data, often the key.
         named_levels = [name for name in data.index.names if name is not None]
         frame = data.reset_index(level=named_levels) if named_levels else data
-        data = pa.Table.from_pandas(frame, preserve_index=False)
-        _check_date_columns(frame, data.schema)
+        data = _convert_frame(frame)
         # An unnamed index may hold data too, so the node refuses it if a column is omitted. Only
         # its presence counts, and NULLs leave the fingerprint as it is.
         is_range = hasattr(frame.index, "step")
