@@ -6,7 +6,6 @@ import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -27,10 +26,6 @@ final class Transport implements AutoCloseable {
 
   /** The HTTP client would wake the reader of a stream for every 16 KiB. */
   private static final int STREAM_BUFFER_BYTES = 256 << 10;
-
-  /** Receives the whole body within the request's timeout, so that a frozen node is skipped. */
-  private static final BodyHandler<InputStream> BUFFERED =
-      _ -> BodySubscribers.mapping(BodySubscribers.ofByteArray(), ByteArrayInputStream::new);
 
   private final ClientConfig config;
   private final ClusterHttpClient http;
@@ -55,7 +50,12 @@ final class Transport implements AutoCloseable {
   JsonNode sendRequest(Request request, Duration requestTimeout, Duration retryTimeout) {
     try {
       return Json.MAPPER.readTree(
-          sendWithRetries(request, "application/json", BUFFERED, requestTimeout, retryTimeout)
+          sendWithRetries(
+                  request,
+                  "application/json",
+                  ClusterHttpClient.BUFFERED_BODY,
+                  requestTimeout,
+                  retryTimeout)
               .body());
     } catch (IOException e) {
       throw new LockstepException(

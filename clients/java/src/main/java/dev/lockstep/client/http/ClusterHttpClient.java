@@ -16,6 +16,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.common.PemFiles;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -26,6 +27,7 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -40,6 +42,10 @@ import org.jspecify.annotations.Nullable;
  * to a replica of its dataset first, once a response has named one. Thread-safe.
  */
 public final class ClusterHttpClient implements AutoCloseable {
+  /** Receives the whole body within an attempt, so that a node that fails meanwhile is skipped. */
+  public static final BodyHandler<InputStream> BUFFERED_BODY =
+      _ -> BodySubscribers.mapping(BodySubscribers.ofByteArray(), ByteArrayInputStream::new);
+
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_QUOTED_LENGTH = 200;
   private static final ObjectMapper MAPPER = createJsonMapper();

@@ -19,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -119,12 +120,14 @@ final class ApiClient implements AutoCloseable {
 
   /** Sends a request that is safe to repeat. */
   JsonNode send(String method, String path, JsonNode body) {
-    return readJson(openStream(method, path, body));
+    return readJson(
+        sendWithRetries(createRequest(method, body), path, body.at("/statements/0/sql").asText())
+            .body());
   }
 
   /** Like {@link #send}, but returns the body of a successful response as it arrives. */
   InputStream openStream(String method, String path, JsonNode body) {
-    return sendWithRetries(createRequest(method, body), path, body.at("/statements/0/sql").asText())
+    return sendWithRetries(createRequest(method, body), path, "", BodyHandlers.ofInputStream())
         .body();
   }
 
@@ -158,8 +161,13 @@ final class ApiClient implements AutoCloseable {
 
   private HttpResponse<InputStream> sendWithRetries(
       HttpRequest.Builder request, String path, String querySql) {
+    return sendWithRetries(request, path, querySql, ClusterHttpClient.BUFFERED_BODY);
+  }
+
+  private HttpResponse<InputStream> sendWithRetries(
+      HttpRequest.Builder request, String path, String querySql, BodyHandler<InputStream> handler) {
     try {
-      return http.sendRequest(request, path, querySql, BodyHandlers.ofInputStream(), policy);
+      return http.sendRequest(request, path, querySql, handler, policy);
     } catch (LockstepException e) {
       // The node's own error says more than the number of attempts.
       throw e.getCause() instanceof LockstepException cause && cause.getCode().isRetryable()

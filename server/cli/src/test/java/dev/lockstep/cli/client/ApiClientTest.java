@@ -23,6 +23,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the client against fake nodes. A handler that never responds stands for a frozen node. */
 @Timeout(60)
@@ -70,6 +72,27 @@ class ApiClientTest {
 
     try (ApiClient client = createClient(startNode(sendPartialBody, _ -> {}))) {
       assertThatThrownBy(() -> client.get("/v1/status")).hasMessageContaining("--node-timeout");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movesToTheNextNodeWhenOneFailsWithinTheBody(boolean closesConnection) throws IOException {
+    HttpHandler sendPartialBody =
+        exchange -> {
+          exchange.sendResponseHeaders(200, BODY.length());
+          exchange.getResponseBody().write('{');
+          exchange.getResponseBody().flush();
+          if (closesConnection) {
+            throw new IOException("the server closes the connection of a failed handler");
+          }
+        };
+    URI failing = startNode(sendPartialBody, _ -> {});
+    URI healthy = startNode(ApiClientTest::sendBody, ApiClientTest::sendBody);
+
+    try (ApiClient client = createClient(failing, healthy)) {
+      assertThat(client.send("POST", "/v1/query", ApiClient.JSON.createObjectNode()))
+          .hasToString(BODY);
     }
   }
 
