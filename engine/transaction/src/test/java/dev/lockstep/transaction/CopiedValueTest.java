@@ -195,4 +195,18 @@ class CopiedValueTest extends WarehouseTestBase {
         .as(value)
         .containsExactly(expected);
   }
+
+  @Test
+  void roundsAComputedListElementBesideAnIntegerOrNull() {
+    String insert = "INSERT INTO fleet.t (id, n) SELECT 9, unnest([%s]) FROM fleet.s";
+    for (String elements : List.of("v, 0", "v * 1, 0.5", "v * 1, v, 0")) {
+      warehouse.assertRefused(
+          ErrorCode.INVALID_DATA, () -> warehouse.execute(insert.formatted(elements)));
+    }
+
+    warehouse.execute(insert.formatted("v * 1, 0, -100, NULL"));
+
+    assertThat(warehouse.query("SELECT n FROM fleet.t WHERE id = 9 AND n IS NOT NULL ORDER BY n"))
+        .containsExactly("-100", "0", "8");
+  }
 }

@@ -5,6 +5,7 @@ import static dev.lockstep.transaction.sql.ColumnTracer.getContent;
 import static dev.lockstep.transaction.sql.ColumnTracer.isAt;
 import static dev.lockstep.transaction.sql.ColumnTracer.skip;
 import static dev.lockstep.transaction.sql.ColumnTracer.split;
+import static java.util.function.Predicate.not;
 
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
@@ -15,7 +16,8 @@ import java.util.List;
  * or an IF only choose a value, so they belong to no part.
  *
  * @param operands the expression without the content of the other parts
- * @param containers the elements of each struct, map, row and list
+ * @param containers the elements of each struct, map, row and list; a list with other elements omits
+ *     its exact literals
  */
 record ValueParts(
     List<Token> operands, List<List<Token>> subqueries, List<List<List<Token>>> containers) {
@@ -47,7 +49,9 @@ record ValueParts(
       containers.add(split(content, ",").stream().map(field -> skip(field, 2)).toList());
     } else if (isAt(tokens, index, "[")) {
       if (index == 0 || !ValueOrigins.endsOperand(tokens.get(index - 1))) {
-        containers.add(split(content, ","));
+        List<List<Token>> elements = split(content, ",");
+        List<List<Token>> inexact = elements.stream().filter(not(ValueParts::isExact)).toList();
+        containers.add(inexact.isEmpty() ? elements : inexact);
       }
     } else if (isAt(tokens, index - 1, "IF")) {
       return index + 1 + split(content, ",").getFirst().size();
@@ -57,6 +61,12 @@ record ValueParts(
       return index + 1;
     }
     return index + 1 + content.size();
+  }
+
+  /** Returns whether {@code element} is NULL or a small integer, which rounding does not change. */
+  private static boolean isExact(List<Token> element) {
+    List<Token> unsigned = skip(element, isAt(element, 0, "-") ? 1 : 0);
+    return unsigned.size() == 1 && unsigned.getFirst().text().matches("(?i)null|\\d{1,7}");
   }
 
   private static boolean isRow(List<Token> tokens, int index, List<Token> content) {
