@@ -3,6 +3,7 @@ package dev.lockstep.query.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.query.InternalSession;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -127,6 +128,17 @@ final class JoinPlanTest extends EngineTestBase {
         "(SELECT 1 AS k), (%s), (SELECT 0 AS x) a, (VALUES (1), (2)) c(j)".formatted(source);
 
     assertThat(query("SELECT count(*) FROM " + from + " WHERE k = j OR a.k = j")).isEqualTo("2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-join-key-beside-json-column-refused.md",
+      withExceptions = LockstepException.class)
+  void acceptsAKeyOfATableThatHasAJsonColumnOfItsName() {
+    warehouse.createTable("f.t", "k INTEGER, t JSON");
+
+    assertThat(query("SELECT count(*) FROM f.t, range(3) c(j) WHERE k = j OR t.k = j"))
+        .isEqualTo("0");
   }
 
   @Test
