@@ -26,7 +26,7 @@ None.
 ## Cost
 
 One more translation pass for such a statement. Not measured.
-Such a row can no longer be selected where `GROUP BY` lists all its columns; group by the row.
+Such a row can no longer be selected where `GROUP BY` lists all its columns, [unless its table has a primary key](bug-grouped-row-of-outer-join-refused.md); group by the row.
 
 ## Tests
 

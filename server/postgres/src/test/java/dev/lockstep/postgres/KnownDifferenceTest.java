@@ -22,8 +22,19 @@ class KnownDifferenceTest extends EndpointTestBase {
   @ExpectedToFail(
       value = "journal/bug-system-relation-has-no-regclass.md",
       withExceptions = AssertionError.class)
-  void findsTheRegclassOfASystemRelation() throws SQLException {
-    assertThat(query("SELECT to_regclass('pg_type')")).containsExactly("pg_type");
+  void findsTheRegclassOfASystemViewAndAnIndex() throws SQLException {
+    execute("CREATE TABLE t (id int PRIMARY KEY)");
+    assertThat(query("SELECT to_regclass('pg_tables'), to_regclass('t_pkey')"))
+        .containsExactly("pg_tables|t_pkey");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-oid-alias-sorted-by-name.md",
+      withExceptions = AssertionError.class)
+  void sortsRegtypesByOid() throws SQLException {
+    assertThat(query("SELECT 'int8'::regtype UNION ALL SELECT 'bool'::regtype ORDER BY 1"))
+        .containsExactly("boolean", "bigint");
   }
 
   @Test

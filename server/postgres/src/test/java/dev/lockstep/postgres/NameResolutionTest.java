@@ -107,6 +107,25 @@ class NameResolutionTest extends EndpointTestBase {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"JOIN (SELECT 2 AS k) b USING (k)", "CROSS JOIN (SELECT 2 AS v) b"})
+  void keepsTheRowOfAnAliasedJoinThatHasNoMatch(String join) throws SQLException {
+    String from = " FROM (VALUES (10), (11)) v(x) LEFT JOIN (t " + join + ") j ON x = n";
+
+    assertThat(query("SELECT count(j), count(row_to_json(j) ->> 'n')" + from))
+        .containsExactly("2|1");
+  }
+
+  @Test
+  void selectsTheRowOfAnOuterJoinThatIsGroupedByItsColumns() throws SQLException {
+    execute("CREATE TABLE keyed (k int PRIMARY KEY, v int); INSERT INTO keyed VALUES (1, NULL)");
+
+    assertThat(
+            query(
+                "SELECT to_json(b), count(*) FROM t LEFT JOIN keyed b ON b.k = t.k GROUP BY b.k, b.v ORDER BY 2"))
+        .containsExactly("{\"k\":1,\"v\":null}|1", "null|2");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"t", "%1$s.t"})
   void resolvesTheDatasetOfATableWithAMatchMarker(String table) throws SQLException {
     String sql =

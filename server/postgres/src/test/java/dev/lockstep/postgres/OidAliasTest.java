@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code regclass} and {@code regtype}. The expected rows are those of PostgreSQL 15. */
@@ -37,6 +38,8 @@ class OidAliasTest extends EndpointTestBase {
         "attrelid::regclass = 'orders'::regclass",
         "attrelid IN (SELECT 'orders'::regclass)",
         "attrelid = (SELECT t FROM (SELECT 'orders'::regclass AS t) s)",
+        "attrelid IN (SELECT t FROM unnest(ARRAY['orders'::regclass]) t)",
+        "attrelid = 'orders'::regclass AND atttypid = 'int'::regtype",
         "attrelid = ANY ('{orders}'::regclass[])"
       })
   void comparesTheOid(String condition) throws SQLException {
@@ -53,5 +56,30 @@ class OidAliasTest extends EndpointTestBase {
   void keepsTheColumnNameOfTheOperand() throws SQLException {
     assertThat(query("SELECT oid FROM (SELECT oid::regtype FROM pg_type WHERE oid = 20) s"))
         .containsExactly("bigint");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " ==> ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'int'::regtype, 'DECIMAL(10, 2)'::regtype, 'pg_catalog.int8[]'::regtype ==> integer|numeric|bigint[]
+          'float'::regtype, 'float(24)'::regtype, 'char'::regtype, '"char"'::regtype ==> double precision|real|character|"char"
+          'timestamp(3) with time zone'::regtype, '_int4'::regtype ==> timestamp with time zone|integer[]
+          'inet'::regtype::int, 869::regtype, to_regtype('hstore') ==> 869|inet|null
+          to_regclass('pg_type'), 'pg_catalog.pg_rewrite'::regclass::int ==> pg_type|2618
+          to_regclass('missing'), to_regnamespace('missing'), NULL::regclass ==> null|null|null
+          'bool'::regtype < 'int8'::regtype, 'int8'::regtype BETWEEN 'bool'::regtype AND 'int4'::regtype ==> t|t
+          """)
+  void resolvesNamesAsPostgresqlDoes(String selectList, String expectedRow) throws SQLException {
+    assertThat(query("SELECT " + selectList)).containsExactly(expectedRow);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"regclass, 42P01", "regtype, 42704", "regnamespace, 3F000"})
+  void refusesTheCastOfAMissingName(String type, String expectedState) {
+    assertSqlState(expectedState, () -> query("SELECT 'missing'::" + type));
+    assertSqlState(expectedState, () -> query("FROM pg_class WHERE oid = 'missing'::" + type));
   }
 }

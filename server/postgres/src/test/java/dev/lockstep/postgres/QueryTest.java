@@ -224,6 +224,11 @@ class QueryTest extends EndpointTestBase {
       42883 | SELECT missing(1)
       22P02 | SELECT 'a'::INTEGER
       22003 | SELECT 2147483647 + id::INTEGER FROM t
+      22003 | SELECT 12345.678::numeric(5,2)
+      22003 | SELECT (-10000 * id / 3.0)::numeric(5,2) FROM t
+      22003 | SELECT v::int FROM (VALUES ('12345678901')) s(v)
+      22P02 | SELECT v::int FROM (VALUES ('1x')) s(v)
+      22P02 | SELECT v::numeric(5,2) FROM (VALUES ('1x')) s(v)
       23505 | INSERT INTO t VALUES (1)
       23502 | INSERT INTO t VALUES (NULL)
       42P07 | CREATE TABLE t (id BIGINT)

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 
 /** Translates comparisons. A column stays bare wherever possible, so that scans can be pruned. */
 final class Comparisons {
+  private static final Set<String> ORDER_OPERATORS = Set.of("<", "<=", ">", ">=");
   private static final Pattern ARITHMETIC_OPERATOR = Pattern.compile(" [-+*] ");
 
   /** Matches the end of {@code x / n * n}, which cannot overflow. */
@@ -78,8 +79,12 @@ final class Comparisons {
       Expression isEqual = context.callFunction("jsonb_eq", left, right);
       return operator.equals("=") ? isEqual : negateCondition(isEqual);
     }
-    List<Expression> operands = coerceOperands(context, List.of(left, right));
-
+    List<Expression> operands = List.of(left, right);
+    if (ORDER_OPERATORS.contains(operator)
+        && operands.stream().allMatch(value -> OidAliases.isAlias(value.getType()))) {
+      operands = OidAliases.convertToOids(context, operands);
+    }
+    operands = coerceOperands(context, operands);
     return Expression.ofPredicate(operands.getFirst() + " " + operator + " " + operands.getLast());
   }
 
@@ -89,7 +94,7 @@ final class Comparisons {
     if (left.size() != right.size() || left.isEmpty()) {
       throw new DialectException("42601", "unequal number of entries in row expressions");
     }
-    if (!Set.of("<", "<=", ">", ">=").contains(operator)) {
+    if (!ORDER_OPERATORS.contains(operator)) {
       return joinConditions(
           operator.equals("=") || operator.contains("NOT") ? "AND" : "OR",
           IntStream.range(0, left.size())
@@ -140,7 +145,9 @@ final class Comparisons {
       Context context, Expression value, Expression lower, Expression upper) {
     List<Expression> first = coerceOperands(context, List.of(value, lower));
     List<Expression> second = coerceOperands(context, List.of(value, upper));
-    return value.isRow() || !first.getFirst().getSql().equals(second.getFirst().getSql())
+    return value.isRow()
+            || OidAliases.isAlias(value.getType())
+            || !first.getFirst().getSql().equals(second.getFirst().getSql())
         ? joinConditions(
             "AND",
             List.of(

@@ -339,6 +339,10 @@ public final class Context {
             .flatMap(dataset -> environment.findStoredName(List.of(dataset, relation.getFirst())));
   }
 
+  boolean hasPrimaryKey(List<String> relation) {
+    return findStoredName(relation).isPresent() && environment.hasPrimaryKey(relation);
+  }
+
   Optional<String> findStoredDatasetName(String dataset) {
     return environment.findStoredName(List.of(dataset));
   }
@@ -413,6 +417,18 @@ public final class Context {
               + view.get()
               + " names,",
           "drop the view first, and create it again");
+    }
+  }
+
+  /** CASCADE and RESTRICT mean a plain DROP if no view names the relation {@code name}. */
+  void checkNoDependentView(List<String> name) {
+    Optional<String> view =
+        findStoredName(name).flatMap(_ -> environment.findDependentView(name, Optional.empty()));
+    if (view.isPresent()) {
+      throw DialectException.createUnsupported(
+          "CASCADE or RESTRICT on %s, which the view %s names,"
+              .formatted(name.getLast(), view.get()),
+          "drop the view first");
     }
   }
 

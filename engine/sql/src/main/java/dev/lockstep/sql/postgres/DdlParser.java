@@ -39,9 +39,12 @@ final class DdlParser {
     boolean isConditional = acceptExistenceTest() || isReplacement;
     String header = cursor.copyFrom(start) + " ";
     if (keyword.equals("drop") || keyword.equals("truncate")) {
+      List<List<String>> names = cursor.readList(() -> readExistingName(isConditional));
+      if (keyword.equals("drop") && (cursor.accept("cascade") || cursor.accept("restrict"))) {
+        names.forEach(context::checkNoDependentView);
+      }
       return header
-          + String.join(
-              ", ", cursor.readList(() -> Cursor.quotePath(readExistingName(isConditional))))
+          + names.stream().map(Cursor::quotePath).collect(Collectors.joining(", "))
           + cursor.copyUntil(Set.of());
     }
     if (keyword.equals("alter")) {

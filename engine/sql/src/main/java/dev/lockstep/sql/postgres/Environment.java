@@ -20,6 +20,9 @@ public interface Environment {
   /** Returns whether the existing relation {@code name} is a table, and not a view. */
   boolean isTable(List<String> name);
 
+  /** Returns whether the existing relation {@code name} is a table with a primary key. */
+  boolean hasPrimaryKey(List<String> name);
+
   /** Returns the n of the {@code varchar(n)} column at {@code index} of a table or view, or 0. */
   int getMaxLength(List<String> name, int index);
 
@@ -37,7 +40,9 @@ public interface Environment {
 
   IntervalValue parseInterval(String text);
 
-  /** Returns a readable view whose query names the relation {@code name}, and {@code column}. */
+  /**
+   * Returns another readable view whose query names the relation {@code name}, and {@code column}.
+   */
   Optional<String> findDependentView(List<String> name, Optional<String> column);
 
   /** Reserves heap until the translation ends, or throws. */

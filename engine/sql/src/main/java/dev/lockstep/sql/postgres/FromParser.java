@@ -198,7 +198,10 @@ final class FromParser {
       }
       String sql = renderAliasedJoin(join);
       scope.removeRelations(relationCount);
-      return readAlias(sql, new Relation("", join.columns()), Relation::hasRepeatedLabels);
+      Source aliased =
+          readAlias(sql, new Relation("", join.columns()), Relation::hasRepeatedLabels);
+      scope.markAliasedJoin();
+      return aliased;
     }
     int start = cursor.getPosition();
     List<String> path = cursor.readQualifiedName();
@@ -336,8 +339,10 @@ final class FromParser {
                       .build());
     }
     String markerName = "";
+    // A key is never NULL, and lets a query group by the table's columns, which a marker is not.
     if (context.getColumnUsage().needsMatchMarker(alias)
-        && !relation.columns().get().contains(Scope.OPAQUE_COLUMNS)) {
+        && !relation.columns().get().contains(Scope.OPAQUE_COLUMNS)
+        && (original.tablePath().isEmpty() || !context.hasPrimaryKey(original.tablePath()))) {
       markerName = hiddenPrefix + "marker";
       sql =
           "(SELECT *, true AS %s FROM %s) AS %s"

@@ -30,6 +30,7 @@ final class Scope {
   private final Map<String, Relation> commonTables = new HashMap<>();
   private final Map<String, SqlType> mergedTypes = new HashMap<>();
   private final Set<String> nullExtendedNames = new HashSet<>();
+  private final Set<Relation> aliasedJoins = new HashSet<>();
   private final List<Expression> aliases = new ArrayList<>();
   private final List<Expression> functionValues = new ArrayList<>();
   private Supplier<List<Expression>> outputs = List::of;
@@ -57,6 +58,7 @@ final class Scope {
     functionValues.addAll(other.functionValues);
     mergedTypes.putAll(other.mergedTypes);
     nullExtendedNames.addAll(other.nullExtendedNames);
+    aliasedJoins.addAll(other.aliasedJoins);
   }
 
   /** Removes the relations from {@code startIndex} on, which the alias of their join hides. */
@@ -75,9 +77,14 @@ final class Scope {
         .forEach(relation -> nullExtendedNames.add(relation.name()));
   }
 
+  /** Records that the last relation is a join, whose row in PostgreSQL 15 is never NULL. */
+  void markAliasedJoin() {
+    aliasedJoins.add(relations.getLast());
+  }
+
   private boolean isNullExtended(Relation relation) {
     return relations.contains(relation)
-        ? nullExtendedNames.contains(relation.name())
+        ? nullExtendedNames.contains(relation.name()) && !aliasedJoins.contains(relation)
         : parent != null && parent.isNullExtended(relation);
   }
 

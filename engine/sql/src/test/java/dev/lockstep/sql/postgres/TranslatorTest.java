@@ -96,6 +96,11 @@ class TranslatorTest {
     }
 
     @Override
+    public boolean hasPrimaryKey(List<String> name) {
+      return false;
+    }
+
+    @Override
     public void reserveMemory(long byteCount) {
       reservedBytes += byteCount;
     }

@@ -16,8 +16,8 @@ import java.util.List;
  * or an IF only choose a value, so they belong to no part.
  *
  * @param operands the expression without the content of the other parts
- * @param containers the elements of each struct, map, row and list; a list with other elements omits
- *     its exact literals
+ * @param containers the elements of each struct, map, row and list; a list with other elements
+ *     omits its exact literals
  */
 record ValueParts(
     List<Token> operands, List<List<Token>> subqueries, List<List<List<Token>>> containers) {

@@ -70,6 +70,16 @@ record SessionEnvironment(
   }
 
   @Override
+  public boolean hasPrimaryKey(List<String> name) {
+    return context
+        .get()
+        .snapshot()
+        .findTable(statement.qualifyName(name))
+        .filter(table -> table.getSchema().hasPrimaryKey())
+        .isPresent();
+  }
+
+  @Override
   public int getMaxLength(List<String> name, int index) {
     Snapshot snapshot = context.get().snapshot();
     TableName relation = statement.qualifyName(name);
@@ -120,6 +130,7 @@ record SessionEnvironment(
             .toList();
     Grants grants = statement.principal().grants();
     return context.get().snapshot().searchViews(expectedNames).entrySet().stream()
+        .filter(view -> !view.getKey().equals(table))
         .filter(view -> grants.canRead(Identifiers.normalize(view.getKey().dataset())))
         .filter(
             view ->

@@ -36,6 +36,9 @@ public final class Errors {
           new Rule(
               "Conversion Error: (Type \\w+ with value|Casting value|Could not cast value|Failed to cast decimal)",
               SqlState.NUMERIC_VALUE_OUT_OF_RANGE),
+          new Rule(
+              "Conversion Error: Could not convert string (\" *[-+]?(\\d*+\\.)?\\d++(?:[eE][-+]?\\d++)? *\" to DECIMAL|' *[-+]?\\d++ *' to INT)",
+              SqlState.NUMERIC_VALUE_OUT_OF_RANGE),
           new Rule("[\\w ]+ Error: cannot take logarithm", SqlState.INVALID_ARGUMENT_FOR_LOGARITHM),
           new Rule(
               "[\\w ]+ Error: cannot take square root",

@@ -8,6 +8,7 @@ import static dev.lockstep.sql.postgres.function.Templates.resolveArgument;
 import dev.lockstep.sql.postgres.Call;
 import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
+import dev.lockstep.sql.postgres.OidAliases;
 import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import java.util.List;
@@ -52,12 +53,7 @@ final class ArrayRules {
                 ? expandTemplate(
                     INTEGER, "CAST(len(%s) AS INTEGER)", flattenArray(call.getArgument(0)))
                 : call.render());
-    rules.addRule(
-        "unnest",
-        call ->
-            call.arguments().size() == 1 && isNested(call.getArgument(0))
-                ? call.render("unnest", flattenArray(call.getArgument(0)))
-                : call.render());
+    rules.addRule("unnest", ArrayRules::unnestArray);
     rules.addRule(
         "array_position",
         call ->
@@ -203,5 +199,17 @@ final class ArrayRules {
             "list_transform(%s, lambda lockstep_text_part: nullif(lockstep_text_part, %s))",
             parts,
             resolveArgument(call, 2, TEXT));
+  }
+
+  private static Expression unnestArray(Call call) {
+    if (call.arguments().size() != 1) {
+      return call.render();
+    }
+    Expression array = call.getArgument(0);
+    if (isNested(array)) {
+      return call.render("unnest", flattenArray(array));
+    }
+    SqlType type = array.getType().getElementType();
+    return OidAliases.isAlias(type) ? call.render().withType(type) : call.render();
   }
 }
