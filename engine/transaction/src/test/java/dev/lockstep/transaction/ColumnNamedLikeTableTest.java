@@ -9,8 +9,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries that have both a table and a column named {@code t}. */
 class ColumnNamedLikeTableTest extends WarehouseTestBase {
@@ -97,5 +99,28 @@ class ColumnNamedLikeTableTest extends WarehouseTestBase {
     warehouse.execute(sql);
 
     assertThat(warehouse.query("SELECT n FROM e.t")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE b.t SET n = 0 FROM (VALUES (1), (2)) v(k) WHERE t.id = k AND EXISTS (FROM q WHERE q.id = t.id)",
+        "DELETE FROM b.t USING (VALUES (1), (2)) v(k) WHERE t.id = k AND EXISTS (FROM q WHERE q.id = t.id)"
+      })
+  void changesAJoinedTargetWhoseNameOnlyASubqueryRepeats(String sql) {
+    warehouse.execute("WITH q AS (SELECT id, count(*) AS t FROM d.t GROUP BY id) " + sql);
+
+    assertThat(warehouse.query("SELECT id FROM b.t WHERE n > 0")).containsExactly("2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-generated-column-captures-table.md",
+      withExceptions = AssertionError.class)
+  void prefersAQualifiedTableToAGeneratedColumn() {
+    String item = "(SELECT 't' AS k, {id: 44} AS v) PIVOT (first(v) FOR k IN ('t'))";
+
+    assertThat(warehouse.query("SELECT (SELECT a.t.id FROM %s) FROM a.t".formatted(item)))
+        .containsExactlyInAnyOrder("1", "2");
   }
 }

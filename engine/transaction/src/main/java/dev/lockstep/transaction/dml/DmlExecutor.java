@@ -1,5 +1,6 @@
 package dev.lockstep.transaction.dml;
 
+import com.google.common.base.Ascii;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.filter.RowPredicate.TransientSql;
@@ -201,6 +202,13 @@ public final class DmlExecutor {
         : session.bindRowCondition(target.getVisibleName(), where);
   }
 
+  private static boolean mayRepeatName(@Nullable SqlFragment otherTables, Target target) {
+    return otherTables != null
+        && otherTables.tokens().stream()
+            .anyMatch(
+                token -> Ascii.equalsIgnoreCase(token.getUnquotedText(), target.getVisibleName()));
+  }
+
   private static String addTables(
       ChangeQuery query,
       String change,
@@ -225,8 +233,8 @@ public final class DmlExecutor {
       ToLongBiFunction<ChangeQuery, TableSession> executor) {
     BoundTable table = workspace.resolveWritableTable(target.table());
     boolean hasOtherTables =
-        (statement instanceof Update update && update.from() != null)
-            || (statement instanceof Delete delete && delete.using() != null)
+        (statement instanceof Update update && mayRepeatName(update.from(), target))
+            || (statement instanceof Delete delete && mayRepeatName(delete.using(), target))
             || (statement instanceof Merge merge && merge.hasDuplicateName());
     try (TableSession session = sessionFactory.apply(table)) {
       ValueOrigins origins =
