@@ -291,3 +291,16 @@ def test_compares_large_value_with_decimal_quotient(client: lockstep.Client) -> 
     result = client.query("SELECT 10000000000::BIGINT > $1", [Decimal(1) / 3])
 
     assert result.table[0].to_pylist() == [True]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-rows-without-columns-dropped.md"
+)
+def test_never_drops_rows_without_columns(client: lockstep.Client) -> None:
+    table = create_table(client, "id BIGINT")
+    try:
+        client.commit(f"{table}-rows", [Append(table, pa.table({"id": [1, 2]}).select([]))])
+    except (ValueError, lockstep.LockstepError) as error:
+        assert "column" in str(error)
+    else:
+        assert read_rows(client, table) == [(None,), (None,)]
