@@ -301,6 +301,7 @@ def test_never_drops_rows_without_columns(client: lockstep.Client) -> None:
     try:
         client.commit(f"{table}-rows", [Append(table, pa.table({"id": [1, 2]}).select([]))])
     except (ValueError, lockstep.LockstepError) as error:
-        assert "column" in str(error)
+        if "column" not in str(error):
+            raise
     else:
         assert read_rows(client, table) == [(None,), (None,)]
