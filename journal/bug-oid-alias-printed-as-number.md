@@ -19,7 +19,7 @@
 
 The translator has the three types (`OidAliases`). A value is its name, and becomes its OID in a comparison with an integer, in a cast to an
 integer, and as the argument of a catalog function. So a use that lacks a conversion fails instead of printing a number. An OID without a name
-prints as its number, as in PostgreSQL. [System views and indexes](bug-system-relation-has-no-regclass.md) have no name.
+prints as its number, as in PostgreSQL. [System relations and indexes](bug-system-relation-has-no-regclass.md) have no name.
 
 ## Failed attempts
 

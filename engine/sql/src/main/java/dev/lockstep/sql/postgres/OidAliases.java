@@ -26,16 +26,13 @@ public final class OidAliases {
     return TYPES.containsValue(type);
   }
 
-  /**
-   * Casts a name or an OID to {@code type}, and fails for an unknown name. The only element of the
-   * result is the OID.
-   */
+  /** Casts a name or an OID to {@code type}. The only element of the result is the OID. */
   static Expression castToAlias(Context context, Expression value, SqlType type) {
     Expression operand = convertToOid(context, context.resolveUnknown(value, SqlType.TEXT));
     Expression oid =
         operand.getType().isInteger()
             ? operand
-            : context.format(SqlType.INTEGER, renderMacro("require_", type), operand);
+            : context.format(SqlType.INTEGER, renderMacro("to_", type), operand);
     return context.format(type, renderMacro("from_", type), oid).withElements(List.of(oid));
   }
 

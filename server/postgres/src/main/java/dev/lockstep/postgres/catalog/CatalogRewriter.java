@@ -202,7 +202,7 @@ public final class CatalogRewriter {
   }
 
   private void useAlias(String type) {
-    useObject(Definitions.MACRO_PREFIX + "require_" + type);
+    useObject(Definitions.MACRO_PREFIX + "to_" + type);
     useObject(Definitions.MACRO_PREFIX + "from_" + type);
   }
 

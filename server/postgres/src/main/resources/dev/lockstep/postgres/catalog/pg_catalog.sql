@@ -117,55 +117,14 @@ CREATE TEMP VIEW pg_type AS
 -- An OID without a name prints as its number.
 CREATE TEMP MACRO postgres_format_oid(given_oid) AS if(given_oid = 0, '-', given_oid::VARCHAR);
 CREATE TEMP MACRO postgres_parse_oid(given_name) AS if(given_name::VARCHAR = '-', 0, TRY_CAST(given_name AS INTEGER));
--- Unlike a function such as to_regclass, a cast fails for an unknown name.
-CREATE TEMP MACRO postgres_require_oid(found_oid, given_name, error_prefix) AS
-  coalesce(found_oid, CASE WHEN given_name IS NOT NULL THEN error(error_prefix || ' "' || given_name || '" does not exist') END);
 
 CREATE TEMP MACRO postgres_find_type_name(given_oid) AS
   (SELECT min(type_sql_name) FROM lockstep_all_types WHERE type_oid = given_oid);
-
--- Also has PostgreSQL's types that no column can have, since tools compare columns with them.
-CREATE TEMP VIEW lockstep_type_names (named_oid, named_array_oid, printed_name) AS
-  SELECT type_oid, type_array_oid, type_sql_name FROM lockstep_types UNION ALL VALUES
-  (18, 1002, '"char"'), (22, 1006, 'int2vector'), (24, 1008, 'regproc'), (27, 1010, 'tid'), (28, 1011, 'xid'),
-  (29, 1012, 'cid'), (30, 1013, 'oidvector'), (142, 143, 'xml'), (600, 1017, 'point'), (601, 1018, 'lseg'),
-  (602, 1019, 'path'), (603, 1020, 'box'), (604, 1027, 'polygon'), (628, 629, 'line'), (650, 651, 'cidr'),
-  (705, NULL, 'unknown'), (718, 719, 'circle'), (774, 775, 'macaddr8'), (790, 791, 'money'), (829, 1040, 'macaddr'),
-  (869, 1041, 'inet'), (1033, 1034, 'aclitem'), (1266, 1270, 'time with time zone'), (1560, 1561, 'bit'),
-  (1562, 1563, 'bit varying'), (1790, 2201, 'refcursor'), (2202, 2207, 'regprocedure'), (2203, 2208, 'regoper'),
-  (2204, 2209, 'regoperator'), (2205, 2210, 'regclass'), (2206, 2211, 'regtype'), (2249, 2287, 'record'),
-  (2275, 1263, 'cstring'), (2277, NULL, 'anyarray'), (2278, NULL, 'void'), (2279, NULL, 'trigger'),
-  (2281, NULL, 'internal'), (2283, NULL, 'anyelement'), (2970, 2949, 'txid_snapshot'), (3220, 3221, 'pg_lsn'),
-  (3614, 3643, 'tsvector'), (3615, 3645, 'tsquery'), (3642, 3644, 'gtsvector'), (3734, 3735, 'regconfig'),
-  (3769, 3770, 'regdictionary'), (3838, NULL, 'event_trigger'), (3904, 3905, 'int4range'), (3906, 3907, 'numrange'),
-  (3908, 3909, 'tsrange'), (3910, 3911, 'tstzrange'), (3912, 3913, 'daterange'), (3926, 3927, 'int8range'),
-  (4072, 4073, 'jsonpath'), (4089, 4090, 'regnamespace'), (4096, 4097, 'regrole'), (4191, 4192, 'regcollation'),
-  (4451, 6150, 'int4multirange'), (4532, 6151, 'nummultirange'), (4533, 6152, 'tsmultirange'),
-  (4534, 6153, 'tstzmultirange'), (4535, 6155, 'datemultirange'), (4536, 6157, 'int8multirange'),
-  (5038, 5039, 'pg_snapshot'), (5069, 271, 'xid8');
-CREATE TEMP VIEW lockstep_type_spellings AS
-  WITH scalars (spelled_oid, type_spelling) AS (
-    SELECT named_oid, printed_name FROM lockstep_type_names
-    UNION ALL SELECT type_oid, type_short_name FROM lockstep_types
-    UNION ALL VALUES (23, 'int'), (701, 'float'), (1042, 'char'), (1043, 'char varying'), (1266, 'timetz'),
-      (1562, 'varbit'), (1700, 'dec'), (1700, 'decimal'))
-  FROM scalars
-  UNION ALL SELECT named_array_oid, unnest([type_spelling || '[]', '_' || type_spelling])
-    FROM scalars JOIN lockstep_type_names ON named_oid = spelled_oid;
--- Removes the qualifier, quotes, modifiers and array bounds, and repeated spaces.
-CREATE TEMP MACRO postgres_normalize_type(given_name) AS
-  lower(given_name::VARCHAR).trim().regexp_replace('^"?pg_catalog"?\.', '').regexp_replace('^"(\w{5,}|[abd-z]\w*)"', '\1')
-    .regexp_replace('^float\s*\(\s*(1?\d|2[0-4])\s*\)', 'real').regexp_replace('\s*\([\d\s,]+\)', '')
-    .regexp_replace('(\s*\[\d*\])+$|\s+array$', '[]').regexp_replace('\s+', ' ', 'g');
 CREATE TEMP MACRO postgres_from_regtype(given_oid) AS
-  coalesce((SELECT min(printed_name || if(named_oid = given_oid, '', '[]')) FROM lockstep_type_names
-    WHERE given_oid IN (named_oid, named_array_oid)), postgres_format_oid(given_oid));
+  coalesce(postgres_find_type_name(given_oid), postgres_format_oid(given_oid));
 CREATE TEMP MACRO postgres_to_regtype(given_name) AS
-  coalesce(postgres_parse_oid(given_name),
-    (SELECT min(spelled_oid) FROM lockstep_type_spellings WHERE type_spelling = postgres_normalize_type(given_name)));
-CREATE TEMP MACRO postgres_require_regtype(given_name) AS
-  postgres_require_oid(postgres_to_regtype(given_name), given_name, '42704: type');
-
+  coalesce(postgres_parse_oid(given_name), (SELECT min(type_oid) FROM lockstep_all_types
+    WHERE lower(given_name::VARCHAR) IN (type_short_name, type_sql_name)));
 CREATE TEMP MACRO postgres_decimal_precision(modifier) AS CASE WHEN modifier > 0 THEN (modifier - 4) >> 16 END;
 CREATE TEMP MACRO postgres_decimal_scale(modifier) AS CASE WHEN modifier > 0 THEN (modifier - 4) & 65535 END;
 CREATE TEMP MACRO postgres_format_type(given_oid, modifier) AS
@@ -272,50 +231,27 @@ CREATE TEMP VIEW lockstep_visible_relations AS
   FROM lockstep_named_relations WHERE nsp_path_position IS DISTINCT FROM 0
   QUALIFY rank() OVER (PARTITION BY lower(rel_name) ORDER BY nsp_path_position) = 1;
 
--- PostgreSQL's system tables, which tools name in casts even if they do not read them.
-CREATE TEMP VIEW lockstep_system_tables (system_oid, system_name) AS VALUES
-  (826, 'pg_default_acl'), (1213, 'pg_tablespace'), (1214, 'pg_shdepend'), (1247, 'pg_type'), (1249, 'pg_attribute'),
-  (1255, 'pg_proc'), (1259, 'pg_class'), (1260, 'pg_authid'), (1261, 'pg_auth_members'), (1262, 'pg_database'),
-  (1417, 'pg_foreign_server'), (1418, 'pg_user_mapping'), (2224, 'pg_sequence'), (2328, 'pg_foreign_data_wrapper'),
-  (2396, 'pg_shdescription'), (2600, 'pg_aggregate'), (2601, 'pg_am'), (2602, 'pg_amop'), (2603, 'pg_amproc'),
-  (2604, 'pg_attrdef'), (2605, 'pg_cast'), (2606, 'pg_constraint'), (2607, 'pg_conversion'), (2608, 'pg_depend'),
-  (2609, 'pg_description'), (2610, 'pg_index'), (2611, 'pg_inherits'), (2612, 'pg_language'),
-  (2613, 'pg_largeobject'), (2615, 'pg_namespace'), (2616, 'pg_opclass'), (2617, 'pg_operator'), (2618, 'pg_rewrite'),
-  (2619, 'pg_statistic'), (2620, 'pg_trigger'), (2753, 'pg_opfamily'), (2964, 'pg_db_role_setting'),
-  (2995, 'pg_largeobject_metadata'), (3079, 'pg_extension'), (3118, 'pg_foreign_table'), (3256, 'pg_policy'),
-  (3350, 'pg_partitioned_table'), (3381, 'pg_statistic_ext'), (3394, 'pg_init_privs'),
-  (3429, 'pg_statistic_ext_data'), (3456, 'pg_collation'), (3466, 'pg_event_trigger'), (3501, 'pg_enum'),
-  (3541, 'pg_range'), (3576, 'pg_transform'), (3592, 'pg_shseclabel'), (3596, 'pg_seclabel'), (3600, 'pg_ts_dict'),
-  (3601, 'pg_ts_parser'), (3602, 'pg_ts_config'), (3603, 'pg_ts_config_map'), (3764, 'pg_ts_template'),
-  (6000, 'pg_replication_origin'), (6100, 'pg_subscription'), (6102, 'pg_subscription_rel'), (6104, 'pg_publication'),
-  (6106, 'pg_publication_rel'), (6237, 'pg_publication_namespace'), (6243, 'pg_parameter_acl');
-
 CREATE TEMP VIEW lockstep_relation_paths AS
   SELECT rel_oid AS path_oid, [lower(nsp_name), lower(rel_name)] AS path_parts FROM lockstep_named_relations
   UNION ALL SELECT rel_oid, [lower(rel_name)] FROM lockstep_visible_relations WHERE nsp_path_position > 0
-  UNION ALL SELECT system_oid, unnest([[system_name], ['pg_catalog', system_name]]) FROM lockstep_system_tables;
+  UNION ALL VALUES (1259, ['pg_class']), (1259, ['pg_catalog', 'pg_class']);
 
 CREATE TEMP MACRO postgres_to_regclass(given_name) AS
   coalesce(postgres_parse_oid(given_name), (SELECT min(path_oid) FROM lockstep_relation_paths
     WHERE path_parts = postgres_parse_ident(lower(given_name::VARCHAR))));
-CREATE TEMP MACRO postgres_require_regclass(given_name) AS
-  postgres_require_oid(postgres_to_regclass(given_name), given_name, '42P01: relation');
 CREATE TEMP MACRO postgres_from_regclass(given_oid) AS
   coalesce(
     (SELECT min(postgres_quote_ident(rel_name))
       FROM lockstep_visible_relations WHERE rel_oid = given_oid AND nsp_path_position > 0),
     (SELECT min(postgres_quote_ident(nsp_name) || '.' || postgres_quote_ident(rel_name))
       FROM lockstep_named_relations WHERE rel_oid = given_oid),
-    (SELECT min(system_name) FROM lockstep_system_tables WHERE system_oid = given_oid),
-    postgres_format_oid(given_oid));
+    CASE WHEN given_oid = 1259 THEN 'pg_class' ELSE postgres_format_oid(given_oid) END);
 
 -- These column names cannot capture a column in the argument of a macro.
 CREATE TEMP VIEW lockstep_namespaces AS SELECT oid AS space_oid, nspname AS space_name FROM pg_namespace;
 CREATE TEMP MACRO postgres_to_regnamespace(given_name) AS
   coalesce(postgres_parse_oid(given_name), (SELECT min(space_oid) FROM lockstep_namespaces
     WHERE lower(space_name) = lower(trim(given_name::VARCHAR, '"'))));
-CREATE TEMP MACRO postgres_require_regnamespace(given_name) AS
-  postgres_require_oid(postgres_to_regnamespace(given_name), given_name, '3F000: schema');
 CREATE TEMP MACRO postgres_from_regnamespace(given_oid) AS
   coalesce((SELECT min(postgres_quote_ident(space_name)) FROM lockstep_namespaces WHERE space_oid = given_oid),
     postgres_format_oid(given_oid));
