@@ -165,6 +165,13 @@ final class ExecutorDifferentialTest {
     }
     FIXED_TEMPLATES.forEach(
         template -> compareShape(template, /* isOrdered= */ true, new Random(seeds.nextLong())));
+    for (int shape = 0; shape < SHAPES_PER_ROUND / 3; shape++) {
+      Random random = new Random(seeds.nextLong());
+      compareShape(
+          new RewritableStatementGenerator(random, tables.getSources()).generateStatement(),
+          /* isOrdered= */ false,
+          random);
+    }
   }
 
   private void compareShape(String template, boolean isOrdered, Random random) {

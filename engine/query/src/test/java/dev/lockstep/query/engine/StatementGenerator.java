@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 final class StatementGenerator {
   private static final int MAX_ROW_COUNT = 80_000;
   private static final int MAX_USUAL_RESULT_ROW_COUNT = 1_000;
-  private static final List<String> COMPARISONS =
+  static final List<String> COMPARISONS =
       List.of(
           "=", "<>", "<", "<=", ">", ">=", ">=", "<=", "IS DISTINCT FROM", "IS NOT DISTINCT FROM");
 
@@ -60,6 +60,11 @@ final class StatementGenerator {
         + (isOrdered ? " ORDER BY " + generateTotalOrder(input.columns) : "");
   }
 
+  Source chooseDimension() {
+    return choose(
+        tables.stream().filter(table -> table.sql.matches("tiny|small|unkeyed")).toList());
+  }
+
   /** Aggregates the largest table, which may be joined with small ones, as a dashboard does. */
   private Source generateStarQuery() {
     Source large = choose(tables.stream().filter(table -> table.sql.equals("large")).toList());
@@ -71,12 +76,7 @@ final class StatementGenerator {
         createAlias(hasChance(3) ? large : new Source(large.sql, factColumns, large.rowCount));
     Source facts = input;
     for (int i = 0; i < 2 && hasChance(2 + i); i++) {
-      Source dimension =
-          createAlias(
-              choose(
-                  tables.stream()
-                      .filter(table -> table.sql.matches("tiny|small|unkeyed"))
-                      .toList()));
+      Source dimension = createAlias(chooseDimension());
       String condition =
           chooseText(
                   "#.code_ = $.id|#.quantity_ = $.id|#.code_ = $.code_ AND #.quantity_ % 40 = $.id|#.varchar_ = $.varchar_ AND #.code_ = $.code_")
@@ -100,7 +100,7 @@ final class StatementGenerator {
         input, " FROM " + input.sql + (hasChance(4) ? "" : " WHERE " + generateCondition(input)));
   }
 
-  private Source createAlias(Source table) {
+  Source createAlias(Source table) {
     String alias = "t" + nameCount++;
     List<Term> columns =
         table.columns.stream()
@@ -520,7 +520,7 @@ final class StatementGenerator {
   }
 
   /** Applies a function that cannot fail. ExpressionDifferentialTest covers all functions. */
-  private Term generateCall(Term operand, List<Term> columns) {
+  Term generateCall(Term operand, List<Term> columns) {
     String calls =
         switch (operand.type) {
           case VARCHAR, NAME ->
@@ -578,11 +578,11 @@ final class StatementGenerator {
     return random.nextInt(inverseProbability) == 0;
   }
 
-  private String chooseText(String alternatives) {
+  String chooseText(String alternatives) {
     return choose(Splitter.on('|').splitToList(alternatives));
   }
 
-  private <T> T choose(List<T> alternatives) {
+  <T> T choose(List<T> alternatives) {
     return alternatives.get(random.nextInt(alternatives.size()));
   }
 }
