@@ -7,9 +7,11 @@ import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.s3.S3ObjectStore;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,29 @@ class UnmountedDiskTest {
       Files.move(volume, dataDirectory);
       cluster.startMember(0);
       assertThat(store.getObject("second")).containsExactly(2);
+    }
+  }
+
+  @Test
+  void refusesEveryEndpointOfClientWhoseLastWriteIsMissing() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      URI url = cluster.getUrls().getFirst();
+      S3Config config = S3Config.forEndpoints(LOCATION, List.of(url, url), TestCluster.CREDENTIALS);
+      try (ObjectStore store = S3ObjectStore.open(config, Duration.ofSeconds(1))) {
+        Path dataDirectory = cluster.getDataDirectory(0);
+        Path snapshot = directory.resolve("snapshot");
+        store.verifyEndpoints();
+        copyDirectory(dataDirectory, snapshot);
+        // A PUT of this size is not hedged, so only one endpoint reports its position.
+        store.putIfAbsent("last", new byte[3 << 20]);
+        cluster.stopMember(0);
+        Files.move(dataDirectory, directory.resolve("volume"));
+        Files.move(snapshot, dataDirectory);
+        cluster.startMember(0);
+
+        assertThatThrownBy(() -> store.putIfAbsent("during", new byte[1]))
+            .hasMessageContaining("data directory");
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,7 +39,9 @@ final class EndpointVerifier {
     if (probe == null) {
       return;
     }
-    if (ObjectReader.sendHead(client, probe.address()).isPresent()) {
+    OptionalLong size =
+        ObjectReader.sendHead(client, probe.address(), overrides -> overrides.putExecutionAttribute(WritePositionInterceptor.IS_UNVERIFIED, true));
+    if (size.isPresent()) {
       if (pendingProbes.remove(client, probe) && pendingProbes.isEmpty()) {
         deleteProbe(client, probe.address());
       }

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
@@ -136,14 +137,14 @@ final class ObjectReader {
 
   OptionalLong findSize(String key) {
     Address address = location.resolveKey(key);
-    return runner.runHedgedRequest(hedger, "HEAD " + key, client -> sendHead(client, address));
+    return runner.runHedgedRequest(hedger, "HEAD " + key, client -> sendHead(client, address, _ -> {}));
   }
 
-  static OptionalLong sendHead(S3Client client, Address address) {
+  static OptionalLong sendHead(S3Client client, Address address, Consumer<AwsRequestOverrideConfiguration.Builder> overrides) {
     try {
       return OptionalLong.of(
           client
-              .headObject(request -> request.bucket(address.bucket()).key(address.key()))
+              .headObject(request -> request.bucket(address.bucket()).key(address.key()).overrideConfiguration(overrides))
               .contentLength());
     } catch (S3Exception e) {
       if (S3Errors.isNotFound(e)) {

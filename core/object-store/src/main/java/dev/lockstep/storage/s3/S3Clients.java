@@ -5,7 +5,6 @@ import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.S3Credentials;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Supplier;
 import javax.net.ssl.TrustManager;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -30,19 +29,19 @@ final class S3Clients {
   private S3Clients() {}
 
   static List<S3Client> createClients(
-      S3Config config, Supplier<WritePositionInterceptor> positionInterceptors) {
+      S3Config config, WritePositionInterceptor positionInterceptor) {
     MemberCountInterceptor interceptor = new MemberCountInterceptor();
     if (config.endpoints().isEmpty()) {
       // Imported files can be in buckets of other regions.
       return List.of(
-          createBuilder(config, interceptor, positionInterceptors.get())
+          createBuilder(config, interceptor, positionInterceptor)
               .crossRegionAccessEnabled(true)
               .build());
     }
     return config.endpoints().stream()
         .map(
             url ->
-                createBuilder(config, interceptor, positionInterceptors.get())
+                createBuilder(config, interceptor, positionInterceptor)
                     .endpointOverride(url)
                     .forcePathStyle(true)
                     .build())

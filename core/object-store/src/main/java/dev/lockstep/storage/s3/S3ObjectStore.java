@@ -56,7 +56,7 @@ public final class S3ObjectStore implements ObjectStore {
     location = config.location();
     clients =
         S3Clients.createClients(
-            config, () -> new WritePositionInterceptor(serverStartCount, isDataDirectoryPinned));
+            config, new WritePositionInterceptor(serverStartCount, isDataDirectoryPinned));
     runner = new RequestRunner(clients, endpointVerifier, retryTimeout, clock);
     reader = new ObjectReader(location, runner, clock);
     writer = new ObjectWriter(config, runner, reader, clock, isSentTwice);

@@ -5,16 +5,20 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.http.SdkHttpRequest;
 
 /**
- * Sends a bundled store of one member the latest position that its endpoint has reported. If the
+ * Sends a bundled store of one member the latest position that any endpoint has reported. If the
  * store restarts on a data directory that lacks those writes, it then refuses requests instead of
  * splitting the objects.
  */
 final class WritePositionInterceptor implements ExecutionInterceptor {
+  /** Marks a request to an endpoint that may be another store's. It exchanges no position. */
+  static final ExecutionAttribute<Boolean> IS_UNVERIFIED = new ExecutionAttribute<>("IsUnverified");
+
   private final AtomicLong serverStartCount;
   private final AtomicBoolean isEnabled;
   private volatile @Nullable WritePosition latestPosition;
@@ -29,7 +33,7 @@ final class WritePositionInterceptor implements ExecutionInterceptor {
   public SdkHttpRequest modifyHttpRequest(
       Context.ModifyHttpRequest context, ExecutionAttributes attributes) {
     WritePosition position = latestPosition;
-    return position == null || !isEnabled.get()
+    return position == null || !isEnabled.get() || isUnverified(attributes)
         ? context.httpRequest()
         : context
             .httpRequest()
@@ -38,11 +42,18 @@ final class WritePositionInterceptor implements ExecutionInterceptor {
 
   @Override
   public void afterTransmission(Context.AfterTransmission context, ExecutionAttributes attributes) {
+    if (isUnverified(attributes)) {
+      return;
+    }
     context
         .httpResponse()
         .firstMatchingHeader(WritePosition.HEADER)
         .flatMap(WritePosition::parseHeader)
         .ifPresent(this::recordPosition);
+  }
+
+  private static boolean isUnverified(ExecutionAttributes attributes) {
+    return attributes.getOptionalAttribute(IS_UNVERIFIED).orElse(false);
   }
 
   /** Responses arrive in any order. */
