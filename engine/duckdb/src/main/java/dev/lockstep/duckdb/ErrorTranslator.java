@@ -62,7 +62,9 @@ public final class ErrorTranslator {
       return new LockstepException(ErrorCode.INVALID_SQL, message);
     }
     LOG.warn("DuckDB failed: {}", redactValues(message));
-    return message.startsWith("IO Error") || isSpillFileDamaged
+    return message.startsWith("IO Error")
+            || SYSTEM_ERROR.matcher(message).find()
+            || isSpillFileDamaged
         ? new LockstepException(
             ErrorCode.UNAVAILABLE,
             "reading or writing the node's local disk failed; retry the statement")
