@@ -55,6 +55,19 @@ class SavepointTest extends EndpointTestBase {
     assertSqlState("40001", () -> execute("COMMIT"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"SELECT added FROM t", "ALTER TABLE t DROP COLUMN added"})
+  void validatesMissingColumnThatAnErrorRevealed(String sql) throws SQLException {
+    execute("BEGIN; SAVEPOINT a");
+    assertSqlState("42703", () -> execute(sql));
+    execute("ROLLBACK TO a");
+    execute("INSERT INTO log VALUES (1)");
+    try (Connection other = connect("")) {
+      execute(other, "ALTER TABLE t ADD COLUMN added int");
+    }
+    assertSqlState("40001", () -> execute("COMMIT"));
+  }
+
   @Test
   void includesRollbackInIdempotencyFingerprint() throws SQLException {
     String script =

@@ -120,7 +120,12 @@ public final class ReadTracker {
       if (definition instanceof Definition.RelationName(TableName name)) {
         snapshot
             .findTable(name)
-            .ifPresent(table -> recordRead(BoundTable.of(table), RowPredicate.ALL_ROWS));
+            .ifPresent(
+                table -> {
+                  recordRead(BoundTable.of(table), RowPredicate.ALL_ROWS);
+                  // The error can have shown that a column is absent.
+                  recordSchema(name);
+                });
       }
     }
   }
