@@ -39,6 +39,7 @@ final class CommitHandler {
   private static final int MAX_CACHE_MISSES = 2;
 
   private final NodeCache nodeCache;
+  private final UploadCheck uploadCheck;
   private final TermFence fence;
   private final WriteThrottle throttle;
   private final PublishedScreen screen;
@@ -59,6 +60,7 @@ final class CommitHandler {
       WriteSummaryWriter summaryWriter) {
     this.summaryWriter = summaryWriter;
     this.nodeCache = context.nodeCache();
+    this.uploadCheck = new UploadCheck(context.store());
     this.fence = fence;
     this.throttle = context.hooks().throttle();
     this.screen = new PublishedScreen(context, fence, writeLog);
@@ -172,6 +174,16 @@ final class CommitHandler {
       @Nullable List<WriteLog.Probe> probes,
       SubmitRequest request,
       long screenedVersion) {
+    Optional<String> lostKey =
+        uploadCheck.findLostObject(
+            intent.getIntent().stagingPrefix(), changeSet, request.hasDataPack());
+    if (lostKey.isPresent()) {
+      return discardAttempt(
+          intent,
+          ErrorCode.UNAVAILABLE,
+          "the store lacks the uploaded object %s, as after a restart on an older copy; nothing was applied"
+              .formatted(lostKey.get()));
+    }
     SequencerResponse response = proposeCommit(intent, changeSet, probes, request, screenedVersion);
     if (response.hasNeedsValidation()) {
       // The commits that left it undecided have been published since, so they can prove a conflict.
