@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Describes the files that a client staged by their content. The client's own bounds, key hashes
@@ -55,7 +56,7 @@ public final class ClientFiles {
    *
    * @param converter converts a value that was staged before its column was widened
    * @param checkpoint throws if the request was cancelled
-   * @param hasDeadlinePassed once true, only the required columns of a large file are decoded
+   * @param hasDeadlinePassed once true, only the required columns of a file are decoded
    */
   public ClientFiles(
       ObjectStore store,
@@ -78,10 +79,11 @@ public final class ClientFiles {
    * Returns the description of {@code file}, whose columns {@code schema} has. A column has no
    * bounds if it was not decoded, or if its statistics are false.
    *
+   * @param tailReader reads the tail of {@code file}
    * @throws InvalidInputException if the file is malformed or does not fit {@code schema}
    */
-  public StagedFile describeFile(TableSchema schema, DataFile file) {
-    StoredTail tail = readTail(file);
+  public StagedFile describeFile(TableSchema schema, DataFile file, Supplier<StoredTail> tailReader) {
+    StoredTail tail = readTail(file, tailReader);
     ParquetFooter footer = tail.parseFooter();
     checkRowCount(file, footer);
     Map<Column, ParquetColumn> columns = mapColumns(schema, file, footer);
@@ -95,7 +97,8 @@ public final class ClientFiles {
         new StagedColumns(
             schema, converter, ByteSource.ofRange(tail.getBytes(), 0), _ -> {}, footer, columns);
     boolean isDecodable =
-        footer.getRowGroups().size() == 1
+        !hasDeadlinePassed.getAsBoolean()
+ && footer.getRowGroups().size() == 1
             && file.rowCount() <= MAX_DECODED_VALUE_COUNT / Math.max(1, columns.size())
             && columns.entrySet().stream()
                 .allMatch(entry -> entry.getValue().hasTypeOf(entry.getKey()));
@@ -143,17 +146,17 @@ public final class ClientFiles {
   }
 
   /** Like {@link #describeFile}, but nothing is known about the values. */
-  public StagedFile describeWithoutSchema(DataFile file) {
-    checkRowCount(file, readTail(file).parseFooter());
+  public StagedFile describeWithoutSchema(DataFile file, Supplier<StoredTail> tailReader) {
+    checkRowCount(file, readTail(file, tailReader).parseFooter());
     return describeByBounds(file, Bounds.UNKNOWN);
   }
 
-  private StoredTail readTail(DataFile file) {
+  private static StoredTail readTail(DataFile file, Supplier<StoredTail> tailReader) {
     long length = StoredTail.getLength(file.location());
     if (length <= 0 || length > Math.min(file.location().length(), MAX_TAIL_BYTES)) {
       throw new InvalidInputException("its tail has the invalid length=" + length);
     }
-    return StoredTail.read(store, file.location());
+    return tailReader.get();
   }
 
   private static void checkRowCount(DataFile file, ParquetFooter footer) {

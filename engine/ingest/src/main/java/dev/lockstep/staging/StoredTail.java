@@ -20,7 +20,7 @@ public final class StoredTail {
     this.bytes = bytes;
   }
 
-  static long getLength(FileLocation location) {
+  public static long getLength(FileLocation location) {
     return location.tail() == null ? location.length() : location.tail().length();
   }
 

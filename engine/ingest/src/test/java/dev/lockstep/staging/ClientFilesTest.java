@@ -79,6 +79,23 @@ class ClientFilesTest extends StagingTestBase {
   }
 
   @Test
+  void decodesNoOptionalColumnOfSmallFileAfterTheDeadline() {
+    DataFile file =
+        stageFile(SCHEMA, TestRows.generateRows(TestRows.ALL_TYPES, 500, 400, new Random(1))).file();
+    hasDeadlinePassed = () -> true;
+
+    assertThat(describeFile(SCHEMA, file).file().bounds().columns()).isEmpty();
+  }
+
+  @Test
+  void decodesTheKeyOfSmallFileAfterTheDeadline() {
+    DataFile file = stageFile(KEYED_SCHEMA, createKeyedRows(1_000)).file();
+    hasDeadlinePassed = () -> true;
+
+    assertThat(describeFile(KEYED_SCHEMA, file).file().bounds().columns()).containsOnlyKeys(1, 2);
+  }
+
+  @Test
   void computesKeyHashes() {
     StagedFile staged = stageFile(KEYED_SCHEMA, createKeyedRows(1_000));
 
@@ -262,7 +279,7 @@ class ClientFilesTest extends StagingTestBase {
             new ValueConverter(schema, InputOptions.DEFAULT)::convertValue,
             () -> {},
             hasDeadlinePassed)
-        .describeFile(schema, file);
+        .describeFile(schema, file, () -> StoredTail.read(store, file.location()));
   }
 
   /** Keeps the ids distinct, and makes them incompressible. */

@@ -8,8 +8,10 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.staging.ClientFiles;
 import dev.lockstep.staging.StagedFile;
+import dev.lockstep.staging.StoredTail;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The descriptions of large staged files, which each query of a client's transaction and each retry
@@ -37,15 +39,15 @@ final class ClientFileCache {
           .build();
 
   /** Returns the result of {@link ClientFiles#describeFile}. */
-  StagedFile describeFile(ClientFiles clientFiles, TableSchema schema, DataFile file) {
+  StagedFile describeFile(ClientFiles clientFiles, TableSchema schema, DataFile file, Supplier<StoredTail> tailReader) {
     if (file.location().tail() == null) {
-      return clientFiles.describeFile(schema, file);
+      return clientFiles.describeFile(schema, file, tailReader);
     }
     Key key = new Key(schema, file.location(), file.rowCount(), file.schemaId(), file.columnIds());
     // A loader would make a retry wait for the cancelled request that it replaces.
     StagedFile described = descriptions.getIfPresent(key);
     if (described == null) {
-      described = clientFiles.describeFile(schema, file);
+      described = clientFiles.describeFile(schema, file, tailReader);
       descriptions.put(key, described);
     }
     return described;

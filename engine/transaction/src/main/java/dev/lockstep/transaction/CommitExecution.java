@@ -251,6 +251,7 @@ final class CommitExecution {
             index -> request.reads().get(index).operationCount());
     declareReads(executor, readIndexes.get(0L));
     rowCounts.clear();
+    try (var _ = executor.openPrefetcher(request.operations())) {
     for (Operation operation : request.operations()) {
       try {
         rowCounts.add(executor.execute(operation));
@@ -261,6 +262,7 @@ final class CommitExecution {
             : addPosition("operations[" + rowCounts.size() + "]", error);
       }
       declareReads(executor, readIndexes.get((long) rowCounts.size()));
+    }
     }
     return workspace;
   }

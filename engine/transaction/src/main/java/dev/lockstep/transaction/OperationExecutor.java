@@ -57,6 +57,11 @@ final class OperationExecutor {
     this.restorer = new TableRestorer(workspace, ddlExecutor, dependencies.resolver());
   }
 
+  /** See {@link RowLoader#openPrefetcher}. */
+  TailPrefetcher openPrefetcher(List<Operation> operations) {
+    return rowLoader.openPrefetcher(operations);
+  }
+
   OptionalLong execute(Operation operation) {
     if (pendingResults != null) {
       pendingResults.startOperation(operation);

@@ -20,11 +20,13 @@ import dev.lockstep.staging.LocalParquet;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.staging.Stager;
+import dev.lockstep.staging.StoredTail;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +53,8 @@ final class RowLoader {
   /** The sizes of the objects under the client's staging prefix, by object key. */
   private final Supplier<Map<String, Long>> stagedSizes;
 
+  private @Nullable TailPrefetcher prefetcher;
+
   RowLoader(Dependencies dependencies, Workspace workspace, @Nullable String clientAttemptId) {
     this.stagedSizes =
         Suppliers.memoize(
@@ -60,6 +64,21 @@ final class RowLoader {
     this.clientAttemptId = clientAttemptId;
     this.inspectionDeadline =
         Deadline.createAfter(dependencies.config().scheduler(), INSPECTION_TIMEOUT);
+  }
+
+  /** Returns the prefetcher for {@code operations}, which run next and in order. Close it then. */
+  TailPrefetcher openPrefetcher(List<Operation> operations) {
+    List<FileLocation> locations = new ArrayList<>();
+    for (Operation operation : operations) {
+      if (operation instanceof Operation.WithRows write
+          && write.rows() instanceof RowInput.Staged staged) {
+        staged.files().forEach(file -> locations.add(file.file().location()));
+      }
+    }
+    prefetcher =
+        new TailPrefetcher(
+            dependencies.store(), workspace.getEngine().getMemoryBudget(), locations, this::isUploaded);
+    return prefetcher;
   }
 
   List<StagedFile> loadRows(BoundTable table, RowInput rows) {
@@ -107,9 +126,14 @@ final class RowLoader {
         .collect(Collectors.toMap(ObjectSummary::key, ObjectSummary::size));
   }
 
+  /** Returns whether an object under the client's staging prefix holds {@code location}. */
+  private boolean isUploaded(FileLocation location) {
+    Long size = stagedSizes.get().get(location.objectKey());
+    return size != null && location.length() <= size - location.offset();
+  }
+
   private void checkUploaded(BoundTable table, FileLocation location) {
-    long size = stagedSizes.get().getOrDefault(location.objectKey(), 0L);
-    if (location.length() > size - location.offset()) {
+    if (!isUploaded(location)) {
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST,
           "table %s: staged file %s with length=%d is missing or truncated in the warehouse's store; check the client's store endpoint"
@@ -118,11 +142,19 @@ final class RowLoader {
   }
 
   private List<StagedFile> describeFiles(BoundTable table, long tableId, List<StagedFile> files) {
-    return Futures.mapConcurrently(
-        files, file -> describeFile(table, tableId, file.file()), Futures.VIRTUAL_THREADS);
+    List<Supplier<StagedFile>> tasks = new ArrayList<>();
+    for (StagedFile file : files) {
+      FileLocation location = file.file().location();
+      Supplier<StoredTail> tailReader =
+          prefetcher == null
+              ? () -> StoredTail.read(dependencies.store(), location)
+              : prefetcher.takeTail(location);
+      tasks.add(() -> describeFile(table, tableId, file.file(), tailReader));
+    }
+    return Futures.mapConcurrently(tasks, Supplier::get, Futures.VIRTUAL_THREADS);
   }
 
-  private StagedFile describeFile(BoundTable table, long tableId, DataFile file) {
+  private StagedFile describeFile(BoundTable table, long tableId, DataFile file, Supplier<StoredTail> tailReader) {
     ClientFiles clientFiles =
         new ClientFiles(
             dependencies.store(),
@@ -134,8 +166,8 @@ final class RowLoader {
     try {
       // The schema of an outdated file is unknown here, and the sequencer refuses its commit.
       return isOutdated(table, tableId, file)
-          ? clientFiles.describeWithoutSchema(file)
-          : dependencies.clientFileCache().describeFile(clientFiles, table.schema(), file);
+          ? clientFiles.describeWithoutSchema(file, tailReader)
+          : dependencies.clientFileCache().describeFile(clientFiles, table.schema(), file, tailReader);
     } catch (InvalidInputException e) {
       throw e.withPosition("table %s, staged file %s".formatted(table.name(), file.location()));
     }

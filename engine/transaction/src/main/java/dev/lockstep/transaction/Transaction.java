@@ -142,6 +142,13 @@ public final class Transaction implements AutoCloseable {
     return baseVersion;
   }
 
+  /** Applies {@code operations} in order, and returns their row counts. */
+  public List<OptionalLong> applyOperations(List<Operation> operations, Cancellation cancellation) {
+    try (var _ = executor.openPrefetcher(operations)) {
+      return operations.stream().map(operation -> apply(operation, cancellation)).toList();
+    }
+  }
+
   /**
    * Applies {@code operation} completely or, if it throws, not at all.
    *

@@ -129,9 +129,7 @@ final class QueryApi {
                   CommitApi.listStatements(writes),
                   null,
                   () ->
-                      writes.operations().stream()
-                          .map(operation -> transaction.apply(operation, caller.cancellation()))
-                          .toList());
+transaction.applyOperations(writes.operations(), caller.cancellation()));
       sendPage(exchange, caller, fields, new ReadSource.Uncommitted(transaction));
     }
   }
