@@ -101,6 +101,22 @@ class CommitFollowerTest extends ScanTestBase {
   }
 
   @Test
+  void keepsScansWarmAcrossCompactionAndDelete() {
+    assertThat(scanRows(Filter.all(), 1, 2)).hasSize(60_000);
+    EntryContent output = history.stageRows(createRows(0, 60_000), 30_000);
+    history.commit(
+        history.createCompaction(history.getTable().listEntries(Filter.all()), List.of(output)));
+    followCommits();
+    assertWarmScan(60_000);
+    history.writeEntries(history.createDelete(selectIds(0, 9)));
+    assertWarmScan(59_990);
+
+    followCommits();
+    assertWarmScan(59_990);
+    assertThat(scanner.getTotals().get(Counter.COLD_SCANS)).isOne();
+  }
+
+  @Test
   void preloadsOnlyScannedColumnsOfQueriedTable() {
     EntryContent rows = history.stageRows(createRows(60_000, 60_000), 20_000);
     scanner.preloadFiles(TableHistory.NAME, rows.findFile().stream().toList());

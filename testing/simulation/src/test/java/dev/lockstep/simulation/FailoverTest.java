@@ -11,6 +11,7 @@ import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.OpenResult;
 import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.outcome.Fingerprint;
+import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -29,7 +30,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,6 +153,28 @@ class FailoverTest {
           assertThat(listOpenIntents(writerIndex)).isEmpty();
           storeFault = _ -> {};
           var _ = startCommit(writerIndex);
+          assertThat(world.waitUntil(() -> world.history().countCommits() == 1, TAKEOVER_TIMEOUT))
+              .isTrue();
+        });
+  }
+
+  @Test
+  void commitsWithoutResendAfterStoreOutageShorterThanTheWritersTimeout() {
+    world.runScript(
+        () -> {
+          SimulatedProcess sequencer = world.cluster().getProcess(world.findNode(true));
+          storeFault =
+              process -> {
+                if (process.equals(sequencer)) {
+                  storeFault = FailoverTest::failRequest;
+                  failRequest(process);
+                }
+              };
+          var _ = startCommit(world.findNode(false));
+          world.controller().sleep(Duration.ofSeconds(15));
+          assertThat(world.history().countCommits()).isZero();
+          storeFault = _ -> {};
+
           assertThat(world.waitUntil(() -> world.history().countCommits() == 1, TAKEOVER_TIMEOUT))
               .isTrue();
         });
@@ -360,12 +382,13 @@ class FailoverTest {
     world.runScript(
         () -> {
           Attempt attempt = openClientAttempt();
-          stopSequencers(Duration.ofSeconds(11));
+          Deadline deadline = stopSequencers(Duration.ofSeconds(11));
           world.controller().sleep(Duration.ofSeconds(5));
 
           assertThat(world.observer().getOpenAttemptIds()).containsExactly(attempt.getId());
           world.controller().sleep(Duration.ofSeconds(3));
           assertThat(world.observer().getOpenAttemptIds()).isEmpty();
+          assertAllNodesAnswer(deadline);
         });
   }
 
@@ -374,9 +397,10 @@ class FailoverTest {
     world.runScript(
         () -> {
           var _ = openClientAttempt();
-          stopSequencers(OBSERVATION_TIME);
+          Deadline deadline = stopSequencers(OBSERVATION_TIME);
 
           assertThat(world.observer().getOpenAttemptIds()).isEmpty();
+          assertAllNodesAnswer(deadline);
         });
   }
 
@@ -437,24 +461,36 @@ class FailoverTest {
         });
   }
 
-  /** Returns as soon as a sequencer accepts requests again. */
-  private void stopSequencers(Duration duration) {
+  /** Returns, as soon as a sequencer accepts requests again, the deadline for the other nodes. */
+  private Deadline stopSequencers(Duration duration) {
     storeFault = FailoverTest::failRequest;
     for (int index = 0; index < Cluster.NODE_COUNT; index++) {
       world.cluster().getProcess(index).killProcess();
     }
     world.controller().sleep(duration);
     storeFault = _ -> {};
+    Deadline deadline = Deadline.createAfter(world.controller(), OBSERVATION_TIME);
     // Any node may be the first to restart.
-    IntPredicate answersLookup =
-        index ->
-            Requests.tryRequest(
-                () -> callNode(index, node -> node.getCommitter().findOutcome("other")));
     assertThat(
             world.waitUntil(
-                () -> IntStream.range(0, Cluster.NODE_COUNT).anyMatch(answersLookup),
+                () -> IntStream.range(0, Cluster.NODE_COUNT).anyMatch(this::answersLookup),
                 OBSERVATION_TIME))
         .isTrue();
+    return deadline;
+  }
+
+  private void assertAllNodesAnswer(Deadline deadline) {
+    assertThat(
+            world.waitUntil(
+                () -> IntStream.range(0, Cluster.NODE_COUNT).allMatch(this::answersLookup),
+                OBSERVATION_TIME))
+        .isTrue();
+    assertThat(deadline.hasPassed()).isFalse();
+  }
+
+  private boolean answersLookup(int nodeIndex) {
+    return Requests.tryRequest(
+        () -> callNode(nodeIndex, node -> node.getCommitter().findOutcome("other")));
   }
 
   private List<Intent> listOpenIntents(int nodeIndex) {
