@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of the SQL engine
-- Known issue: A JSON value with the escape of an unpaired surrogate, which earlier releases accepted, gives NULL instead of an error if a query casts it to `VARIANT`.
 
 ## Symptom
 
@@ -16,7 +15,7 @@
 
 ## Fix
 
-It needs validation before this cast alone, and so the bound type of the cast's argument. No column has the type `VARIANT`, and new values with such an escape are refused.
+A statement that names the type `VARIANT` or one of its functions, in a view too, validates the JSON columns that it reads, and fails with `INVALID_SQL`.
 
 ## Failed attempts
 
@@ -24,8 +23,8 @@ None.
 
 ## Cost
 
-None.
+Such a statement parses its JSON once more (not measured), and fails on such a value even if it casts another one.
 
 ## Tests
 
-`StoredJsonTest.refusesToCastTheValueToVariant` is expected to fail.
+`StoredJsonTest.refusesToCastTheValueToVariant` was expected to fail, and passes.

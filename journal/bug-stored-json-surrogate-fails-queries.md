@@ -35,4 +35,4 @@ A large scan of JSON took 1.62, 0.71 and 0.73 s, and 0.97, 0.57 and 0.62 s with 
 `RewriteLimitsTest.passesStoredJsonWithUnpairedSurrogateToDuckDb` failed without the fix. `ScanSourcesTest.passesJsonWithAnUnpairedSurrogateUnchanged` covers both kinds of scan.
 On a warehouse in which `989b95bc` had stored such values, UPDATE, MERGE, INSERT and CREATE TABLE AS succeeded, and the values that were read afterwards were unchanged. No Iceberg export of one was run.
 A later test exported such values, with the type `string`. It found that `json_type`, `to_json` and others gave `INTERNAL`, since DuckDB does not expect them to fail;
-`ErrorTranslator` now reports malformed JSON (`StoredJsonTest.refusesTheValueAsMalformedJson`, which failed before). [A cast to `VARIANT`](bug-stored-json-surrogate-casts-to-null-variant.md) remains.
+`ErrorTranslator` now reports malformed JSON (`StoredJsonTest.refusesTheValueAsMalformedJson`, which failed before). [A cast to `VARIANT`](bug-stored-json-surrogate-casts-to-null-variant.md) has its own fix.

@@ -16,6 +16,7 @@ import java.util.function.Function;
  * @param readsNow whether it depends on {@code now()}
  * @param hasRandomFilter whether an ON condition calls a random function; the optimizer would move
  *     it to one side of the join
+ * @param usesVariant whether it can convert a value to VARIANT
  */
 public record BoundStatement(
     Renderer renderer,
@@ -24,7 +25,8 @@ public record BoundStatement(
     boolean deterministic,
     boolean hasVolatileValue,
     boolean readsNow,
-    boolean hasRandomFilter) {
+    boolean hasRandomFilter,
+    boolean usesVariant) {
   /** Produces SQL, given the subquery for each scan. */
   @FunctionalInterface
   public interface Renderer {

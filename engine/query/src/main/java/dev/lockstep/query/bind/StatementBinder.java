@@ -71,6 +71,7 @@ public final class StatementBinder {
     boolean hasVolatileValue;
     boolean readsNow;
     boolean hasRandomFilter;
+    boolean usesVariant;
     int relationCount;
     long expansionLength;
 
@@ -136,7 +137,8 @@ public final class StatementBinder {
         findings.deterministic,
         findings.hasVolatileValue,
         findings.readsNow,
-        findings.hasRandomFilter);
+        findings.hasRandomFilter,
+        findings.usesVariant);
   }
 
   public List<ResultColumn> describeRelation(TableName name) {
@@ -287,6 +289,7 @@ public final class StatementBinder {
     findings.readsNow |= template.readsNow();
     reserveExpansion(template.body().countRepeatedCharacters(arguments), findings);
     findings.hasRandomFilter |= template.hasRandomFilter();
+    findings.usesVariant |= template.usesVariant();
     prefetchTables(template, defaultDataset, context);
     List<BoundStatement.Renderer> relations = new ArrayList<>();
     for (Scan scan : template.scans()) {

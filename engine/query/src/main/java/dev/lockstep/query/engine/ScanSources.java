@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowSource;
+import dev.lockstep.duckdb.StoredValues;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
@@ -90,11 +91,11 @@ final class ScanSources {
             bound ->
                 subqueries.computeIfAbsent(
                     bound,
-                    _ ->
-                        bound.render(
-                            openSource(
-                                statement,
-                                bound.restrictTo(filters.getOrDefault(bound, Filter.all()))))));
+                    _ -> {
+  String source = openSource(statement, bound.restrictTo(filters.getOrDefault(bound, Filter.all())));
+  // DuckDB's cast to VARIANT turns malformed JSON into NULL.
+  return bound.render(statement.usesVariant() ? StoredValues.renderJsonValidation(source, bound.columns()) : source);
+  }));
   }
 
   static ScanRequest createRequest(BoundScan bound) {

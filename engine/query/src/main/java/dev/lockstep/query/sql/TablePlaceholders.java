@@ -159,6 +159,7 @@ final class TablePlaceholders {
         shared.hasVolatileValue(),
         shared.readsNow(),
         shared.hasRandomFilter(),
+        shared.usesVariant(),
         shared.hasAliasedSeries(),
         shared.hasSimplifiableCondition(),
         shared.hasCountBesideSubquery(),

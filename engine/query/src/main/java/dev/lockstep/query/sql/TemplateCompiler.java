@@ -74,12 +74,18 @@ final class TemplateCompiler {
         hasVolatileValue,
         readsNow,
         Ast.containsNode(query, RandomFilters::hasRandomJoinCondition),
+        Ast.containsNode(query, TemplateCompiler::usesVariant),
         Ast.containsNode(query, TemplateCompiler::isAliasedSeries),
         Ast.containsNode(query, ConditionSimplifier::appliesTo),
         CorrelatedCounts.mayApplyTo(query),
         RepeatedTotals.formatProbe(execution, query).map(slots::split),
         keywords,
         new SlotAnalysis(query, slots));
+  }
+
+  private static boolean usesVariant(JsonNode node) {
+    return Ast.getText(node, "type_name").equalsIgnoreCase("VARIANT")
+        || Ast.getFunctionName(node).startsWith("variant_");
   }
 
   private static boolean isAliasedSeries(JsonNode node) {

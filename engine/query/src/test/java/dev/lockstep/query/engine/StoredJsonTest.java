@@ -1,10 +1,9 @@
 package dev.lockstep.query.engine;
 
 import static dev.lockstep.query.engine.TestWarehouse.row;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.EntryContent;
 import java.util.List;
@@ -12,7 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Functions that parse a JSON value with an unpaired surrogate, which earlier releases stored. */
 final class StoredJsonTest extends EngineTestBase {
@@ -31,12 +29,27 @@ final class StoredJsonTest extends EngineTestBase {
     assertFails(ErrorCode.INVALID_SQL, () -> query("SELECT " + expression + " FROM f.t"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"j::variant", "[j]::VARIANT[]", "t::VARIANT", "cast_to_type(j, 1::VARIANT)"})
+  void refusesToCastTheValueToVariant(String expression) {
+    assertFails(ErrorCode.INVALID_SQL, () -> query("SELECT (" + expression + ")::VARCHAR FROM f.t"));
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-stored-json-surrogate-casts-to-null-variant.md",
-      withExceptions = AssertionError.class)
-  void refusesToCastTheValueToVariant() {
-    assertThatThrownBy(() -> query("SELECT j::VARIANT IS NULL FROM f.t"))
-        .isInstanceOf(LockstepException.class);
+  void returnsTheValueBesideAColumnNamedVariant() {
+    assertThat(query("SELECT variant FROM (SELECT reverse(reverse(j)) AS variant FROM f.t)"))
+        .isEqualTo("{\"text\": \"cut at \\ud83d\"}");
+  }
+
+  @Test
+  void castsWellFormedJsonToVariant() {
+    warehouse.createTable("f.valid", "j JSON");
+    TableSchema schema = warehouse.getTable("f.valid").getSchema();
+    List<Object[]> rows = List.<Object[]>of(row("{\"a\": 7}"));
+    warehouse.write(
+        "f.valid", new EntryContent.Rows(warehouse.stageFile(schema, schema.columns(), rows, 1)));
+
+    assertThat(query("SELECT variant_extract(j::VARIANT, 'a')::BIGINT, j FROM f.valid"))
+        .isEqualTo("7,{\"a\": 7}");
   }
 }
