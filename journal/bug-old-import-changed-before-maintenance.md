@@ -4,7 +4,7 @@
 - Rank: 2
 - Status: open
 - Finder: the developer (a model) of [the fix for the other cases](bug-old-import-unchecked-in-old-versions.md), from the code
-- Known issue: If a file that release 0.1.0 imported is overwritten with the same size and footer, or is damaged unnoticed by its store, queries give wrong values unless maintenance has read the file before; it reads the files of the latest version about a minute after the upgrade.
+- Known issue: If a file that release 0.1.0 imported is overwritten with the same size and footer, or is damaged unnoticed by its store, queries give wrong values unless maintenance has read the file before; it reads the files of the latest, the oldest and the tagged versions about a minute after the upgrade.
 
 ## Symptom
 
@@ -20,7 +20,8 @@ the URIs. It recorded no ETag. Page checksums are optional, pyarrow writes none 
 None is possible for a change from before the first read: a changed file and an intact file with that content leave the same warehouse. The ETag
 of several parts depends on their sizes, which the store did not keep, so a mismatch proves no damage.
 
-A file that only a tag or an old version references never gets checksums. For that, maintenance would have to visit those versions too.
+`RetainedImportScanner` stores the checksums of the files in each tagged version and in the first version of each retained range, a minute after
+the collector starts and then every 15 minutes. A file that only versions inside a range reference waits until one of them is the first.
 
 ## Failed attempts
 
@@ -28,8 +29,9 @@ None.
 
 ## Cost
 
-None.
+The collector lists the tables of each such version once, and reads each such file once. Not measured.
 
 ## Tests
 
-`OldImportTest.detectsChangeFromBeforeMaintenance` is expected to fail.
+`OldImportTest.detectsChangeFromBeforeMaintenance` is expected to fail. `detectsDamageInAFileThatOnlyATaggedVersionReferences` and
+`storesChecksumsForTheOldestRetainedVersionAndLetsItExpire` cover the scanner. It was not run on a real cluster.

@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.ConvertedType;
@@ -80,6 +82,25 @@ public final class ColumnInspector {
       total = total == null ? actual : total.union(actual);
     }
     return Optional.ofNullable(total);
+  }
+
+  /**
+   * Decodes all values and returns whether {@code bounds} allow each of them.
+   *
+   * @throws InvalidInputException if a page or a value is invalid
+   */
+  public boolean areValuesWithin(ColumnBounds bounds) {
+    AtomicBoolean areWithin = new AtomicBoolean(true);
+    visitValues(
+        buffer -> {
+          if ((buffer.getNullCount() > 0 && !bounds.hasNulls())
+              || !IntStream.range(0, buffer.getValueCount())
+                  .mapToObj(buffer::getValue)
+                  .allMatch(bounds::containsValue)) {
+            areWithin.set(false);
+          }
+        });
+    return areWithin.get();
   }
 
   private boolean isCommonEncoding(Encoding encoding) {

@@ -40,7 +40,7 @@ public final class ParquetEncoder {
   static final byte[] MAGIC = {'P', 'A', 'R', '1'};
 
   /** parquet-java ignores string statistics unless it can parse the writer's name and version. */
-  private static final String CREATED_BY = "lockstep version 1.0.0";
+  static final String CREATED_BY = "lockstep version 1.0.0";
 
   private static final ColumnOrder TYPE_ORDER = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
 

@@ -147,6 +147,11 @@ public final class ParquetFooter {
     return Optional.ofNullable(properties.get(key));
   }
 
+  /** Returns whether the footer names {@link ParquetEncoder} as the file's writer. */
+  public boolean isFromOwnEncoder() {
+    return ParquetEncoder.CREATED_BY.equals(metadata.getCreated_by());
+  }
+
   public long getRowCount() {
     return metadata.getNum_rows();
   }

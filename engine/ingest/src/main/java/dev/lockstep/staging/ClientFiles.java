@@ -39,7 +39,7 @@ public final class ClientFiles {
   private static final int MAX_TAIL_BYTES = 8 << 20;
 
   /** Bounds the time for one file. The stager writes statistics in every file with more values. */
-  static final int MAX_DECODED_VALUE_COUNT = 1 << 19;
+  private static final int MAX_DECODED_VALUE_COUNT = 1 << 19;
 
   /** A column is held as a page, and twice while its buffer grows. */
   private static final int COLUMN_COPY_COUNT = 3;

@@ -3,6 +3,7 @@ package dev.lockstep.staging;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.common.LoadMemory;
+import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
@@ -61,6 +62,16 @@ record StagedColumns(
             .toList());
   }
 
+  /** Returns whether {@code bounds}, which cover all columns, allow each value. */
+  boolean areValuesWithin(Bounds bounds) {
+    List<Column> inspected = List.copyOf(columns.keySet());
+    prepareColumns(inspected);
+    return inspected.stream()
+        .allMatch(
+            column ->
+                createInspector(column).areValuesWithin(requireNonNull(bounds.findColumn(column.id()))));
+  }
+
   void checkUniqueKeys() {
     List<Column> keyColumns = schema.getKeyColumns();
     declareLoad(keyColumns, footer.getRowCount() * UniqueKeys.BYTES_PER_ROW);
@@ -91,9 +102,13 @@ record StagedColumns(
     return requireNonNull(columns.get(column));
   }
 
-  private Map<Integer, ColumnBounds> inspectColumns(List<Column> inspected) {
+  private void prepareColumns(List<Column> inspected) {
     downloader.accept(inspected.stream().flatMap(this::streamChunks).toList());
     declareLoad(inspected, /* retainedBytes= */ 0);
+  }
+
+  private Map<Integer, ColumnBounds> inspectColumns(List<Column> inspected) {
+    prepareColumns(inspected);
     Map<Integer, ColumnBounds> bounds = new HashMap<>();
     for (Column column : inspected) {
       createInspector(column).inspectValues().ifPresent(found -> bounds.put(column.id(), found));

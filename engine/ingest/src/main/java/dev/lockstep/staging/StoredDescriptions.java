@@ -1,75 +1,98 @@
 package dev.lockstep.staging;
 
+import dev.lockstep.common.LoadQueue;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.parquet.ByteSource;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.ParquetColumn;
 import dev.lockstep.parquet.ParquetFooter;
-import dev.lockstep.parquet.SmallColumns;
 import dev.lockstep.storage.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the description of a stored file, which an earlier release took from a client. */
-public final class StoredDescriptions {
-  private StoredDescriptions() {}
-
-  /**
-   * Returns the row count of {@code file} if its footer, or for a small file its values, contradict
-   * its description. It makes one GET.
-   */
-  public static OptionalLong findTrueRowCount(
-      ObjectStore store, TableSchema schema, DataFile file) {
+/**
+ * Checks the descriptions of stored files of one table, which an earlier release took from a
+ * client. See journal/bug-stored-false-value-list.md.
+ *
+ * @param converter converts a value that was stored before its column was widened
+ */
+public record StoredDescriptions(
+    ObjectStore store,
+    Path scratchDirectory,
+    LoadQueue loadQueue,
+    TableSchema schema,
+    BiFunction<Object, Column, Object> converter) {
+  /** Returns the row count of {@code file} if its footer or values contradict its description. */
+  public OptionalLong findTrueRowCount(DataFile file) {
     StoredTail tail = StoredTail.read(store, file.location());
     ParquetFooter footer = tail.parseFooter();
     boolean isFalse =
         footer.getRowCount() != file.rowCount()
-            || (file.rowCount() > 0
-                && schema.columns().stream()
-                    .anyMatch(column -> hasFalseBounds(file, tail, footer, column)));
+            || (file.rowCount() > 0 && hasFalseBounds(file, tail, footer));
     return isFalse ? OptionalLong.of(footer.getRowCount()) : OptionalLong.empty();
   }
 
-  private static boolean hasFalseBounds(
-      DataFile file, StoredTail tail, ParquetFooter footer, Column column) {
-    ColumnBounds stored = file.bounds().selectColumn(column.id()).findColumn(column.id());
-    Optional<ParquetColumn> fileColumn =
-        footer.getColumns().stream()
-            .filter(found -> found.getName().equals(column.getPhysicalName()))
-            .filter(found -> AdoptedFile.canHold(found, column))
-            .findFirst();
-    if (stored == null || fileColumn.isEmpty()) {
-      return false;
-    }
-    Optional<ColumnBounds> decoded = decodeBounds(file, tail, footer, fileColumn.get(), column);
-    return contradicts(
-        decoded.isPresent() ? decoded.get() : footer.computeBounds(fileColumn.get(), column.type()),
-        stored);
-  }
-
-  /** Returns empty unless the column is small. A small file may have no statistics. */
-  private static Optional<ColumnBounds> decodeBounds(
-      DataFile file,
-      StoredTail tail,
-      ParquetFooter footer,
-      ParquetColumn fileColumn,
-      Column column) {
-    if (file.location().tail() != null
-        || file.rowCount() > ClientFiles.MAX_DECODED_VALUE_COUNT / footer.getColumns().size()
-        || !fileColumn.hasTypeOf(column)) {
-      return Optional.empty();
+  private boolean hasFalseBounds(DataFile file, StoredTail tail, ParquetFooter footer) {
+    Map<Column, ParquetColumn> decodedColumns = new LinkedHashMap<>();
+    for (Column column : schema.columns()) {
+      ColumnBounds stored = file.bounds().selectColumn(column.id()).findColumn(column.id());
+      Optional<ParquetColumn> fileColumn =
+          footer.getColumns().stream()
+              .filter(found -> found.getName().equals(column.getPhysicalName()))
+              .filter(found -> AdoptedFile.canHold(found, column))
+              .findFirst();
+      if (stored == null || fileColumn.isEmpty()) {
+        continue;
+      }
+      ColumnBounds declared = footer.computeBounds(fileColumn.get(), column.type());
+      if (contradicts(declared, stored)) {
+        return true;
+      }
+      // Each process repeats the check, so it must not download all of a bulk load.
+      if (file.location().tail() == null
+          || !stored.values().isEmpty()
+          || (!footer.isFromOwnEncoder() && !stored.union(declared).equals(stored))) {
+        decodedColumns.put(column, fileColumn.get());
+      }
     }
     try {
-      return SmallColumns.decodeColumn(tail.getBytes(), footer, fileColumn, column)
-          .map(SmallColumns::computeBounds);
+      return !decodedColumns.isEmpty() && !areValuesWithinBounds(file, tail, footer, decodedColumns);
     } catch (InvalidInputException _) {
       // Earlier releases wrote pages beyond this decoder's limit.
-      return Optional.empty();
+      return false;
     }
+  }
+
+  private boolean areValuesWithinBounds(
+      DataFile file, StoredTail tail, ParquetFooter footer, Map<Column, ParquetColumn> columns) {
+    if (file.location().tail() == null) {
+      ByteSource source = ByteSource.ofRange(tail.getBytes(), 0);
+      return runCheck(file, new StagedColumns(schema, converter, source, _ -> {}, footer, columns));
+    }
+    try (DownloadedChunks chunks =
+        new DownloadedChunks(store, file.location(), tail, scratchDirectory)) {
+      return runCheck(
+          file,
+          new StagedColumns(
+              schema, converter, chunks.getSource(), chunks::downloadChunks, footer, columns));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot check stored file " + file.location(), e);
+    }
+  }
+
+  private boolean runCheck(DataFile file, StagedColumns content) {
+    return loadQueue.runLoad(() -> {}, () -> content.areValuesWithin(file.bounds()));
   }
 
   /** An unknown part of {@code actual} contradicts nothing, so that no intact file is rewritten. */
@@ -82,8 +105,7 @@ public final class StoredDescriptions {
     return stored.onlyNulls()
         || (actual.hasNulls() && !stored.hasNulls())
         || isLess(actual.min(), truncated.min())
-        || isLess(truncated.max(), actual.max())
-        || (!stored.values().isEmpty() && !stored.values().containsAll(actual.values()));
+        || isLess(truncated.max(), actual.max());
   }
 
   private static boolean isLess(@Nullable Value first, @Nullable Value second) {

@@ -26,6 +26,7 @@ import java.nio.file.Files;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -70,12 +71,42 @@ class ClientFilesTest extends StagingTestBase {
                 TestRows.generateRows(TestRows.ALL_TYPES, rowCount, distinctCount, new Random(1)))
             .file();
 
-    assertThat(StoredDescriptions.findTrueRowCount(store, SCHEMA, file)).isEmpty();
+    assertThat(findTrueRowCount(file)).isEmpty();
     Bounds onlyNulls = new Bounds(Maps.toMap(file.columnIds(), _ -> ColumnBounds.ONLY_NULLS));
     DataFile falsified =
         new DataFile(
             file.location(), rowCount, file.schemaId(), file.columnIds(), List.of(), onlyNulls);
-    assertThat(StoredDescriptions.findTrueRowCount(store, SCHEMA, falsified)).hasValue(rowCount);
+    assertThat(findTrueRowCount(falsified)).hasValue(rowCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500,false", "60000,true"})
+  void contradictsStoredValueListWithTrueExtremes(int rowCount, boolean hasTail) {
+    DataFile file =
+        stageFile(SCHEMA, TestRows.generateRows(TestRows.ALL_TYPES, rowCount, rowCount, new Random(1)))
+            .file();
+    int columnId =
+        SCHEMA.columns().stream().filter(column -> column.type().equals(BIGINT)).findFirst().orElseThrow().id();
+    ColumnBounds actual = file.bounds().columns().get(columnId);
+    Bounds extremes =
+        new Bounds(Map.of(columnId, ColumnBounds.ofValues(List.of(actual.min(), actual.max()), true)));
+    assertThat(file.location().tail() != null).isEqualTo(hasTail);
+
+    assertThat(
+            findTrueRowCount(
+                new DataFile(
+                    file.location(), rowCount, file.schemaId(), file.columnIds(), List.of(), extremes)))
+        .hasValue(rowCount);
+  }
+
+  private OptionalLong findTrueRowCount(DataFile file) {
+    return new StoredDescriptions(
+            store,
+            directory,
+            MemoryBudget.createForHeap().getLoadQueue(),
+            SCHEMA,
+            new ValueConverter(SCHEMA, InputOptions.DEFAULT)::convertValue)
+        .findTrueRowCount(file);
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.lockstep.maintenance.cleanup.Collector;
 import dev.lockstep.maintenance.cleanup.OrphanScanner;
 import dev.lockstep.maintenance.compaction.CompactionScheduler;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
+import dev.lockstep.maintenance.compaction.RetainedImportScanner;
 import dev.lockstep.maintenance.verification.VerificationReport;
 import dev.lockstep.maintenance.verification.Verifier;
 import dev.lockstep.query.QueryEngine;
@@ -86,6 +87,9 @@ public final class Maintenance implements AutoCloseable {
         maintenance::getOrphanScanInterval,
         duties::isCollector,
         maintenance.orphanScanner::scanCurrentCatalog);
+    RetainedImportScanner imports = new RetainedImportScanner(context, scratchDirectory);
+    maintenance.startLoop(
+        "import checksums", imports::getInterval, duties::isCollector, imports::scanVersions);
     return maintenance;
   }
 

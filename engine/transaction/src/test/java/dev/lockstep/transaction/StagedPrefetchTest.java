@@ -1,6 +1,7 @@
 package dev.lockstep.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
@@ -85,8 +86,8 @@ class StagedPrefetchTest extends WarehouseTestBase {
     List<Operation> operations = stageAppends(attempt, 1);
     operations.addAll(stageAppends(openAttempt("other"), 10));
 
-    warehouse.assertRefused(
-        ErrorCode.INVALID_REQUEST, () -> manager.commit(createRequest(attempt, operations)));
+    assertThatThrownBy(() -> manager.commit(createRequest(attempt, operations)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_REQUEST);
 
     assertThat(readCount).hasValue(1);
   }

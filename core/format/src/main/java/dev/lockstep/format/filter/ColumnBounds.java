@@ -121,6 +121,14 @@ public record ColumnBounds(
             || !Collections.disjoint(values, other.values));
   }
 
+  /** Returns whether these bounds allow the non-null {@code value}. */
+  public boolean containsValue(Value value) {
+    return !onlyNulls
+        && (min == null || min.compareTo(value) <= 0)
+        && (max == null || max.compareTo(value) >= 0)
+        && (values.isEmpty() || values.contains(value));
+  }
+
   private boolean endsBefore(ColumnBounds other) {
     return max != null && other.min != null && max.compareTo(other.min) < 0;
   }

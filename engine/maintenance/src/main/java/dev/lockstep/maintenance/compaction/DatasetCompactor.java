@@ -100,7 +100,7 @@ public final class DatasetCompactor {
     this.sizeChecks = cacheBuilder.build();
     this.descriptionChecks = cacheBuilder.build();
     this.oversizedFiles = new OversizedFiles(context.store(), engine);
-    this.misdescribedFiles = new MisdescribedFiles(context.store());
+    this.misdescribedFiles = new MisdescribedFiles(context.store(), scratchDirectory, engine);
     this.claims = new InputClaims(scheduler);
     SortOrders sortOrders =
         new SortOrders(
@@ -255,7 +255,7 @@ public final class DatasetCompactor {
     Optional<CompactionPlan> plan = ImportChecksums.findPlan(table, weights, planner.isAvailable());
     if (plan.isEmpty()
         && table.findSummary().filter(summary -> summary.layout().mayLackChecksums()).isPresent()
-        && ImportChecksums.listFiles(table, _ -> true).isEmpty()) {
+        && ImportChecksums.listFiles(table, _ -> true, /* limit= */ 1).isEmpty()) {
       checksumChecks.put(table.getId(), true);
     }
     return plan;

@@ -12,7 +12,6 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.compaction.CompactionPlan.Merge;
 import dev.lockstep.maintenance.compaction.CompactionPlan.Output;
 import dev.lockstep.scan.file.OldImportChecksums;
-import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,20 +25,20 @@ import java.util.function.Predicate;
 final class ImportChecksums {
   private ImportChecksums() {}
 
-  static List<FileEntry> listFiles(Table table, Predicate<FileEntry> isAvailable) {
+  static List<FileEntry> listFiles(Table table, Predicate<FileEntry> isAvailable, int limit) {
     return table.listEntries(
         summary -> summary.layout().mayLackChecksums(),
         entry ->
             !entry.isDelete()
                 && FileWeights.getFile(entry).location().lacksBlockChecksums()
                 && isAvailable.test(entry),
-        CompactionPlan.MAX_INPUT_COUNT);
+        limit);
   }
 
   /** A file stays where it is, unless a pending delete removes some of its rows. */
   static Optional<CompactionPlan> findPlan(
       Table table, FileWeights weights, Predicate<FileEntry> isAvailable) {
-    List<FileEntry> files = listFiles(table, isAvailable);
+    List<FileEntry> files = listFiles(table, isAvailable, CompactionPlan.MAX_INPUT_COUNT);
     if (files.isEmpty()) {
       return Optional.empty();
     }
@@ -51,39 +50,39 @@ final class ImportChecksums {
   }
 
   /** Returns {@code output}, with block checksums if it is an import that lacks them. */
-  static EntryContent addChecksums(EntryContent output, ObjectStore store, Stager stager) {
+  static EntryContent addChecksums(EntryContent output, ObjectStore store, Path scratchDirectory) {
     if (!(output instanceof EntryContent.Rows(DataFile file))
         || !file.location().lacksBlockChecksums()) {
       return output;
     }
     return new EntryContent.Rows(
-        file.withLocation(ensureChecksums(file.location(), store, stager)));
+        file.withLocation(ensureChecksums(file.location(), store, scratchDirectory)));
   }
 
   /** Stores the checksums of those {@code inputs} that lack them, for the earlier versions. */
-  static void storeChecksums(List<FileEntry> inputs, ObjectStore store, Stager stager) {
+  static void storeChecksums(List<FileEntry> inputs, ObjectStore store, Path scratchDirectory) {
     for (FileEntry input : inputs) {
       FileLocation file = FileWeights.getFile(input).location();
       if (file.lacksBlockChecksums()) {
-        var _ = ensureChecksums(file, store, stager);
+        var _ = ensureChecksums(file, store, scratchDirectory);
       }
     }
   }
 
-  private static FileLocation ensureChecksums(FileLocation file, ObjectStore store, Stager stager) {
+  private static FileLocation ensureChecksums(FileLocation file, ObjectStore store, Path scratchDirectory) {
     OldImportChecksums stored = new OldImportChecksums(store);
     Optional<FileLocation> found = stored.findCheckedLocation(file);
     if (found.isPresent()) {
       return found.get();
     }
-    FileLocation described = describeObject(file, store, stager);
+    FileLocation described = describeObject(file, store, scratchDirectory);
     stored.storeChecksums(described);
     return described;
   }
 
-  private static FileLocation describeObject(FileLocation file, ObjectStore store, Stager stager) {
+  private static FileLocation describeObject(FileLocation file, ObjectStore store, Path scratchDirectory) {
     try {
-      Path copy = stager.createScratchFile();
+      Path copy = Files.createTempFile(scratchDirectory, "lockstep-staging-", ".parquet");
       try {
         store.downloadRange(file.objectKey(), 0, file.length(), copy);
         // Throws if the object has been replaced, which new checksums would conceal.

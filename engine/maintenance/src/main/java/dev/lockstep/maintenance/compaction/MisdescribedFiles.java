@@ -1,12 +1,17 @@
 package dev.lockstep.maintenance.compaction;
 
 import dev.lockstep.format.filter.Bounds;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.value.ValueConverter;
+import dev.lockstep.query.QueryEngine;
 import dev.lockstep.staging.StoredDescriptions;
 import dev.lockstep.storage.ObjectStore;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -17,10 +22,14 @@ import java.util.function.Predicate;
  */
 final class MisdescribedFiles {
   private final ObjectStore store;
+  private final Path scratchDirectory;
+  private final QueryEngine engine;
   private final EntryCursor cursor = new EntryCursor(MisdescribedFiles::mayBeFromClient);
 
-  MisdescribedFiles(ObjectStore store) {
+  MisdescribedFiles(ObjectStore store, Path scratchDirectory, QueryEngine engine) {
     this.store = store;
+    this.scratchDirectory = scratchDirectory;
+    this.engine = engine;
   }
 
   /**
@@ -28,12 +37,19 @@ final class MisdescribedFiles {
    * that its rewrite sees every later delete and upsert.
    */
   Optional<FileEntry> findFile(Table table, Predicate<FileEntry> isAvailable) {
+    TableSchema schema = table.getSchema();
+    StoredDescriptions descriptions =
+        new StoredDescriptions(
+            store,
+            scratchDirectory,
+            engine.getMemoryBudget().getLoadQueue(),
+            schema,
+            new ValueConverter(schema, InputOptions.DEFAULT)::convertValue);
     return cursor.findFile(
         table,
         isAvailable,
         entry ->
-            StoredDescriptions.findTrueRowCount(
-                    store, table.getSchema(), FileWeights.getFile(entry))
+            descriptions.findTrueRowCount(FileWeights.getFile(entry))
                 .stream()
                 .mapToObj(rowCount -> replaceDescription(entry, rowCount))
                 .findFirst());

@@ -148,7 +148,7 @@ record PlanRunner(
       List<Change.Compact> changes = new ArrayList<>();
       for (CompactionPlan.Merge merge : plan.merges()) {
         if (plan.readsInputs()) {
-          ImportChecksums.storeChecksums(merge.inputs(), context.store(), stager);
+          ImportChecksums.storeChecksums(merge.inputs(), context.store(), scratchDirectory);
         }
         List<EntryContent> outputs =
             new TableRewriter(
@@ -160,7 +160,7 @@ record PlanRunner(
                     session,
                     stager)
                 .writeOutputs().stream()
-                    .map(output -> ImportChecksums.addChecksums(output, context.store(), stager))
+                    .map(output -> ImportChecksums.addChecksums(output, context.store(), scratchDirectory))
                     .toList();
         changes.add(createChange(plan.table(), version, merge.inputs(), outputs));
       }

@@ -16,6 +16,7 @@ import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.input.parquet.ParquetImporter;
 import dev.lockstep.maintenance.MaintainedWarehouse;
+import dev.lockstep.maintenance.compaction.RetainedImportScanner;
 import dev.lockstep.staging.Stager;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,6 +123,44 @@ class OldImportTest {
     assertThatThrownBy(() -> warehouse.readRowsCold(earlier, table))
         .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_CORRUPTED);
     assertThat(warehouse.verify().problems()).isNotEmpty();
+  }
+
+  @Test
+  void detectsDamageInAFileThatOnlyATaggedVersionReferences(@TempDir Path directory) {
+    warehouse.context.retention().createTag("before", warehouse.getLatest().getVersion());
+    dropTable();
+
+    new RetainedImportScanner(warehouse.context, directory).scanVersions();
+
+    VersionSelector tag = new VersionSelector.Tagged("before");
+    assertThat(warehouse.readRowsCold(tag, table)).hasSize(20_000);
+    flipBit(new String(content, ISO_8859_1).indexOf("marker"));
+    assertThatThrownBy(() -> warehouse.readRowsCold(tag, table))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_CORRUPTED);
+  }
+
+  @Test
+  void storesChecksumsForTheOldestRetainedVersionAndLetsItExpire(@TempDir Path directory) {
+    long version = warehouse.getLatest().getVersion();
+    warehouse.passTime(MaintainedWarehouse.RETENTION.multipliedBy(2));
+    dropTable();
+    RetainedImportScanner scanner = new RetainedImportScanner(warehouse.context, directory);
+    warehouse.objects.overwriteObject(URI, new byte[content.length]);
+    scanner.scanVersions();
+    assertThat(warehouse.listKeys("import-checksums/")).isEmpty();
+    warehouse.objects.overwriteObject(URI, content);
+
+    for (int step = 0; step < 8; step++) {
+      scanner.scanVersions();
+      warehouse.passTime(scanner.getInterval());
+    }
+
+    assertThat(warehouse.listKeys("import-checksums/")).hasSize(1);
+    assertThat(warehouse.context.retention().readRetainedVersions().contains(version)).isFalse();
+  }
+
+  private void dropTable() {
+    warehouse.commit(_ -> List.of(new Change.DropTable(TableTarget.of(warehouse.getTable(table)))));
   }
 
   /** This store, unlike the bundled one, does not compare the object with its ETag. */

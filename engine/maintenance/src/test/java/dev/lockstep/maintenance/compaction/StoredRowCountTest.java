@@ -103,14 +103,22 @@ class StoredRowCountTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-stored-false-value-list.md",
-      withExceptions = AssertionError.class)
   void correctsValueListWithTrueExtremes() {
     TableName name = warehouse.createTable("events", false);
     commitFile(name, file -> replaceIdBounds(file, 0, ROW_COUNT - 1));
 
     warehouse.compactFully();
+
+    assertThat(countRows("id = 10")).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-stored-false-value-list.md",
+      withExceptions = AssertionError.class)
+  void ignoresFalseValueListBeforeMaintenance() {
+    TableName name = warehouse.createTable("events", false);
+    commitFile(name, file -> replaceIdBounds(file, 0, ROW_COUNT - 1));
 
     assertThat(countRows("id = 10")).isEqualTo(1);
   }
