@@ -82,7 +82,8 @@ public final class ClientFiles {
    * @param tailReader reads the tail of {@code file}
    * @throws InvalidInputException if the file is malformed or does not fit {@code schema}
    */
-  public StagedFile describeFile(TableSchema schema, DataFile file, Supplier<StoredTail> tailReader) {
+  public StagedFile describeFile(
+      TableSchema schema, DataFile file, Supplier<StoredTail> tailReader) {
     StoredTail tail = readTail(file, tailReader);
     ParquetFooter footer = tail.parseFooter();
     checkRowCount(file, footer);
@@ -98,7 +99,7 @@ public final class ClientFiles {
             schema, converter, ByteSource.ofRange(tail.getBytes(), 0), _ -> {}, footer, columns);
     boolean isDecodable =
         !hasDeadlinePassed.getAsBoolean()
- && footer.getRowGroups().size() == 1
+            && footer.getRowGroups().size() == 1
             && file.rowCount() <= MAX_DECODED_VALUE_COUNT / Math.max(1, columns.size())
             && columns.entrySet().stream()
                 .allMatch(entry -> entry.getValue().hasTypeOf(entry.getKey()));

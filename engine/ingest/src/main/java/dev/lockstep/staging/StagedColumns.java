@@ -69,7 +69,8 @@ record StagedColumns(
     return inspected.stream()
         .allMatch(
             column ->
-                createInspector(column).areValuesWithin(requireNonNull(bounds.findColumn(column.id()))));
+                createInspector(column)
+                    .areValuesWithin(requireNonNull(bounds.findColumn(column.id()))));
   }
 
   void checkUniqueKeys() {

@@ -67,7 +67,8 @@ public record StoredDescriptions(
       }
     }
     try {
-      return !decodedColumns.isEmpty() && !areValuesWithinBounds(file, tail, footer, decodedColumns);
+      return !decodedColumns.isEmpty()
+          && !areValuesWithinBounds(file, tail, footer, decodedColumns);
     } catch (InvalidInputException _) {
       // Earlier releases wrote pages beyond this decoder's limit.
       return false;

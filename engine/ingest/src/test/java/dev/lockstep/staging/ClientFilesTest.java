@@ -83,19 +83,31 @@ class ClientFilesTest extends StagingTestBase {
   @CsvSource({"500,false", "60000,true"})
   void contradictsStoredValueListWithTrueExtremes(int rowCount, boolean hasTail) {
     DataFile file =
-        stageFile(SCHEMA, TestRows.generateRows(TestRows.ALL_TYPES, rowCount, rowCount, new Random(1)))
+        stageFile(
+                SCHEMA,
+                TestRows.generateRows(TestRows.ALL_TYPES, rowCount, rowCount, new Random(1)))
             .file();
     int columnId =
-        SCHEMA.columns().stream().filter(column -> column.type().equals(BIGINT)).findFirst().orElseThrow().id();
+        SCHEMA.columns().stream()
+            .filter(column -> column.type().equals(BIGINT))
+            .findFirst()
+            .orElseThrow()
+            .id();
     ColumnBounds actual = file.bounds().columns().get(columnId);
     Bounds extremes =
-        new Bounds(Map.of(columnId, ColumnBounds.ofValues(List.of(actual.min(), actual.max()), true)));
+        new Bounds(
+            Map.of(columnId, ColumnBounds.ofValues(List.of(actual.min(), actual.max()), true)));
     assertThat(file.location().tail() != null).isEqualTo(hasTail);
 
     assertThat(
             findTrueRowCount(
                 new DataFile(
-                    file.location(), rowCount, file.schemaId(), file.columnIds(), List.of(), extremes)))
+                    file.location(),
+                    rowCount,
+                    file.schemaId(),
+                    file.columnIds(),
+                    List.of(),
+                    extremes)))
         .hasValue(rowCount);
   }
 
@@ -112,7 +124,8 @@ class ClientFilesTest extends StagingTestBase {
   @Test
   void decodesNoOptionalColumnOfSmallFileAfterTheDeadline() {
     DataFile file =
-        stageFile(SCHEMA, TestRows.generateRows(TestRows.ALL_TYPES, 500, 400, new Random(1))).file();
+        stageFile(SCHEMA, TestRows.generateRows(TestRows.ALL_TYPES, 500, 400, new Random(1)))
+            .file();
     hasDeadlinePassed = () -> true;
 
     assertThat(describeFile(SCHEMA, file).file().bounds().columns()).isEmpty();

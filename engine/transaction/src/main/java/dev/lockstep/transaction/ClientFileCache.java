@@ -39,7 +39,8 @@ final class ClientFileCache {
           .build();
 
   /** Returns the result of {@link ClientFiles#describeFile}. */
-  StagedFile describeFile(ClientFiles clientFiles, TableSchema schema, DataFile file, Supplier<StoredTail> tailReader) {
+  StagedFile describeFile(
+      ClientFiles clientFiles, TableSchema schema, DataFile file, Supplier<StoredTail> tailReader) {
     if (file.location().tail() == null) {
       return clientFiles.describeFile(schema, file, tailReader);
     }

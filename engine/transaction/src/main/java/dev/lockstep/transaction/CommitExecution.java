@@ -252,17 +252,17 @@ final class CommitExecution {
     declareReads(executor, readIndexes.get(0L));
     rowCounts.clear();
     try (var _ = executor.openPrefetcher(request.operations())) {
-    for (Operation operation : request.operations()) {
-      try {
-        rowCounts.add(executor.execute(operation));
-      } catch (LockstepException e) {
-        LockstepException error = dependencies.committer().translateFailure(attempt, e);
-        throw request.operations().size() == 1
-            ? error
-            : addPosition("operations[" + rowCounts.size() + "]", error);
+      for (Operation operation : request.operations()) {
+        try {
+          rowCounts.add(executor.execute(operation));
+        } catch (LockstepException e) {
+          LockstepException error = dependencies.committer().translateFailure(attempt, e);
+          throw request.operations().size() == 1
+              ? error
+              : addPosition("operations[" + rowCounts.size() + "]", error);
+        }
+        declareReads(executor, readIndexes.get((long) rowCounts.size()));
       }
-      declareReads(executor, readIndexes.get((long) rowCounts.size()));
-    }
     }
     return workspace;
   }

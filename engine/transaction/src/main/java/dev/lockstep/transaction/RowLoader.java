@@ -77,7 +77,10 @@ final class RowLoader {
     }
     prefetcher =
         new TailPrefetcher(
-            dependencies.store(), workspace.getEngine().getMemoryBudget(), locations, this::isUploaded);
+            dependencies.store(),
+            workspace.getEngine().getMemoryBudget(),
+            locations,
+            this::isUploaded);
     return prefetcher;
   }
 
@@ -154,7 +157,8 @@ final class RowLoader {
     return Futures.mapConcurrently(tasks, Supplier::get, Futures.VIRTUAL_THREADS);
   }
 
-  private StagedFile describeFile(BoundTable table, long tableId, DataFile file, Supplier<StoredTail> tailReader) {
+  private StagedFile describeFile(
+      BoundTable table, long tableId, DataFile file, Supplier<StoredTail> tailReader) {
     ClientFiles clientFiles =
         new ClientFiles(
             dependencies.store(),
@@ -167,7 +171,9 @@ final class RowLoader {
       // The schema of an outdated file is unknown here, and the sequencer refuses its commit.
       return isOutdated(table, tableId, file)
           ? clientFiles.describeWithoutSchema(file, tailReader)
-          : dependencies.clientFileCache().describeFile(clientFiles, table.schema(), file, tailReader);
+          : dependencies
+              .clientFileCache()
+              .describeFile(clientFiles, table.schema(), file, tailReader);
     } catch (InvalidInputException e) {
       throw e.withPosition("table %s, staged file %s".formatted(table.name(), file.location()));
     }

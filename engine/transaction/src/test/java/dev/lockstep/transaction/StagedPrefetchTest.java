@@ -50,7 +50,8 @@ class StagedPrefetchTest extends WarehouseTestBase {
                 readCount.incrementAndGet();
                 concurrentReads.countDown();
                 assertThat(
-                        Uninterruptibles.awaitUninterruptibly(concurrentReads, Duration.ofMinutes(1)))
+                        Uninterruptibles.awaitUninterruptibly(
+                            concurrentReads, Duration.ofMinutes(1)))
                     .as("concurrent reads")
                     .isTrue();
                 return super.getRange(key, offset, length);

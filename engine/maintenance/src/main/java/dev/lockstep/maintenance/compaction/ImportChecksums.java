@@ -69,7 +69,8 @@ final class ImportChecksums {
     }
   }
 
-  private static FileLocation ensureChecksums(FileLocation file, ObjectStore store, Path scratchDirectory) {
+  private static FileLocation ensureChecksums(
+      FileLocation file, ObjectStore store, Path scratchDirectory) {
     OldImportChecksums stored = new OldImportChecksums(store);
     Optional<FileLocation> found = stored.findCheckedLocation(file);
     if (found.isPresent()) {
@@ -80,7 +81,8 @@ final class ImportChecksums {
     return described;
   }
 
-  private static FileLocation describeObject(FileLocation file, ObjectStore store, Path scratchDirectory) {
+  private static FileLocation describeObject(
+      FileLocation file, ObjectStore store, Path scratchDirectory) {
     try {
       Path copy = Files.createTempFile(scratchDirectory, "lockstep-staging-", ".parquet");
       try {

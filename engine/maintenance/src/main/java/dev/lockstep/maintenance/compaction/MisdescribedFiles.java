@@ -49,8 +49,7 @@ final class MisdescribedFiles {
         table,
         isAvailable,
         entry ->
-            descriptions.findTrueRowCount(FileWeights.getFile(entry))
-                .stream()
+            descriptions.findTrueRowCount(FileWeights.getFile(entry)).stream()
                 .mapToObj(rowCount -> replaceDescription(entry, rowCount))
                 .findFirst());
   }

@@ -160,7 +160,9 @@ record PlanRunner(
                     session,
                     stager)
                 .writeOutputs().stream()
-                    .map(output -> ImportChecksums.addChecksums(output, context.store(), scratchDirectory))
+                    .map(
+                        output ->
+                            ImportChecksums.addChecksums(output, context.store(), scratchDirectory))
                     .toList();
         changes.add(createChange(plan.table(), version, merge.inputs(), outputs));
       }

@@ -56,7 +56,12 @@ public final class RetainedImportScanner {
     versions.removeAll(finishedVersions);
     for (long version : versions) {
       try {
-        if (context.snapshots().readVersionIndex().findSnapshot(version).map(this::scanSnapshot).orElse(true)) {
+        if (context
+            .snapshots()
+            .readVersionIndex()
+            .findSnapshot(version)
+            .map(this::scanSnapshot)
+            .orElse(true)) {
           finishedVersions.add(version);
         }
       } catch (RuntimeException e) {
@@ -73,7 +78,8 @@ public final class RetainedImportScanner {
     boolean isFinished = true;
     for (Dataset dataset : snapshot.listDatasets()) {
       for (Table table : snapshot.listTables(dataset)) {
-        isFinished &= finishedManifests.getIfPresent(table.getManifestRef()) != null || scanTable(table);
+        isFinished &=
+            finishedManifests.getIfPresent(table.getManifestRef()) != null || scanTable(table);
       }
     }
     return isFinished;

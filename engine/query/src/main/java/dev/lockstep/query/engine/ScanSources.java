@@ -92,10 +92,16 @@ final class ScanSources {
                 subqueries.computeIfAbsent(
                     bound,
                     _ -> {
-  String source = openSource(statement, bound.restrictTo(filters.getOrDefault(bound, Filter.all())));
-  // DuckDB's cast to VARIANT turns malformed JSON into NULL.
-  return bound.render(statement.usesVariant() ? StoredValues.renderJsonValidation(source, bound.columns()) : source);
-  }));
+                      String source =
+                          openSource(
+                              statement,
+                              bound.restrictTo(filters.getOrDefault(bound, Filter.all())));
+                      // DuckDB's cast to VARIANT turns malformed JSON into NULL.
+                      return bound.render(
+                          statement.usesVariant()
+                              ? StoredValues.renderJsonValidation(source, bound.columns())
+                              : source);
+                    }));
   }
 
   static ScanRequest createRequest(BoundScan bound) {

@@ -30,9 +30,11 @@ final class StoredJsonTest extends EngineTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"j::variant", "[j]::VARIANT[]", "t::VARIANT", "cast_to_type(j, 1::VARIANT)"})
+  @ValueSource(
+      strings = {"j::variant", "[j]::VARIANT[]", "t::VARIANT", "cast_to_type(j, 1::VARIANT)"})
   void refusesToCastTheValueToVariant(String expression) {
-    assertFails(ErrorCode.INVALID_SQL, () -> query("SELECT (" + expression + ")::VARCHAR FROM f.t"));
+    assertFails(
+        ErrorCode.INVALID_SQL, () -> query("SELECT (" + expression + ")::VARCHAR FROM f.t"));
   }
 
   @Test

@@ -128,8 +128,7 @@ final class QueryApi {
                   caller,
                   CommitApi.listStatements(writes),
                   null,
-                  () ->
-transaction.applyOperations(writes.operations(), caller.cancellation()));
+                  () -> transaction.applyOperations(writes.operations(), caller.cancellation()));
       sendPage(exchange, caller, fields, new ReadSource.Uncommitted(transaction));
     }
   }
