@@ -60,7 +60,7 @@ These failed without the fix: `DuckDbDefectsTest.joinsOnlyTheRowsThatDistinctOnK
 `deduplicatesAFilteredFullJoin`, and `ExecutorDifferentialTest`. `findsTheJoinKeyInADisjunction` checks the plan. The reproductions hold.
 
 `ExecutorDifferentialTest` at first found the old defects only through fixed templates, so it now also generates comparisons of calls and joins of selected rows. With `expression_rewriter` and
-`join_filter_pushdown` enabled again and no template, seeds 1 to 3 each found the truncated date, and seeds 1 and 2 the join on `DISTINCT ON`. With the fix, 12 new seeds (about 20 minutes) had no difference,
+`join_filter_pushdown` enabled again and no template, seeds 1 to 3 each found the truncated date and the join on `DISTINCT ON`. With the fix, 12 new seeds (about 20 minutes) had no difference,
 and neither had 24 new histories of the cluster differential (150 s).
 
 The cluster differential now repeats each query as a forced fallback, grows a table beyond 2 million rows in every 32nd seed, and ends each history with `RewritableStatements`. Against `989b95bc`, it found the
