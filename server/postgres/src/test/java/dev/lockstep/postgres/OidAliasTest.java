@@ -6,7 +6,6 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -58,31 +57,36 @@ class OidAliasTest extends EndpointTestBase {
         .containsExactly("bigint");
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiterString = " ==> ",
-      quoteCharacter = '`',
-      textBlock =
-          """
-          'int'::regtype, 'DECIMAL(10, 2)'::regtype, 'pg_catalog.int8[]'::regtype ==> integer|numeric|bigint[]
-          'float'::regtype, 'float(24)'::regtype, 'char'::regtype, '"char"'::regtype ==> double precision|real|character|"char"
-          'timestamp(3) with time zone'::regtype, '_int4'::regtype ==> timestamp with time zone|integer[]
-          'inet'::regtype::int, 869::regtype, to_regtype('hstore') ==> 869|inet|null
-          to_regclass('pg_type'), 'pg_catalog.pg_rewrite'::regclass::int ==> pg_type|2618
-          """)
+  @Test
   @ExpectedToFail(
       value = "journal/bug-system-relation-has-no-regclass.md",
       withExceptions = AssertionError.class)
-  void resolvesNamesAsPostgresqlDoes(String selectList, String expectedRow) throws SQLException {
-    assertThat(query("SELECT " + selectList)).containsExactly(expectedRow);
+  void resolvesNamesAsPostgresqlDoes() throws SQLException {
+    assertThat(
+            query("SELECT 'int'::regtype, 'DECIMAL(10, 2)'::regtype, 'pg_catalog.int8[]'::regtype"))
+        .containsExactly("integer|numeric|bigint[]");
+    assertThat(query("SELECT 'float'::regtype, 'float(24)'::regtype, 'char'::regtype"))
+        .containsExactly("double precision|real|character");
+    assertThat(query("SELECT '\"char\"'::regtype")).containsExactly("\"char\"");
+    assertThat(query("SELECT 'timestamp(3) with time zone'::regtype, '_int4'::regtype"))
+        .containsExactly("timestamp with time zone|integer[]");
+    assertThat(query("SELECT 'inet'::regtype::int, 869::regtype, to_regtype('hstore')"))
+        .containsExactly("869|inet|null");
+    assertThat(query("SELECT to_regclass('pg_type'), 'pg_catalog.pg_rewrite'::regclass::int"))
+        .containsExactly("pg_type|2618");
   }
 
-  @ParameterizedTest
-  @CsvSource({"regclass, 42P01", "regtype, 42704", "regnamespace, 3F000"})
+  @Test
   @ExpectedToFail(
       value = "journal/bug-system-relation-has-no-regclass.md",
       withExceptions = AssertionError.class)
-  void refusesTheCastOfAMissingName(String type, String expectedState) {
+  void refusesTheCastOfAMissingName() {
+    assertMissingNameIsRefused("regclass", "42P01");
+    assertMissingNameIsRefused("regtype", "42704");
+    assertMissingNameIsRefused("regnamespace", "3F000");
+  }
+
+  private void assertMissingNameIsRefused(String type, String expectedState) {
     assertSqlState(expectedState, () -> query("SELECT 'missing'::" + type));
     assertSqlState(expectedState, () -> query("FROM pg_class WHERE oid = 'missing'::" + type));
   }

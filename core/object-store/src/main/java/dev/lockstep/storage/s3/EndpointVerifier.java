@@ -40,7 +40,11 @@ final class EndpointVerifier {
       return;
     }
     OptionalLong size =
-        ObjectReader.sendHead(client, probe.address(), overrides -> overrides.putExecutionAttribute(WritePositionInterceptor.IS_UNVERIFIED, true));
+        ObjectReader.sendHead(
+            client,
+            probe.address(),
+            overrides ->
+                overrides.putExecutionAttribute(WritePositionInterceptor.IS_UNVERIFIED, true));
     if (size.isPresent()) {
       if (pendingProbes.remove(client, probe) && pendingProbes.isEmpty()) {
         deleteProbe(client, probe.address());

@@ -137,14 +137,23 @@ final class ObjectReader {
 
   OptionalLong findSize(String key) {
     Address address = location.resolveKey(key);
-    return runner.runHedgedRequest(hedger, "HEAD " + key, client -> sendHead(client, address, _ -> {}));
+    return runner.runHedgedRequest(
+        hedger, "HEAD " + key, client -> sendHead(client, address, _ -> {}));
   }
 
-  static OptionalLong sendHead(S3Client client, Address address, Consumer<AwsRequestOverrideConfiguration.Builder> overrides) {
+  static OptionalLong sendHead(
+      S3Client client,
+      Address address,
+      Consumer<AwsRequestOverrideConfiguration.Builder> overrides) {
     try {
       return OptionalLong.of(
           client
-              .headObject(request -> request.bucket(address.bucket()).key(address.key()).overrideConfiguration(overrides))
+              .headObject(
+                  request ->
+                      request
+                          .bucket(address.bucket())
+                          .key(address.key())
+                          .overrideConfiguration(overrides))
               .contentLength());
     } catch (S3Exception e) {
       if (S3Errors.isNotFound(e)) {
