@@ -66,3 +66,4 @@ and neither had 24 new histories of the cluster differential (150 s).
 The cluster differential now repeats each query as a forced fallback, grows a table beyond 2 million rows in every 32nd seed, and ends each history with `RewritableStatements`. Against `989b95bc`, it found the
 truncated date in 6 of 30 seeds, and the join on `DISTINCT ON` in seeds 32 and 64. With the fix, 129 new histories (30 minutes) had no difference. One of 124 earlier ones showed a fault of the checker: its rule for a filter that DuckDB copies
 across a join had needed the optimizer, which now runs once more, only to show that error. `ExecutorDifferentialTest` compares nested averages exactly; 6 new seeds (1 million executions) had no difference.
+Seed 4200197 showed another fault of the checker: it did not allow the error of an overflowing `DECIMAL` constant that fails on a live row, if an empty join hid that row from the unoptimized plan.

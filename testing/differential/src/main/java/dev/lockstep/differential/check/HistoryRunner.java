@@ -29,7 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class HistoryRunner {
   /** DuckDB's outcome of a query, and whether the cluster may refuse the query regardless. */
   private record Expectation(
-      Query query, Outcome outcome, boolean mayFail, Supplier<List<List<Object>>> unlimitedRows) {}
+      Query query,
+      Outcome outcome,
+      boolean mayFail,
+      List<String> constantErrors,
+      Supplier<List<List<Object>>> unlimitedRows) {}
 
   private record PendingRead(int stepIndex, long version, Expectation expectation) {}
 
@@ -94,7 +98,12 @@ final class HistoryRunner {
             new PendingRead(
                 stepIndex,
                 dataset.getVersion(),
-                new Expectation(query, current.outcome(), current.mayFail(), () -> rows)));
+                new Expectation(
+                    query,
+                    current.outcome(),
+                    current.mayFail(),
+                    current.constantErrors(),
+                    () -> rows)));
         yield Optional.empty();
       }
       case Step.RestorePoint(String referenceSql) -> {
@@ -126,17 +135,20 @@ final class HistoryRunner {
     if (!(expectation.outcome() instanceof Outcome.Failure failure)) {
       return expectation;
     }
-    return reference
-        .removeUnneededConstant(sql, failure)
-        .map(guardedSql -> createExpectation(query, guardedSql, /* mayFail= */ true))
-        .orElse(expectation);
+    Optional<String> guardedSql = reference.removeUnneededConstant(sql, failure);
+    return guardedSql.isPresent()
+        ? createExpectation(query, guardedSql.get(), /* mayFail= */ true)
+        : expectation;
   }
 
-  private Expectation createExpectation(Query query, String sql, boolean mayFail) {
+  private Expectation createExpectation(Query query, String sql, boolean mayFail)
+      throws SQLException {
+    Outcome outcome = reference.runQuery(sql + query.limitClause());
     return new Expectation(
         query,
-        reference.runQuery(sql + query.limitClause()),
+        outcome,
         mayFail,
+        outcome instanceof Outcome.Rows ? reference.listConstantErrors(sql) : List.of(),
         () -> reference.runQuery(sql) instanceof Outcome.Rows result ? result.rows() : List.of());
   }
 
@@ -156,7 +168,10 @@ final class HistoryRunner {
 
   private static Optional<Mismatch> compareOutcome(
       Expectation expectation, Outcome outcome, Multiset<Counter> counters) {
-    if (expectation.mayFail() && isEvaluationError(outcome)) {
+    if (isEvaluationError(outcome)
+        && outcome instanceof Outcome.Failure failure
+        && (expectation.mayFail()
+            || expectation.constantErrors().stream().anyMatch(failure.message()::contains))) {
       counters.add(Counter.ORDER_DEPENDENT_ERRORS);
       return Optional.empty();
     }

@@ -30,6 +30,8 @@ public final class ReferenceDatabase implements AutoCloseable {
       Pattern.compile(
           "Conversion Error: Could not convert string \"(?<text>[-.\\d]+)\" to"
               + " (?<type>DECIMAL\\((?<precision>\\d+),(?<scale>\\d+)\\))");
+  private static final Pattern DECIMAL_CAST =
+      Pattern.compile("CAST\\('(?<text>[-.\\d]+)' AS (?<type>DECIMAL\\(\\d+,\\d+\\))\\)");
 
   private static final Pattern IN_PLACE_UPDATE = Pattern.compile("\\bUPDATE |OR REPLACE INTO ");
   private static final String FLOAT_COLUMNS_QUERY =
@@ -88,6 +90,28 @@ public final class ReferenceDatabase implements AutoCloseable {
       results.add(HashMultiset.create(result.rows()));
     }
     return results.size() == 1 ? Optional.of(variants.getFirst()) : Optional.empty();
+  }
+
+  /**
+   * Returns the error of each string constant that overflows the DECIMAL type that DuckDB binds it
+   * to in {@code sql}. Whether a row reaches such a constant depends on the order of evaluation.
+   */
+  public List<String> listConstantErrors(String sql) throws SQLException {
+    String plan;
+    try (PreparedStatement statement = connection.prepareStatement("EXPLAIN (FORMAT json) " + sql);
+        ResultSet result = statement.executeQuery()) {
+      result.next();
+      plan = requireNonNull(result.getString(2));
+    }
+    return DECIMAL_CAST
+        .matcher(plan)
+        .results()
+        .filter(cast -> runQuery("SELECT " + cast.group()) instanceof Outcome.Failure)
+        .map(
+            cast ->
+                "Conversion Error: Could not convert string \"%s\" to %s"
+                    .formatted(cast.group("text"), cast.group("type")))
+        .toList();
   }
 
   public Outcome runQuery(String sql) {
