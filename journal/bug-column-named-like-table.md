@@ -35,4 +35,4 @@ A generated column name shows the new alias of a renamed table. Compile time was
 
 `ShadowedTableTest.prefersAQualifiedTableToAnInnerStruct` and `prefersAnInnerRowToAnOuterColumn` were the expected failures.
 `ColumnNamedLikeTableTest` compares further forms with DuckDB, including tables with a column of their own name; 11 of its cases failed without the fix.
-A [generated column](bug-generated-column-captures-table.md) can still capture the name.
+A [generated column](bug-generated-column-captures-table.md) has a separate fix.

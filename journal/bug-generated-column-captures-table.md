@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fix of [columns named like a table](bug-column-named-like-table.md)
-- Known issue: In a subquery in which `PIVOT`, `COLUMNS` or `unnest` generates a struct or JSON column with the name of an outer table, `dataset.table.column` can read a field of that column; give the table an alias.
 
 ## Symptom
 
@@ -16,17 +15,17 @@
 
 ## Fix
 
-`checkShadowedTables` must also rename the table if an inner item has a node for which `ColumnShadowing.generatesColumnNames` holds.
-`TableRenamer.checkShadowing` must not use that test, or it refuses `t.id` in every subquery on `unnest`.
+`checkShadowedTables` also renames the table if an inner item, or one of its CTEs, generates column names (`ColumnShadowing.mayGenerateColumns`).
+`FROM unnest(list)` is exempt, since its column has a fixed name. `TableRenamer.checkShadowing` does not use that test, so `t.id` stays valid in a subquery on `unnest`.
 
 ## Failed attempts
 
-None; no fix was tried.
+None.
 
 ## Cost
 
-None.
+The check overestimates. If such a subquery writes `a.t.id`, the statement needs an alias to name the outer table as plain `t`, or to read its whole row as `t`.
 
 ## Tests
 
-`ColumnNamedLikeTableTest.prefersAQualifiedTableToAGeneratedColumn` is expected to fail.
+`ColumnNamedLikeTableTest.prefersAQualifiedTableToAGeneratedColumn` was the expected failure. That class compares six further forms with DuckDB, and `ShadowedTableTest` covers a table without its dataset.

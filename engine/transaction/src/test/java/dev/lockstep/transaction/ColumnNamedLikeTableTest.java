@@ -12,7 +12,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries that have both a table and a column named {@code t}. */
 class ColumnNamedLikeTableTest extends WarehouseTestBase {
@@ -45,6 +44,12 @@ class ColumnNamedLikeTableTest extends WarehouseTestBase {
         "SELECT (SELECT a.t.id FROM (SELECT t FROM b.t WHERE n = 5)) FROM a.t",
         "WITH p(t) AS (SELECT {id: 44}), q AS (FROM p) SELECT t.id, (SELECT a.t.id FROM q) FROM a.t",
         "SELECT x FROM a.t, LATERAL (SELECT {id: 44} AS t, a.t.id AS x)",
+        "SELECT (SELECT a.t.id FROM (SELECT COLUMNS('(t)x') AS '\\1' FROM (SELECT {id: 44} tx))) FROM a.t",
+        "SELECT (SELECT a.t.id FROM (SELECT unnest(row(row(44))::STRUCT(t STRUCT(id INT))))) FROM a.t",
+        "WITH q AS (PIVOT (SELECT 't' AS k, {id: 44} AS v) ON k IN ('t') USING first(v)) SELECT (SELECT a.t.id FROM q) FROM a.t",
+        "SELECT (SELECT a.t.id FROM unnest(from_json('[{\"t\":{\"id\":44}}]', '[{\"t\":{\"id\":\"INT\"}}]'))) FROM a.t",
+        "SELECT t::VARCHAR, (SELECT a.t.id + t.id + x FROM unnest([1]) u(x)) FROM a.t",
+        "SELECT t.*, (SELECT a.t.id + t.id + x FROM (SELECT unnest([1]) AS x)) FROM a.t",
         "SELECT a.t.id FROM a.t, a.structs",
         "SELECT (SELECT t.id FROM a.structs) FROM a.t",
         "SELECT t, (SELECT t::VARCHAR FROM b.t WHERE b.t.id = c.t.id) FROM c.t",
@@ -114,9 +119,6 @@ class ColumnNamedLikeTableTest extends WarehouseTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-generated-column-captures-table.md",
-      withExceptions = AssertionError.class)
   void prefersAQualifiedTableToAGeneratedColumn() {
     String item = "(SELECT 't' AS k, {id: 44} AS v) PIVOT (first(v) FOR k IN ('t'))";
 

@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import dev.lockstep.format.schema.Identifiers;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -20,8 +21,12 @@ import java.util.stream.Stream;
  * scans carry the qualifiers to check.
  */
 final class ColumnShadowing {
-  /** An overestimate of the column names that a FROM item defines, and the tables that it reads. */
-  private record Contents(Set<String> columnNames, Set<JsonNode> tables) {}
+  /**
+   * An overestimate of the column names that a FROM item defines, the tables that it reads, and its
+   * nodes that generate column names.
+   */
+  private record Contents(
+      Set<String> columnNames, Set<JsonNode> tables, List<JsonNode> nameGenerators) {}
 
   private final Function<JsonNode, JsonNode> cteDefinitions;
   private final IdentityHashMap<JsonNode, Contents> contentsByItem = new IdentityHashMap<>();
@@ -36,6 +41,11 @@ final class ColumnShadowing {
   boolean mayDefineColumn(List<ObjectNode> items, String name) {
     return items.stream()
         .anyMatch(item -> getContents(item).columnNames.contains(Identifiers.normalize(name)));
+  }
+
+  /** Returns whether one of {@code items} may have a column whose name is not in the text. */
+  boolean mayGenerateColumns(List<ObjectNode> items) {
+    return items.stream().anyMatch(item -> !getContents(item).nameGenerators.isEmpty());
   }
 
   /** Returns whether {@code node} can define columns whose names are not in the text. */
@@ -89,17 +99,25 @@ final class ColumnShadowing {
   }
 
   private Contents collectContents(JsonNode item) {
-    Contents contents = new Contents(new HashSet<>(), Sets.newIdentityHashSet());
+    Contents contents = new Contents(new HashSet<>(), Sets.newIdentityHashSet(), new ArrayList<>());
     Deque<JsonNode> pending = new ArrayDeque<>(List.of(item));
     while (!pending.isEmpty()) {
       for (JsonNode node : Ast.listNodes(pending.pop())) {
         streamColumnNames(node).map(Identifiers::normalize).forEach(contents.columnNames::add);
+        if (generatesColumnNames(node) && !isPlainTableFunction(item, node)) {
+          contents.nameGenerators.add(node);
+        }
         if (Ast.hasType(node, "BASE_TABLE") && contents.tables.add(node)) {
           pending.push(cteDefinitions.apply(node));
         }
       }
     }
     return contents;
+  }
+
+  /** {@code FROM unnest(list)} has one column with a fixed name, also for a list of structs. */
+  private static boolean isPlainTableFunction(JsonNode item, JsonNode function) {
+    return item.path("function").equals(function) && function.path("arguments").size() == 1;
   }
 
   /**

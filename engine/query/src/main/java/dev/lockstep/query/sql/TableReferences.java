@@ -206,13 +206,15 @@ final class TableReferences {
         query,
         (table, item) -> unqualifiedTables.contains(item) || table.equals(qualifiedNames.get(item)),
         (table, items, innerItems) -> {
-          if (shadowing.mayDefineColumn(innerItems, table.name())) {
+          boolean mayBeShadowed =
+              shadowing.mayDefineColumn(innerItems, table.name())
+                  || shadowing.mayGenerateColumns(innerItems);
+          if (mayBeShadowed) {
             shadowedItems.addAll(items);
           }
           shadowing.addOuterQualifier(innerItems, table.name());
           // A table without its dataset is never renamed, so a column could capture its name.
-          if (unqualifiedTables.containsAll(items)
-              && (tables.contains(table) || shadowing.mayDefineColumn(innerItems, table.name()))) {
+          if (unqualifiedTables.containsAll(items) && (tables.contains(table) || mayBeShadowed)) {
             items.forEach(
                 item -> slots.refuseInDefaultDataset(Ast.getText(item, "table_name"), table));
           }

@@ -46,6 +46,23 @@ final class ShadowedTableTest extends EngineTestBase {
   }
 
   @Test
+  void refusesAGeneratedColumnThatMayShadowATableWithoutItsDataset() {
+    String sql =
+        "SELECT (SELECT a.t.id FROM (SELECT 't' AS k, {id: 44} AS v) PIVOT (first(v) FOR k IN ('t'))) FROM t";
+    QueryContext context = createContext().withDefaultDataset("a");
+
+    assertThat(assertFails(ErrorCode.INVALID_SQL, () -> query(context, sql)))
+        .hasMessageContaining("a.t is named both with and without its dataset");
+  }
+
+  @Test
+  void acceptsBothSpellingsInASubqueryOnAList() {
+    String sql = "SELECT id FROM t WHERE EXISTS (FROM unnest([2]) u(x) WHERE x = a.t.id)";
+
+    assertThat(query(createContext().withDefaultDataset("a"), sql)).isEqualTo("2");
+  }
+
+  @Test
   void prefersAnInnerRowToAnOuterColumn() {
     assertThat(
             query(
