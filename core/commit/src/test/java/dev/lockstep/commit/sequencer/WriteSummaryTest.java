@@ -119,6 +119,24 @@ class WriteSummaryTest {
     screensOldBaseWithFarFewerRequestsThanChanges(WriteKind.OPAQUE_UPSERT);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-old-base-with-conflict-loads-history.md",
+      withExceptions = AssertionError.class)
+  void refusesOldBaseWithFarFewerRequestsThanChanges() {
+    for (int key = 0; key < 1200; key++) {
+      submitWrite(0, WriteKind.UPSERT_WITH_KEY_HASH, key, latestVersion);
+    }
+    restartNode();
+    var _ = node.getCommitter().findOutcome("key");
+    cluster.getStore().resetCounts();
+
+    submitWrite(0, WriteKind.UPSERT_WITH_KEY_HASH, 1199, /* baseVersion= */ 1);
+
+    // The one summary that has the key covers at most 256 of the 1,200 changes.
+    assertThat(cluster.getStore().getRequestCount(RequestType.GET)).isLessThan(600);
+  }
+
   /** Each of the first tables has writes that one kind of hash describes, and the last has all. */
   @Test
   void refusesExactlyTheConflictsOfRandomWritesAcrossTerms() {

@@ -1,0 +1,44 @@
+# After a failover, an old base with a conflict waits for the history of its table
+
+- Ids: none
+- Rank: 2
+- Status: open
+- Finder: an independent tester (a model), testing the sequencer
+- Known issue: After a failover, a commit whose numeric base is minutes old loads the changes of a table from that base to its conflict, if it has one; on saturated cores with repeated failovers, it and other commits that need that table's history can take minutes, but their outcomes are right.
+
+## Symptom
+
+Three nodes with a heap of 1 GiB, the store with S3's latencies and the catalog shared four cores. 200 writers each upserted one key into ten
+tables every 2 s, and the sequencer was killed ten times, 25 s apart. 150 writers returned once with a base of 2 minutes.
+Some commits also wrote or read a key of another commit, from after their base or just before it.
+
+Of 10,211 commits, 46 took more than 30 s, and the slowest 128 s. All 46 used another commit's key; no disjoint commit took 30 s.
+All 268 conflicts were refused, no other commit was, and the tables had the expected rows.
+With a base of 20 s, the slowest of 13,978 commits took 21.6 s.
+
+At twice the capacity of a one-core sequencer, with bases of 20 s and no kill, conflicts took up to 27 s to be refused, and one request had no response in 30 s.
+Whether that has the same cause was not examined.
+
+## Cause
+
+This follows from the code and the request count of the test; the cluster was not profiled.
+`PublishedScreen.loadChanges` loads all changes from the base to the newest write summary that may conflict, although the summaries
+between them rule out a conflict. For a written key, the writer's node then loads the history for the exact check.
+`ChangeHistory` runs one long and one short load for a table at a time, so other checks wait for them, and each kill restarts them.
+
+## Fix
+
+None was tried. The screen would have to load only the versions of the summaries that may conflict, and pass these ranges to the exact check.
+`ChangeHistory` caches contiguous ranges, so separate ranges would evict each other without a change to it.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+None.
+
+## Tests
+
+`WriteSummaryTest.refusesOldBaseWithFarFewerRequestsThanChanges` is expected to fail: one conflict after 1,200 commits costs 1,215 GET requests.
