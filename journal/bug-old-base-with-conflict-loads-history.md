@@ -14,6 +14,7 @@ Some commits also wrote or read a key of another commit, from after their base o
 
 Of 10,211 commits, 46 took more than 30 s, and the slowest 128 s. All 46 used another commit's key; no disjoint commit took 30 s.
 All 268 conflicts were refused, no other commit was, and the tables had the expected rows.
+In a second run, 65 of 10,990 took more than 30 s, 15 disjoint ones among them, and the slowest 142 s.
 With a base of 20 s, the slowest of 13,978 commits took 21.6 s.
 
 At twice the capacity of a one-core sequencer, with bases of 20 s and no kill, conflicts took up to 27 s to be refused, and one request had no response in 30 s.
