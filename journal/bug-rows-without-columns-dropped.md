@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the clients and connectors
-- Known issue: A DataFrame or Arrow table that has rows but no columns is committed as no rows, instead of as rows of NULLs or an error.
 
 ## Symptom
 
@@ -12,11 +11,12 @@
 
 ## Cause
 
-`ArrowCursor` counts no rows in a batch without columns, because the input's size would not limit their number.
+`ArrowCursor` counted no rows in a batch without columns, because the input's size would not limit their number.
 
 ## Fix
 
-`ArrowCursor` would have to refuse such a batch, and the Python client such a DataFrame, whose row count pyarrow may drop. No fix was tried.
+`ArrowCursor`, which reads all Arrow input of nodes and of the Java client, refuses such a batch with `INVALID_DATA`.
+The Python client raises `ValueError` for such a DataFrame, because pyarrow drops its row count. Input with neither rows nor columns is still accepted.
 
 ## Failed attempts
 
@@ -28,4 +28,5 @@ None.
 
 ## Tests
 
-`test_never_drops_rows_without_columns` is expected to fail.
+`test_never_drops_rows_without_columns` and `test_refuses_frame_with_rows_but_no_columns` failed on a real cluster without the fix.
+`ArrowWithoutColumnsTest` covers the cursor.

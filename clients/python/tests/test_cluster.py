@@ -293,9 +293,23 @@ def test_compares_large_value_with_decimal_quotient(client: lockstep.Client) -> 
     assert result.table[0].to_pylist() == [True]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-rows-without-columns-dropped.md"
-)
+@pytest.mark.parametrize("index", [range(3), [5, 7, 8]])
+def test_refuses_frame_with_rows_but_no_columns(client: lockstep.Client, index: Any) -> None:
+    table = create_table(client, "id BIGINT")
+
+    with pytest.raises(ValueError, match="3 rows but no columns"):
+        client.commit(f"{table}-rows", [Append(table, pd.DataFrame(index=index))])
+
+
+def test_accepts_empty_frame_and_frame_with_only_named_index(client: lockstep.Client) -> None:
+    table = create_table(client, "id BIGINT")
+    indexed = pd.DataFrame({"id": [5]}).set_index("id")
+
+    client.commit(f"{table}-rows", [Append(table, pd.DataFrame()), Append(table, indexed)])
+
+    assert read_rows(client, table) == [(5,)]
+
+
 def test_never_drops_rows_without_columns(client: lockstep.Client) -> None:
     table = create_table(client, "id BIGINT")
     try:

@@ -202,6 +202,12 @@ def _encode_data(operation: Append | Upsert | Overwrite) -> tuple[list[Any], int
         named_levels = [name for name in data.index.names if name is not None]
         frame = data.reset_index(level=named_levels) if named_levels else data
         data = _convert_frame(frame)
+        # pyarrow drops the row count of such a frame, so the node could not refuse it.
+        if data.num_columns == 0 and len(frame) > 0:
+            raise ValueError(
+                f"the DataFrame for table={operation.table!r} has {len(frame)} rows but no "
+                "columns; include at least one column, or name the index"
+            )
         # An unnamed index may hold data too, so the node refuses it if a column is omitted. Only
         # its presence counts, and NULLs leave the fingerprint as it is.
         is_range = hasattr(frame.index, "step")

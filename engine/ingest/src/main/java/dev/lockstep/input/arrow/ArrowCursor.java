@@ -56,8 +56,13 @@ public final class ArrowCursor {
     this.vectors = batch.getFieldVectors();
     this.names = vectors.stream().map(FieldVector::getName).map(Strings::nullToEmpty).toList();
     this.decoders = vectors.stream().map(vector -> createDecoder(vector, dictionaries)).toList();
+    this.rowCount = batch.getRowCount();
     // Rows without columns take no space, so their number is not limited by the input's size.
-    this.rowCount = vectors.isEmpty() ? 0 : batch.getRowCount();
+    if (vectors.isEmpty() && rowCount != 0) {
+      throw new InvalidInputException(
+          "an Arrow record batch has %d rows but no columns; include at least one column"
+              .formatted(rowCount));
+    }
   }
 
   private ArrowCursor(ArrowCursor source, int rowNumber) {
