@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the clients and connectors
-- Known issue: The Python client raises an overflow error for a pandas object column that has both nanoseconds and a year outside 1677 to 2262; round the values to microseconds.
 
 ## Symptom
 
@@ -16,7 +15,7 @@ A pandas object column with nanoseconds and the end date `9999-12-31` raised `Ov
 
 ## Fix
 
-Such a column could be sent as ISO 8601 text, which the node truncates except in a primary key.
+Such a column is sent as ISO 8601 text, which the node truncates except in a primary key.
 
 ## Failed attempts
 
@@ -24,8 +23,8 @@ None.
 
 ## Cost
 
-None.
+Such a column also loads into a `VARCHAR` column.
 
 ## Tests
 
-Both cases of `test_sends_nanoseconds_beside_an_out_of_range_year` are expected to fail.
+`test_sends_nanoseconds_beside_an_out_of_range_year` failed without the fix.

@@ -207,6 +207,19 @@ def test_sends_nanoseconds_of_an_object_column(zone: str | None) -> None:
     assert pa.ipc.open_stream(stream).read_all()["at"].to_pylist() == values
 
 
+@pytest.mark.parametrize(("zone", "suffix"), [(None, ""), ("UTC", "+00:00")])
+def test_sends_nanoseconds_beside_an_out_of_range_year(zone: str | None, suffix: str) -> None:
+    texts = ["2027-01-02T03:04:05.123456789", None, "9999-12-31T00:00:00"]
+    values = [text and pd.Timestamp(text, tz=zone) for text in texts]
+    frame = pd.DataFrame({"at": pd.Series(values, dtype=object)})
+
+    commit = encode_commit({}, [lockstep.Append("d.t", frame)])
+
+    stream = b"".join(commit.body_chunks).split(ARROW_STREAM.encode() + b"\r\n\r\n")[1]
+    expected = [text and text + suffix for text in texts]
+    assert pa.ipc.open_stream(stream).read_all()["at"].to_pylist() == expected
+
+
 def test_rejects_truncated_result(node: ScriptedNode) -> None:
     node.responses.append((200, encode_table(pa.table({"id": [1]}))[:-8]))
 

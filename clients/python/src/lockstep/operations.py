@@ -168,9 +168,18 @@ def _convert_frame(frame: Any) -> pa.Table:
             has_nanoseconds |= getattr(value, "nanosecond", 0) != 0
         if has_nanoseconds and pa.types.is_timestamp(column.type):
             # The node refuses to round a primary key, which could merge rows.
-            exact = pa.array(values, pa.timestamp("ns", value_type.tz), from_pandas=True)
+            exact = _convert_nanosecond_values(values, value_type.tz)
             table = table.set_column(index, column.name, exact)
     return table
+
+
+def _convert_nanosecond_values(values: Any, zone: str | None) -> pa.Array:
+    """Returns ISO 8601 text if a year is outside the range of timestamp[ns], 1677 to 2262."""
+    try:
+        return pa.array(values, pa.timestamp("ns", zone), from_pandas=True)
+    except (OverflowError, pa.ArrowInvalid):
+        texts = values.map(lambda value: value.isoformat(), na_action="ignore")
+        return pa.array(texts, pa.string(), from_pandas=True)
 
 
 def _check_temporal_value(column_name: str, value_type: pa.DataType, value: object) -> None:
