@@ -32,8 +32,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares Spark's results through the Iceberg catalog with Lockstep's at the same version. */
 final class SparkReadTest extends SparkTestBase {
@@ -231,11 +231,14 @@ final class SparkReadTest extends SparkTestBase {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-iceberg-float-filters.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-iceberg-float-filters.md",
+      withExceptions = AssertionError.class)
   void negativeZeroLiteralFindsZero() {
     String table = createDataset() + ".readings";
     commitSql("CREATE TABLE %s (x DOUBLE)".formatted(table));
-    useWarehouse(commitSql("INSERT INTO %s SELECT i %% 3 - 1 FROM range(9000) t(i)".formatted(table)));
+    useWarehouse(
+        commitSql("INSERT INTO %s SELECT i %% 3 - 1 FROM range(9000) t(i)".formatted(table)));
 
     assertThat(spark.table(table).where("x = -0.0D").count()).isEqualTo(3000);
   }

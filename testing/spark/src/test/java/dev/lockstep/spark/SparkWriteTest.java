@@ -74,7 +74,8 @@ final class SparkWriteTest extends SparkTestBase {
                     commitSql("INSERT INTO %s VALUES (-1)".formatted(table));
                   }
                   Dataset<Row> frame = spark.range(firstId, firstId + 100, 1, 4).toDF();
-                  transaction.overwrite("true", stageFrame(frame, transaction.createStagingHandle(table)));
+                  transaction.overwrite(
+                      "true", stageFrame(frame, transaction.createStagingHandle(table)));
                 });
 
     long version = loadFrom.apply(1).version();
@@ -95,7 +96,8 @@ final class SparkWriteTest extends SparkTestBase {
     commitSql("CREATE TABLE %s (id BIGINT)".formatted(table));
     Dataset<Row> frame = spark.range(1, 101, 1, 4).toDF();
     Consumer<Transaction> body =
-        transaction -> transaction.append(stageFrame(frame, transaction.createStagingHandle(table)));
+        transaction ->
+            transaction.append(stageFrame(frame, transaction.createStagingHandle(table)));
     FaultyProxy.Fault fault =
         (request, isResponse) -> isResponse && request.equals("POST /v1/commits");
 
