@@ -18,7 +18,7 @@ The claim of a client's attempt must record a secret in the intent, the node mus
 The same credentials can also replace the data files of every dataset, so a complete fix needs credentials that cover only one attempt.
 
 ## Failed attempts
-None.
+A draft that signs the change set with the owner token of the intent was not finished or tested.
 
 ## Cost
 None.
