@@ -10,7 +10,7 @@
 | Trace each column through DuckDB's bound plan | Exact, but a second plan for every statement. Not built. |
 | **Round what the statement computes, refuse what it copies** | Chosen. |
 
-The distinction is made on tokens. At first, one computed column in any subquery made every column count as computed; see [that bug](bug-copied-column-rounded.md). A view's columns count as copied, which needs an upgrade step.
+The distinction is made on tokens. At first, one computed column in any subquery made every column count as computed; see [that bug](bugs/copied-column-rounded.md). A view's columns count as copied, which needs an upgrade step.
 
 The check inspects the value's text, because a `SET` expression has no type before binding. The first version repeated the expression five times, and with it any
 subquery; a lambda evaluates it once. Plain literals and parameters are decided in Java, so a long `VALUES` list gets no lambdas.

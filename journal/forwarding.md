@@ -14,7 +14,7 @@ node died was sent to two more.
 - **A transaction without writes sends its root reference.** Selecting its version by number would pin it, which is a catalog write. Its queries are bound on the
   entry node only at its first write, so a read with `now()` then counts as a read of the whole table.
 - **A lost page runs on at most one more node, and only if its shape has succeeded.** Never repeating would fail innocent panels at each crash. At first only the entry node's history
-  counted, but one of 300 nodes sees few shapes, so the second replica now consults its own. A shape ignores literals, so the rule now needs the same literals too (bug-fatal-literal-repeated.md).
+  counted, but one of 300 nodes sees few shapes, so the second replica now consults its own. A shape ignores literals, so the rule now needs the same literals too (bugs/fatal-literal-repeated.md).
 - **Hedges** go to a second replica after three times the shape's usual latency, for at most 4% of pages. Their gain was not measured.
 - **A node that is no replica runs a page** only if each replica refuses connections, is draining or has answered no ping for 1 s. Waiting for the view would make a partition
   between two nodes a permanent failure.

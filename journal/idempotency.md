@@ -56,7 +56,7 @@ with the same key, or a restart with a longer batch, was told of success and los
 
 The fingerprint omits the base version and file names, which no retry reproduces. The clients run the
 body on the version before the commit, which by serializability gives its tracked reads the same results.
-The PostgreSQL port [does so too](bug-postgres-retry-refused.md). A retry with other values
+The PostgreSQL port [does so too](bugs/postgres-retry-refused.md). A retry with other values
 gets an error, never a false success.
 
 Such fingerprints have a 16-bit tag and 48 bits of hash. The tag tells them from format-1 fingerprints,

@@ -24,7 +24,7 @@ BIGNUM is its only type with an exact, unbounded `sum`.
 
 - Equal values must have equal keys, so a key has no scale. Within an expression the text is passed on
   instead, also through CASE, `coalesce` and `lag`. After a subquery, trailing zeros are gone: the cast to
-  text is then refused. A statement that divides such a value [passes the scale beside the key](bug-postgres-quotient-scale.md).
+  text is then refused. A statement that divides such a value [passes the scale beside the key](bugs/postgres-quotient-scale.md).
 - DuckDB casts a BIGNUM to DOUBLE implicitly, which would give a value that is 10^64 times too large. So a
   function gets a DOUBLE unless it is listed as accepting keys, and a statement with syntax whose types are
   not tracked, such as PIVOT, is translated again without keys. The generator passes quotients to every

@@ -186,7 +186,7 @@ def test_rewrites_booleans_that_spark_cannot_decode(page_version, is_rewritten):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-iceberg-float-filters.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/iceberg-float-filters.md"
 )
 def test_range_includes_nan():
     table = create_dataset() + ".readings"

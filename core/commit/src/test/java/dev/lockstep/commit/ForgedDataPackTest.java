@@ -16,7 +16,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A client can write any object under the prefix of its attempt, the data pack included. */
 class ForgedDataPackTest {
   @Test
-  @ExpectedToFail(value = "journal/bug-forged-data-pack.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "journal/bugs/forged-data-pack.md", withExceptions = AssertionError.class)
   void discardsAnAttemptWhoseDataPackNoNodeHasStored() {
     try (TestCluster cluster = new TestCluster()) {
       CommitService node = cluster.startNode("first");

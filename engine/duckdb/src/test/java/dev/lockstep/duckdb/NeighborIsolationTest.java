@@ -127,7 +127,7 @@ final class NeighborIsolationTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-duckdb-restart-breaks-unordered-streams.md",
+      value = "journal/bugs/duckdb-restart-breaks-unordered-streams.md",
       withExceptions = LockstepException.class)
   void keepsAnUnrepeatableStreamWhileAnotherStatementEndsTheProcess() {
     Execution stream = openExecution("stream");

@@ -32,7 +32,7 @@ import java.util.function.Supplier;
 
 /**
  * Describes the files that a client staged by their content. The client's own bounds, key hashes
- * and sizes are never used. Thread-safe. See journal/bug-malformed-large-staged-file.md.
+ * and sizes are never used. Thread-safe. See journal/bugs/malformed-large-staged-file.md.
  */
 public final class ClientFiles {
   /** Many times the footer of a file that the stager writes. */

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the descriptions of stored files of one table, which an earlier release took from a
- * client. See journal/bug-stored-false-value-list.md.
+ * client. See journal/bugs/stored-false-value-list.md.
  *
  * @param converter converts a value that was stored before its column was widened
  */

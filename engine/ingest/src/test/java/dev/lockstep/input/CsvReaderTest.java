@@ -181,7 +181,7 @@ class CsvReaderTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-crlf-last-null-rows-skipped.md",
+      value = "journal/bugs/crlf-last-null-rows-skipped.md",
       withExceptions = AssertionError.class)
   void neverSkipsALastRowOfNullsWithCarriageReturns() throws IOException {
     try {

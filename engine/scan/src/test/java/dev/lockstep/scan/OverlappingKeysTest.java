@@ -23,7 +23,7 @@ class OverlappingKeysTest extends ScanTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-large-upserts-outrun-compaction.md",
+      value = "journal/bugs/large-upserts-outrun-compaction.md",
       withExceptions = AssertionError.class)
   void comparesFewerThanAllPairsOfSegments() {
     history.createTable(1, List.of(BIGINT));

@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 
 /**
  * Reads the tails of a request's staged files ahead of its operations, each of which would
- * otherwise wait for the store. Not thread-safe. See journal/bug-many-staged-files-time-out.md.
+ * otherwise wait for the store. Not thread-safe. See journal/bugs/many-staged-files-time-out.md.
  */
 final class TailPrefetcher implements AutoCloseable {
   private static final int MAX_FILE_COUNT = 128;

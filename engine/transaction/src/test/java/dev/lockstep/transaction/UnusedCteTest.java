@@ -10,7 +10,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class UnusedCteTest extends WarehouseTestBase {
   @Test
   @ExpectedToFail(
-      value = "journal/bug-unused-cte-is-bound.md",
+      value = "journal/bugs/unused-cte-is-bound.md",
       withExceptions = LockstepException.class)
   void ignoresAnInvalidViewInAnUnusedCte() {
     warehouse.execute("CREATE SCHEMA a", "CREATE TABLE a.t (id INT)", "CREATE TABLE a.u (d INT)");

@@ -104,7 +104,7 @@ final class OldHistoryTest extends EnsembleTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-old-catalog-log-without-majority.md",
+      value = "journal/bugs/old-catalog-log-without-majority.md",
       withExceptions = AssertionError.class)
   void replacesADamagedHistoryWhoseSnapshotIsNewerThanTheEndOfAnother() throws Exception {
     ensemble = new LoopbackEnsemble(directory, 3, null);

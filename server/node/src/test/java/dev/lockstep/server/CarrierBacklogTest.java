@@ -47,7 +47,7 @@ class CarrierBacklogTest extends SingleNodeTest {
       assertThat(status).succeedsWithin(Duration.ofSeconds(5)).isEqualTo(429);
     } catch (AssertionError _) {
       // The scheduler may add a carrier, so the bug does not show in every run.
-      Assumptions.abort("journal/bug-flooded-node-refuses-late.md");
+      Assumptions.abort("journal/bugs/flooded-node-refuses-late.md");
     } finally {
       isReleased.set(true);
       blockers.forEach(CompletableFuture::join);

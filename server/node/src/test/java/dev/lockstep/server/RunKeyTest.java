@@ -74,7 +74,7 @@ class RunKeyTest extends SingleNodeTest {
   /** A 0.1.0 client returns a version from its lookup as a replay, without sending any rows. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-old-client-replays-newer-commit.md",
+      value = "journal/bugs/old-client-replays-newer-commit.md",
       withExceptions = AssertionError.class)
   void withholdsVersionOfNewerClientsCommitFromUnmarkedClient() throws IOException {
     long base = client.append(events, "[{\"id\": 0}]").expectVersion();

@@ -51,7 +51,7 @@ class SharedNamesTest extends SingleNodeTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-unrelated-token-occupies-key.md",
+      value = "journal/bugs/unrelated-token-occupies-key.md",
       withExceptions = AssertionError.class)
   void commitsUnderAKeyThatAWriterOfAnotherDatasetHasUsed() {
     otherWriter.commit(dataset, TestClient.formatAppend(other + ".events", ROWS));
@@ -61,7 +61,7 @@ class SharedNamesTest extends SingleNodeTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-unrelated-token-blocks-erasure.md",
+      value = "journal/bugs/unrelated-token-blocks-erasure.md",
       withExceptions = AssertionError.class)
   void expiresAVersionThatOnlyAnUnrelatedTokenPins(@TempDir Path directory) {
     try (TestCluster maintained = new TestCluster(directory)) {

@@ -10,7 +10,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class KnownDifferenceTest extends EndpointTestBase {
   @Test
   @ExpectedToFail(
-      value = "journal/bug-postgres-quotient-last-digits.md",
+      value = "journal/bugs/postgres-quotient-last-digits.md",
       withExceptions = AssertionError.class)
   void keepsTheScaleOfADistinctQuotient() throws SQLException {
     assertThat(
@@ -20,7 +20,7 @@ class KnownDifferenceTest extends EndpointTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-system-relation-has-no-regclass.md",
+      value = "journal/bugs/system-relation-has-no-regclass.md",
       withExceptions = AssertionError.class)
   void findsTheRegclassOfASystemViewAndAnIndex() throws SQLException {
     execute("CREATE TABLE t (id int PRIMARY KEY)");
@@ -30,7 +30,7 @@ class KnownDifferenceTest extends EndpointTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-oid-alias-sorted-by-name.md",
+      value = "journal/bugs/oid-alias-sorted-by-name.md",
       withExceptions = AssertionError.class)
   void sortsRegtypesByOid() throws SQLException {
     assertThat(query("SELECT 'int8'::regtype UNION ALL SELECT 'bool'::regtype ORDER BY 1"))
@@ -39,7 +39,7 @@ class KnownDifferenceTest extends EndpointTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-postgres-quotient-last-digits.md",
+      value = "journal/bugs/postgres-quotient-last-digits.md",
       withExceptions = AssertionError.class)
   void keepsTheDigitsOfAProductInAView() throws SQLException {
     execute("CREATE VIEW products AS SELECT (1.0 / 7) * (1.0 / 3) AS product");
@@ -48,7 +48,7 @@ class KnownDifferenceTest extends EndpointTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-untaken-subquery-raises-error.md",
+      value = "journal/bugs/untaken-subquery-raises-error.md",
       withExceptions = SQLException.class)
   void skipsTheSubqueryOfABranchThatIsNotTaken() throws SQLException {
     assertThat(

@@ -59,7 +59,7 @@ class OidAliasTest extends EndpointTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-system-relation-has-no-regclass.md",
+      value = "journal/bugs/system-relation-has-no-regclass.md",
       withExceptions = AssertionError.class)
   void resolvesNamesAsPostgresqlDoes() throws SQLException {
     assertThat(
@@ -78,7 +78,7 @@ class OidAliasTest extends EndpointTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-system-relation-has-no-regclass.md",
+      value = "journal/bugs/system-relation-has-no-regclass.md",
       withExceptions = AssertionError.class)
   void refusesTheCastOfAMissingName() {
     assertMissingNameIsRefused("regclass", "42P01");

@@ -172,7 +172,7 @@ class RetryTest extends EndpointTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-postgres-retry-sees-writes-after-random-value.md",
+      value = "journal/bugs/postgres-retry-sees-writes-after-random-value.md",
       withExceptions = AssertionError.class)
   void readsNoLaterWriteOfATableWithARandomValue() throws Exception {
     List<String> rowCounts = new ArrayList<>();
@@ -295,7 +295,7 @@ class RetryTest extends EndpointTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-postgres-retry-after-query.md",
+      value = "journal/bugs/postgres-retry-after-query.md",
       withExceptions = SQLException.class)
   void replaysAWriteThatIsComputedFromAFirstQuery() throws Exception {
     assertReplays(

@@ -448,7 +448,7 @@ class FailoverTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-intent-outlives-catalog-outage.md",
+      value = "journal/bugs/intent-outlives-catalog-outage.md",
       withExceptions = AssertionError.class)
   void resolvesIntentWithin30SecondsDuringCatalogOutage() {
     world.runScript(

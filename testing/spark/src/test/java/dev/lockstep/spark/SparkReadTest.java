@@ -232,7 +232,7 @@ final class SparkReadTest extends SparkTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-iceberg-float-filters.md",
+      value = "journal/bugs/iceberg-float-filters.md",
       withExceptions = AssertionError.class)
   void negativeZeroLiteralFindsZero() {
     String table = createDataset() + ".readings";

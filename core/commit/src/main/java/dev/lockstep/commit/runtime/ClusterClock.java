@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Of two medians, the one wins that continues the last time on which clocks agreed. Without such
  * a time the object store's clock decides, and without that it is the lower one, because version
  * times never decrease, and a clock that is ahead would spoil them until real time has caught up.
- * See journal/bug-version-times.md.
+ * See journal/bugs/version-times.md.
  *
  * <p>While no node reports, as after a restart of all nodes, the clocks of the object store and the
  * catalog take their place.

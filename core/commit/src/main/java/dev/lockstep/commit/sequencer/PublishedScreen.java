@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks the reads of a commit against the metadata of published versions, so that the serial
  * section screens only the versions since. Its time and its share of the cores are bounded, and it
- * leaves the rest undecided. See journal/bug-retry-storm.md. Thread-safe.
+ * leaves the rest undecided. See journal/bugs/retry-storm.md. Thread-safe.
  */
 final class PublishedScreen {
   sealed interface Verdict {

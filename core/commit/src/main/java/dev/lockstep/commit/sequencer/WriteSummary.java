@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stored hashes of what a range of versions wrote. They rule out conflicts for a base that
  * precedes the {@link WriteLog}, at a hundredth of the requests that the manifests cost. See
- * journal/bug-repeated-failovers-on-saturated-cores.md.
+ * journal/bugs/repeated-failovers-on-saturated-cores.md.
  */
 final class WriteSummary {
   static final NodeCodec<WriteSummaryRecord> CODEC =

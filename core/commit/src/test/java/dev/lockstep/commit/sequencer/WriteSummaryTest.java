@@ -113,7 +113,7 @@ class WriteSummaryTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-old-base-without-summary.md",
+      value = "journal/bugs/old-base-without-summary.md",
       withExceptions = AssertionError.class)
   void screensOldBaseOfOpaqueWritesWithFarFewerRequestsThanChanges() {
     screensOldBaseWithFarFewerRequestsThanChanges(WriteKind.OPAQUE_UPSERT);
@@ -121,7 +121,7 @@ class WriteSummaryTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-old-base-with-conflict-loads-history.md",
+      value = "journal/bugs/old-base-with-conflict-loads-history.md",
       withExceptions = AssertionError.class)
   void refusesOldBaseWithFarFewerRequestsThanChanges() {
     for (int key = 0; key < 1200; key++) {

@@ -17,7 +17,7 @@ final class Instance implements AutoCloseable {
    * The passes without which a large statement takes quadratic time or too much memory; {@code
    * deliminator} also gives the Java executor the joins that it prunes by. Without {@code
    * unnest_rewriter}, a lateral {@code unnest} reverses its elements. Several of the others change
-   * results; see journal/bug-duckdb-optimizer.md.
+   * results; see journal/bugs/duckdb-optimizer.md.
    */
   private static final Set<String> REQUIRED_OPTIMIZERS =
       Set.of(

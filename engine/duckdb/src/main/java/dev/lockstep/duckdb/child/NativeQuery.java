@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Starts a query with the native calls of the driver's {@code executeQuery}. If a streamed query
  * fails before its first batch, that method frees the result, which holds the cause, and reports
- * "Invalid result set". See journal/bug-spill-limit-refused-late.md.
+ * "Invalid result set". See journal/bugs/spill-limit-refused-late.md.
  */
 final class NativeQuery {
   private static final Method SUBMIT_QUERY =

@@ -23,7 +23,7 @@ import java.util.regex.Pattern;
  * Keeps the nonce and the tag of each spilled block in memory. DuckDB stores them beside the block,
  * so after a lost write the slot's previous block would authenticate. It has no interface for its
  * file I/O, so this class replaces its {@code pread} and {@code pwrite}. See
- * journal/bug-lost-spill-write.md. Thread-safe.
+ * journal/bugs/lost-spill-write.md. Thread-safe.
  */
 @SuppressWarnings("restricted") // It is called from native code, with native buffers.
 final class SpillTags {

@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
 /**
  * Decides when all old metadata objects are rewritten. Their dead nodes can hold deleted values, in
  * bounds, conditions and hashes, and nothing records which objects have any. See
- * journal/bug-deleted-value-stays-in-store.md.
+ * journal/bugs/deleted-value-stays-in-store.md.
  */
 final class ErasureSchedule {
   /** Bounds the average rate of these copies, which pass through the sequencer. */

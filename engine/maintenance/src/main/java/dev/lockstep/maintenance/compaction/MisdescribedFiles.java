@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 
 /**
  * Finds the files for which an earlier release stored a client's false row count or bounds. See
- * journal/bug-stored-false-file-description.md. Thread-safe.
+ * journal/bugs/stored-false-file-description.md. Thread-safe.
  */
 final class MisdescribedFiles {
   private final ObjectStore store;

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * Stores block checksums for the imports of format version 1 in earlier versions, which compaction
  * never sees. It visits the tagged versions and the first of each retained range, and holds none of
  * them, so that they still expire. Not thread-safe. See
- * journal/bug-old-import-changed-before-maintenance.md.
+ * journal/bugs/old-import-changed-before-maintenance.md.
  */
 public final class RetainedImportScanner {
   private static final Logger LOG = LoggerFactory.getLogger(RetainedImportScanner.class);

@@ -194,7 +194,7 @@ class ErasureTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-large-metadata-delays-erasure.md",
+      value = "journal/bugs/large-metadata-delays-erasure.md",
       withExceptions = AssertionError.class)
   void erasesBoundsInTimeBesideLargeMetadata() {
     assertErasedWithShortPeriod(/* viewBytes= */ 24 << 20);

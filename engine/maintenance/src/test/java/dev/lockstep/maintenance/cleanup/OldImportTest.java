@@ -166,7 +166,7 @@ class OldImportTest {
   /** This store, unlike the bundled one, does not compare the object with its ETag. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-old-import-changed-before-maintenance.md",
+      value = "journal/bugs/old-import-changed-before-maintenance.md",
       withExceptions = AssertionError.class)
   void detectsChangeFromBeforeMaintenance() {
     flipBit(new String(content, ISO_8859_1).indexOf("marker"));

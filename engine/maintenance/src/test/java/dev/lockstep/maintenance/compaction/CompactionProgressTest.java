@@ -234,7 +234,7 @@ class CompactionProgressTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-large-upserts-outrun-compaction.md",
+      value = "journal/bugs/large-upserts-outrun-compaction.md",
       withExceptions = AssertionError.class)
   void throttlesLargeUpsertsOfTheSameKeys() {
     table = warehouse.createTable("vehicles", true);

@@ -114,7 +114,7 @@ class StoredRowCountTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-stored-false-value-list.md",
+      value = "journal/bugs/stored-false-value-list.md",
       withExceptions = AssertionError.class)
   void ignoresFalseValueListBeforeMaintenance() {
     TableName name = warehouse.createTable("events", false);

@@ -132,7 +132,7 @@ final class JoinPlanTest extends EngineTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-join-key-beside-json-column-refused.md",
+      value = "journal/bugs/join-key-beside-json-column-refused.md",
       withExceptions = LockstepException.class)
   void acceptsAKeyOfATableThatHasAJsonColumnOfItsName() {
     warehouse.createTable("f.t", "k INTEGER, t JSON");
@@ -152,7 +152,7 @@ final class JoinPlanTest extends EngineTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-shared-cross-product-not-filtered.md",
+      value = "journal/bugs/shared-cross-product-not-filtered.md",
       withExceptions = AssertionError.class)
   void hashesTheCrossProductOfACteThatTwoReadersFilter() {
     String join =

@@ -45,7 +45,7 @@ class ParallelScanRestartTest extends EngineTestBase {
       }
     } catch (LockstepException e) {
       assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
-      Assumptions.abort("journal/bug-duckdb-restart-breaks-unordered-streams.md");
+      Assumptions.abort("journal/bugs/duckdb-restart-breaks-unordered-streams.md");
     }
 
     assertThat(ids.build().sorted().toArray()).isEqualTo(IntStream.range(1, ROW_COUNT).toArray());

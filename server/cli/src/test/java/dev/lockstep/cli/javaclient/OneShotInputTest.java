@@ -183,7 +183,7 @@ class OneShotInputTest extends JavaClientTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-consumed-iterator-after-read.md",
+      value = "journal/bugs/consumed-iterator-after-read.md",
       withExceptions = AssertionError.class)
   void neverOmitsWritesOfAConsumedIteratorAfterARead() {
     String table = createTable("id BIGINT");

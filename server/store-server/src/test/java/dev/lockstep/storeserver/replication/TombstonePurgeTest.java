@@ -25,7 +25,7 @@ class TombstonePurgeTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-store-tombstones-never-purged.md",
+      value = "journal/bugs/store-tombstones-never-purged.md",
       withExceptions = AssertionError.class)
   void purgesTombstonesThatAllReplicasHold() throws IOException {
     try (FaultyNetwork network = new FaultyNetwork(directory, MEMBER_COUNT, 1)) {

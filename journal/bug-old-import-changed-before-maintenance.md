@@ -1,37 +1,0 @@
-# A change to a file that release 0.1.0 imported is not detected before maintenance has read the file
-
-- Ids: N8a
-- Rank: 2
-- Status: open
-- Finder: the developer (a model) of [the fix for the other cases](bug-old-import-unchecked-in-old-versions.md), from the code
-- Known issue: If a file that release 0.1.0 imported is overwritten with the same size and footer, or is damaged unnoticed by its store, queries give wrong values unless maintenance has read the file before; it reads the files of the latest, the oldest and the tagged versions about a minute after the upgrade.
-
-## Symptom
-
-Shown by a test only. The bundled store notices damage, unless the object was uploaded in several parts and no copy matches its ETag under a usual part size.
-
-## Cause
-
-Release 0.1.0 read only the footer of an imported file. Its entry has the size and the footer's checksum, and the commit's fingerprint has only
-the URIs. It recorded no ETag. Page checksums are optional, pyarrow writes none by default, and an overwritten file has its own.
-
-## Fix
-
-None is possible for a change from before the first read: a changed file and an intact file with that content leave the same warehouse. The ETag
-of several parts depends on their sizes, which the store did not keep, so a mismatch proves no damage.
-
-`RetainedImportScanner` stores the checksums of the files in each tagged version and in the first version of each retained range, a minute after
-the collector starts and then every 15 minutes. A file that only versions inside a range reference waits until one of them is the first.
-
-## Failed attempts
-
-None.
-
-## Cost
-
-The collector lists the tables of each such version once, and reads each such file once. Not measured.
-
-## Tests
-
-`OldImportTest.detectsChangeFromBeforeMaintenance` is expected to fail. `detectsDamageInAFileThatOnlyATaggedVersionReferences` and
-`storesChecksumsForTheOldestRetainedVersionAndLetsItExpire` cover the scanner. It was not run on a real cluster.
