@@ -16,16 +16,18 @@ Only nodes compared their endpoints, so the restore's requests rotated over both
 
 ## Fix
 
-The command calls `verifyEndpoints` before it reads anything.
+`catalog restore` and `catalog set-store-endpoints` write a probe through one endpoint, and ask every other endpoint for it directly, with retries.
+They refuse if one lacks it or does not respond. A node asks in the same way, but starts after 5 s without the endpoints that have not responded.
 
 ## Failed attempts
 
-None.
+The first fix sent ordinary HEADs, and assumed that they rotate over the endpoints. A hedge let the probe's writer respond in place of a slow endpoint, and one 503
+kept an endpoint out of the rotation. The restore then chose the backup, with 0 of 30 rows. `RestoreConfigTest` failed so under CPU load, and was taken for flaky.
 
 ## Cost
 
-With several endpoints, one PUT, one DELETE and about two HEADs per endpoint.
+With several endpoints, one PUT, one DELETE and one HEAD per endpoint. A store member that is down must be removed from the config of these two commands.
 
 ## Tests
 
-`RestoreConfigTest.refusesEndpointsOfTwoStores`, which fails without the fix.
+`RestoreConfigTest.refusesEndpointsOfTwoStores`, and `EndpointVerificationTest` for slow and failing endpoints.

@@ -1,11 +1,12 @@
 package dev.lockstep.storage.s3;
 
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.storage.StoreLocation.Address;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -64,8 +65,33 @@ final class EndpointVerifier {
     return pendingProbes.keySet().stream().map(EndpointVerifier::getUrl).toList();
   }
 
-  Optional<String> findMismatchMessage() {
-    return Optional.ofNullable(mismatchMessage);
+  boolean hasMismatch() {
+    return mismatchMessage != null;
+  }
+
+  void checkNoMismatch() {
+    String message = mismatchMessage;
+    if (message != null) {
+      deletePendingProbe();
+      throw new LockstepException(ErrorCode.INVALID_REQUEST, message);
+    }
+  }
+
+  void checkNonePending() {
+    List<URI> endpoints = listPendingEndpoints();
+    if (!endpoints.isEmpty()) {
+      deletePendingProbe();
+      throw new LockstepException(
+          ErrorCode.UNAVAILABLE,
+          "the store endpoints %s do not respond, so the others could be those of a copy; start them, or remove them from store-endpoints"
+              .formatted(endpoints));
+    }
+  }
+
+  private void deletePendingProbe() {
+    pendingProbes.values().stream()
+        .findAny()
+        .ifPresent(probe -> deleteProbe(probe.writer(), probe.address()));
   }
 
   private static void deleteProbe(S3Client client, Address address) {

@@ -142,9 +142,8 @@ final class ObjectReader {
   }
 
   static OptionalLong sendHead(
-      S3Client client,
-      Address address,
-      Consumer<AwsRequestOverrideConfiguration.Builder> overrides) {
+      S3Client client, Address address, Consumer<AwsRequestOverrideConfiguration.Builder> overrides)
+      throws IOException {
     try {
       return OptionalLong.of(
           client
@@ -159,8 +158,35 @@ final class ObjectReader {
       if (S3Errors.isNotFound(e)) {
         return OptionalLong.empty();
       }
+      if (e.statusCode() == 403) {
+        throw fetchRefusal(client, address, overrides);
+      }
       throw e;
     }
+  }
+
+  /**
+   * Repeats a refused HEAD as a GET. Only its response has a body, whose code tells wrong
+   * credentials from an endpoint with a wrong clock.
+   */
+  private static S3Exception fetchRefusal(
+      S3Client client, Address address, Consumer<AwsRequestOverrideConfiguration.Builder> overrides)
+      throws IOException {
+    try {
+      client
+          .getObject(
+              request ->
+                  request
+                      .bucket(address.bucket())
+                      .key(address.key())
+                      .overrideConfiguration(overrides))
+          .abort();
+    } catch (S3Exception e) {
+      if (e.statusCode() == 403) {
+        return e;
+      }
+    }
+    throw new IOException("a HEAD got status=403, but a GET of the same key did not");
   }
 
   private long getSize(String key) {

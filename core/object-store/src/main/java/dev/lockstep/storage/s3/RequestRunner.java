@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -51,26 +52,44 @@ final class RequestRunner {
   }
 
   <T> T runRequest(String description, Attempt<T> attempt) {
-    return runWithRetries(description, attempt, () -> false);
+    return runWithRetries(description, () -> sendToPool(attempt), retryTimeout, () -> false);
   }
 
   <T> T runHedgedRequest(Hedger hedger, String description, Attempt<T> attempt) {
-    return hedger.runRequest(isAbandoned -> runWithRetries(description, attempt, isAbandoned));
+    return hedger.runRequest(
+        isAbandoned ->
+            runWithRetries(description, () -> sendToPool(attempt), retryTimeout, isAbandoned));
+  }
+
+  /** Bypasses the pool and hedging, which would let another endpoint respond in its place. */
+  void verifyEndpointIfReachable(S3Client client, Duration timeout) {
+    try {
+      var _ =
+          runWithRetries(
+              "HEAD of a probe",
+              () -> sendAttempt(client, _ -> true),
+              timeout,
+              verifier::hasMismatch);
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.UNAVAILABLE) {
+        throw e;
+      }
+    }
   }
 
   private <T> T runWithRetries(
-      String description, Attempt<T> attempt, BooleanSupplier isAbandoned) {
+      String description, Supplier<T> attempt, Duration timeout, BooleanSupplier isAbandoned) {
     long startNanos = clock.getNanos();
     budget.recordRequest();
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        return sendAttempt(attempt);
+        return attempt.get();
       } catch (SdkException e) {
         if (e instanceof S3Exception response && !S3Errors.isTransient(e)) {
           throw S3Errors.convertError(response, description);
         }
         boolean isExpired =
-            attemptCount >= MIN_ATTEMPT_COUNT && clock.hasElapsed(startNanos, retryTimeout);
+            attemptCount >= MIN_ATTEMPT_COUNT && clock.hasElapsed(startNanos, timeout);
         if (isExpired || !sleepBeforeRetry(e, attemptCount) || isAbandoned.getAsBoolean()) {
           throw new LockstepException(
               ErrorCode.UNAVAILABLE,
@@ -82,15 +101,10 @@ final class RequestRunner {
     }
   }
 
-  private <T> T sendAttempt(Attempt<T> attempt) {
+  private <T> T sendToPool(Attempt<T> attempt) {
     var endpoint = endpoints.acquireEndpoint();
     try {
-      verifier.verifyEndpoint(endpoint.getClient());
-      return attempt.send(endpoint.getClient());
-    } catch (IOException | UncheckedIOException e) {
-      // The SDK throws the latter if a response ends before its first byte.
-      endpoint.recordFailure();
-      throw SdkClientException.create(e.toString(), e);
+      return sendAttempt(endpoint.getClient(), attempt);
     } catch (SdkException e) {
       if (S3Errors.isTransient(e)) {
         endpoint.recordFailure();
@@ -98,6 +112,16 @@ final class RequestRunner {
       throw e;
     } finally {
       endpoint.release();
+    }
+  }
+
+  private <T> T sendAttempt(S3Client client, Attempt<T> attempt) {
+    try {
+      verifier.verifyEndpoint(client);
+      return attempt.send(client);
+    } catch (IOException | UncheckedIOException e) {
+      // The SDK throws the latter if a response ends before its first byte.
+      throw SdkClientException.create(e.toString(), e);
     }
   }
 

@@ -1,8 +1,7 @@
 package dev.lockstep.storage.s3;
 
 import com.google.common.collect.Iterables;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.Futures;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storage.DeleteFailure;
 import dev.lockstep.storage.MultipartUpload;
@@ -23,6 +22,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -38,9 +39,11 @@ import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 /** An {@link ObjectStore} on Amazon S3 or a compatible server. */
 public final class S3ObjectStore implements ObjectStore {
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_KEYS_PER_DELETE = 1000;
 
   private final StoreLocation location;
+  private final Duration retryTimeout;
   private final List<S3Client> clients;
   private final EndpointVerifier endpointVerifier = new EndpointVerifier();
   private final AtomicLong serverStartCount = new AtomicLong();
@@ -54,6 +57,7 @@ public final class S3ObjectStore implements ObjectStore {
   private S3ObjectStore(
       S3Config config, Duration retryTimeout, MonotonicClock clock, Predicate<String> isSentTwice) {
     location = config.location();
+    this.retryTimeout = retryTimeout;
     clients =
         S3Clients.createClients(
             config, new WritePositionInterceptor(serverStartCount, isDataDirectoryPinned));
@@ -217,26 +221,42 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void verifyEndpoints() {
-    if (clients.size() == 1) {
-      return;
-    }
-    EndpointVerifier.Probe probe = writer.putProbe();
-    endpointVerifier.requireProbe(probe, clients);
-    String key = toRelativeKey(probe.address().key());
-    // Consecutive requests rotate over the endpoints that respond.
-    for (int index = 1; index < clients.size(); index++) {
-      var _ = findSize(key);
-    }
-    Optional<String> mismatchMessage = endpointVerifier.findMismatchMessage();
-    if (mismatchMessage.isPresent()) {
-      var _ = deleteObjects(List.of(key));
-      throw new LockstepException(ErrorCode.INVALID_REQUEST, mismatchMessage.get());
-    }
+    // A member that is down or frozen must not delay a node's start.
+    Futures.await(
+        startVerification(Duration.ZERO)
+            .completeOnTimeout(null, VERIFICATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+    endpointVerifier.checkNoMismatch();
+  }
+
+  /**
+   * Like {@link #verifyEndpoints}, but throws {@code UNAVAILABLE} unless every endpoint responds.
+   * For a caller that declares which store is the warehouse's, and so has no record to compare
+   * with.
+   */
+  public void verifyAllEndpoints() {
+    Futures.await(startVerification(retryTimeout));
+    endpointVerifier.checkNoMismatch();
+    endpointVerifier.checkNonePending();
   }
 
   @Override
   public void close() {
     clients.forEach(S3Client::close);
+  }
+
+  /** Completes when each endpoint has responded, or has failed for {@code endpointTimeout}. */
+  private CompletableFuture<@Nullable Void> startVerification(Duration endpointTimeout) {
+    if (clients.size() > 1) {
+      endpointVerifier.requireProbe(writer.putProbe(), clients);
+    }
+    return CompletableFuture.allOf(
+        clients.stream()
+            .map(
+                client ->
+                    CompletableFuture.runAsync(
+                        () -> runner.verifyEndpointIfReachable(client, endpointTimeout),
+                        Futures.VIRTUAL_THREADS))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private ListObjectsV2Response fetchPage(ListObjectsV2Request request) {

@@ -199,6 +199,27 @@ class S3FaultTest {
   }
 
   @Test
+  void retriesAHeadThatIsRefusedForClockSkew() throws IOException {
+    startServer(respondWith(403, ""), failWith(403, "RequestTimeTooSkewed"), respondWith(404, ""));
+
+    assertThat(store.findSize("a")).isEmpty();
+  }
+
+  @Test
+  void reportsTheCodeOfADeniedHead() throws IOException {
+    startServer(
+        exchange ->
+            (exchange.getRequestMethod().equals("HEAD")
+                    ? respondWith(403, "")
+                    : failWith(403, "SignatureDoesNotMatch"))
+                .handle(exchange));
+
+    assertThatThrownBy(() -> store.findSize("a"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INTERNAL)
+        .hasMessageContaining("SignatureDoesNotMatch");
+  }
+
+  @Test
   void doesNotReportAMissingBucketAsAMissingObject() throws IOException {
     startServer(failWith(404, "NoSuchBucket"));
 

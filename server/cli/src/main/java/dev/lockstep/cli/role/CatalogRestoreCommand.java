@@ -56,7 +56,7 @@ final class CatalogRestoreCommand implements Callable<Integer> {
     NodeConfigFile config = loadNodeConfig();
     try (Catalog catalog = ZooKeeperCatalog.connect(config.createCatalogConfig());
         S3ObjectStore store = S3ObjectStore.open(config.createStoreConfig())) {
-      store.verifyEndpoints();
+      store.verifyAllEndpoints();
       CatalogRestore.Result result =
           CatalogRestore.restoreCatalog(catalog, store, acceptsDataLoss, SystemScheduler.INSTANCE);
       StoreEndpoints.read(catalog)

@@ -10,7 +10,6 @@ import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.server.StoreEndpoints;
-import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.s3.S3ObjectStore;
 import java.io.IOException;
@@ -45,10 +44,10 @@ final class CatalogSetStoreEndpointsCommand implements Callable<Integer> {
     NodeConfigFile config = new NodeConfigFile(ConfigValues.readFile(nodeConfigFile));
     S3Config storeConfig = config.createStoreConfig();
     try (Catalog catalog = ZooKeeperCatalog.connect(config.createCatalogConfig());
-        ObjectStore store = S3ObjectStore.open(storeConfig)) {
+        S3ObjectStore store = S3ObjectStore.open(storeConfig)) {
       StoreEndpoints record = StoreEndpoints.read(catalog);
       checkNodesStopped(catalog);
-      store.verifyEndpoints();
+      store.verifyAllEndpoints();
       Warehouse.checkCurrentStore(catalog, store);
       List<URI> endpoints = StoreEndpoints.listVerified(store, storeConfig.endpoints());
       record.confirmMove(endpoints);
