@@ -54,7 +54,7 @@ public final class HeadTracker {
   /** Like {@link #readLatest()}, with what the witnesses know of {@code datasets}. */
   public ConfirmedRoot readLatest(List<String> datasets) {
     long startNanos = scheduler.getNanos();
-    CachedHead known = cachedHead;
+    CachedHead known = getSupportedHead();
     Optional<ConfirmedRoot> root = witnesses.readLatest(datasets);
     if (root.isEmpty()) {
       return new ConfirmedRoot(readFromCatalog(), Map.of());
@@ -69,7 +69,7 @@ public final class HeadTracker {
    */
   public RootPointer readFromCatalog() {
     long startNanos = scheduler.getNanos();
-    CachedHead known = cachedHead;
+    CachedHead known = getSupportedHead();
     RootPointer pointer = witnesses.revealPointer(readCurrentRoot());
     return confirm(checkNotOlder(pointer, known), startNanos);
   }
@@ -121,7 +121,21 @@ public final class HeadTracker {
 
   /** Returns the newest known pointer without I/O; empty before the first {@link #readLatest}. */
   public Optional<CachedHead> findCachedHead() {
-    return Optional.ofNullable(cachedHead);
+    return Optional.ofNullable(getSupportedHead());
+  }
+
+  /** Returns whether the warehouse requires an unknown feature, so that every read here throws. */
+  public boolean hasUnsupportedFeature() {
+    CachedHead cached = cachedHead;
+    return cached != null && !cached.pointer().requiredFeatures().isSupported();
+  }
+
+  private @Nullable CachedHead getSupportedHead() {
+    CachedHead cached = cachedHead;
+    if (cached != null) {
+      cached.pointer().checkFeatures();
+    }
+    return cached;
   }
 
   /**
@@ -131,7 +145,7 @@ public final class HeadTracker {
    * @throws LockstepException with {@code VERSION_NOT_FOUND} if that version was not published
    */
   public RootPointer readAtLeast(long minVersion) {
-    CachedHead cached = cachedHead;
+    CachedHead cached = getSupportedHead();
     if (cached != null && cached.pointer().version() >= minVersion) {
       return cached.pointer();
     }
@@ -165,6 +179,8 @@ public final class HeadTracker {
                     ? offered.confirmedAtNanos()
                     : cached.confirmedAtNanos());
     cachedHead = merged;
+    // Cached first, so that the node never returns to an earlier pointer.
+    merged.pointer().checkFeatures();
     return merged.pointer();
   }
 }

@@ -126,7 +126,7 @@ public final class Node implements AutoCloseable {
     termination.completeExceptionally(
         new LockstepException(
             ErrorCode.INVALID_REQUEST,
-            "the node has stopped serving; its log says why its catalog or store is the wrong one"));
+            "the node has stopped serving; its log says why it cannot use its catalog or store"));
     close();
   }
 

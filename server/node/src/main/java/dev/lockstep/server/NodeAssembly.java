@@ -286,7 +286,8 @@ final class NodeAssembly {
                 Futures.await(recoveryChecker).findConflict(changeSet, validatedVersion, published),
             new BacklogThrottle(),
             feedPublisher,
-            moveCheck::checkCatalogId);
+            moveCheck::checkCatalogId,
+            membership::checkMembersSupport);
     StartupChecks.repeatWhileRetryable(() -> membership.checkNameUnused(SELF_CHECK_TIMEOUT));
     String address = membership.getSelf().rpcAddress();
     Membership.readCoordinatorAddress(backends.catalog()).ifPresent(storeCheck::checkIfReachable);

@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stops a node whose catalog a restore has replaced. Its reads would otherwise stay at the old
- * catalog's last version, and its cleanup would delete the restored cluster's uploads.
+ * catalog's last version, and its cleanup would delete the restored cluster's uploads. Also stops a
+ * node that lacks a feature which the warehouse has begun to require.
  */
 final class RestoreWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreWatch.class);
@@ -51,7 +52,12 @@ final class RestoreWatch implements AutoCloseable {
       }
       previousRoot = root;
     } catch (RuntimeException e) {
-      LOG.debug("cannot check for a restore", e);
+      if (heads.hasUnsupportedFeature()) {
+        LOG.error("this node stops serving: {}", e.getMessage());
+        stopAction.run();
+      } else {
+        LOG.debug("cannot check for a restore", e);
+      }
     }
   }
 

@@ -155,12 +155,12 @@ class NodeStartTest {
     try (var _ = Node.start(first, backends)) {
       TestCluster.waitUntil(() -> catalog.read(path).isPresent());
       Entry entry = catalog.read(path).orElseThrow();
-      MemberMessage format1Member =
-          MemberMessage.parseFrom(entry.value()).toBuilder().clearFormatVersion().build();
-      catalog.transact(new Operation.Update(path, entry.revision(), format1Member.toByteString()));
+      MemberMessage format2Member =
+          MemberMessage.parseFrom(entry.value()).toBuilder().setFormatVersion(2).build();
+      catalog.transact(new Operation.Update(path, entry.revision(), format2Member.toByteString()));
 
       assertThatThrownBy(() -> Node.start(second, backends))
-          .hasMessageContainingAll("node first", "formatVersion=2");
+          .hasMessageContainingAll("node first", "formatVersion=3");
     }
   }
 

@@ -12,6 +12,7 @@ import dev.lockstep.commit.sequencer.PublishedScreen.Verdict;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.FeatureSet;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.edit.AttachedPack;
 import dev.lockstep.format.edit.HeadEditor;
@@ -42,6 +43,7 @@ final class CommitHandler {
   private final UploadCheck uploadCheck;
   private final TermFence fence;
   private final WriteThrottle throttle;
+  private final FeatureGate featureGate;
   private final PublishedScreen screen;
   private final IntentTable intents;
   private final SerialSection serialSection;
@@ -63,6 +65,7 @@ final class CommitHandler {
     this.uploadCheck = new UploadCheck(context.store());
     this.fence = fence;
     this.throttle = context.hooks().throttle();
+    this.featureGate = context.hooks().featureGate();
     this.screen = new PublishedScreen(context, fence, writeLog);
     this.intents = intents;
     this.serialSection = serialSection;
@@ -131,6 +134,10 @@ final class CommitHandler {
   private SequencerResponse screenAndSubmit(
       OpenIntent intent, ChangeSet changeSet, SubmitRequest request) {
     RootPointer published = publisher.getPublishedPointer();
+    FeatureSet newFeatures = changeSet.getRequiredFeatures().minus(published.requiredFeatures());
+    if (!newFeatures.isEmpty()) {
+      featureGate.checkMembersSupport(newFeatures);
+    }
     List<WriteLog.Probe> probes;
     try {
       probes =

@@ -12,19 +12,25 @@ public record SequencerHooks(
     ConflictChecker recoveryChecker,
     WriteThrottle throttle,
     PublicationListener listener,
-    Runnable termCheck) {
+    Runnable termCheck,
+    FeatureGate featureGate) {
   public static final SequencerHooks DEFAULT =
-      new SequencerHooks(ConflictChecker.CONSERVATIVE, WriteThrottle.NONE, _ -> {}, () -> {});
+      new SequencerHooks(
+          ConflictChecker.CONSERVATIVE, WriteThrottle.NONE, _ -> {}, () -> {}, FeatureGate.OPEN);
 
   public SequencerHooks withRecoveryChecker(ConflictChecker newChecker) {
-    return new SequencerHooks(newChecker, throttle, listener, termCheck);
+    return new SequencerHooks(newChecker, throttle, listener, termCheck, featureGate);
   }
 
   public SequencerHooks withThrottle(WriteThrottle newThrottle) {
-    return new SequencerHooks(recoveryChecker, newThrottle, listener, termCheck);
+    return new SequencerHooks(recoveryChecker, newThrottle, listener, termCheck, featureGate);
   }
 
   public SequencerHooks withListener(PublicationListener newListener) {
-    return new SequencerHooks(recoveryChecker, throttle, newListener, termCheck);
+    return new SequencerHooks(recoveryChecker, throttle, newListener, termCheck, featureGate);
+  }
+
+  public SequencerHooks withFeatureGate(FeatureGate newGate) {
+    return new SequencerHooks(recoveryChecker, throttle, listener, termCheck, newGate);
   }
 }

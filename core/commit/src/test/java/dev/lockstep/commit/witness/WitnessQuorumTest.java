@@ -13,6 +13,7 @@ import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.commit.warehouse.WitnessSet;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.FeatureSet;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.root.RootPointer;
@@ -133,6 +134,6 @@ class WitnessQuorumTest implements WitnessTransport {
 
   private static RootPointer createPointer(long sequence) {
     NodeRef ref = new NodeRef(new PackId(false, 1, sequence), 0, 1, 0, sequence, NodeRef.NONE, 0);
-    return new RootPointer(sequence, ref, ref);
+    return new RootPointer(sequence, ref, ref, FeatureSet.NONE);
   }
 }

@@ -3,6 +3,8 @@ package dev.lockstep.format.change;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Range;
+import dev.lockstep.format.Feature;
+import dev.lockstep.format.FeatureSet;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.ledger.ObjectRecord;
 import dev.lockstep.format.schema.TableName;
@@ -14,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One step of a commit. Later steps see the effect of earlier ones. */
 public sealed interface Change {
+  /** Returns the features that a node needs to apply this change, or to read what it stores. */
+  default FeatureSet getRequiredFeatures() {
+    return FeatureSet.NONE;
+  }
+
   /** A change to the files or the definition of an existing table. */
   sealed interface OnTable extends Change {
     TableTarget target();
@@ -47,6 +54,11 @@ public sealed interface Change {
       implements Change {
     public PutView(TableName name, String sql, boolean replace) {
       this(name, sql, List.of(), replace);
+    }
+
+    @Override
+    public FeatureSet getRequiredFeatures() {
+      return maxLengths.isEmpty() ? FeatureSet.NONE : FeatureSet.of(Feature.VIEW_COLUMN_LENGTHS);
     }
   }
 

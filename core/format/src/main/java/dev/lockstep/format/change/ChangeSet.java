@@ -2,6 +2,8 @@ package dev.lockstep.format.change;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.format.FeatureSet;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.proto.ChangeProtos;
@@ -26,6 +28,12 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
 
   public boolean isMaintenance() {
     return !changes.isEmpty() && changes.stream().allMatch(Change.Maintenance.class::isInstance);
+  }
+
+  public FeatureSet getRequiredFeatures() {
+    return changes.stream()
+        .map(Change::getRequiredFeatures)
+        .reduce(FeatureSet.NONE, FeatureSet::plus);
   }
 
   /** Returns the existing tables that the commit changes. */
@@ -80,6 +88,7 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
     var proto =
         ChangeProtos.ChangeSet.newBuilder()
             .setMessage(message)
+            .setRequiredFeatures(getRequiredFeatures().bits())
             .setBaseVersion(readSet.baseVersion());
     changes.forEach(change -> proto.addChanges(ChangeCodec.encode(change)));
     for (TableRead read : readSet.reads()) {
@@ -95,6 +104,9 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
 
   public static ChangeSet fromBytes(ByteString bytes) {
     var proto = Messages.parse(ChangeProtos.ChangeSet.parser(), bytes);
+    // Decoding would silently drop the fields of an unknown feature.
+    new FeatureSet(proto.getRequiredFeatures())
+        .checkSupported("the commit", ErrorCode.INVALID_REQUEST);
     List<TableRead> reads =
         Lists.transform(
             proto.getReadsList(),

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.lockstep.format.FeatureSet;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ChangeSource;
 import dev.lockstep.format.change.ConflictScreen;
@@ -303,8 +304,14 @@ public final class HeadEditor {
     if (basePointer != null) {
       writer.supersede(basePointer.head());
     }
+    FeatureSet features =
+        changeSets.stream()
+            .map(ChangeSet::getRequiredFeatures)
+            .reduce(
+                basePointer == null ? FeatureSet.NONE : basePointer.requiredFeatures(),
+                FeatureSet::plus);
     RootPointer pointer =
-        new RootPointer(state.version(), state.root(), writer.write(Head.CODEC, head));
+        new RootPointer(state.version(), state.root(), writer.write(Head.CODEC, head), features);
     return new SealedPack(
         pack,
         new PackSummary(pointer, basePointer, publishedVersion),

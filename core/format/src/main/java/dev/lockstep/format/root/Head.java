@@ -1,15 +1,8 @@
 package dev.lockstep.format.root;
 
-import com.google.protobuf.ByteString;
-import dev.lockstep.format.Messages;
 import dev.lockstep.format.pack.NodeCodec;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
-import dev.lockstep.format.proto.RootProtos;
-import java.util.Iterator;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,39 +21,10 @@ public record Head(
     @Nullable NodeRef droppedTables,
     @Nullable NodeRef outcomes,
     @Nullable NodeRef writeSummary) {
-  public static final NodeCodec<Head> CODEC =
-      new NodeCodec<>() {
-        @Override
-        public ByteString encode(Head head, List<NodeRef> children) {
-          children.addAll(List.of(head.root, head.versionIndex, head.ledger));
-          Stream.of(head.droppedTables, head.outcomes, head.writeSummary)
-              .filter(Objects::nonNull)
-              .forEach(children::add);
-          return RootProtos.Head.newBuilder()
-              .setVersion(head.version)
-              .setTimestampMicros(head.timestampMicros)
-              .setHasDroppedTables(head.droppedTables != null)
-              .setHasOutcomes(head.outcomes != null)
-              .build()
-              .toByteString();
-        }
-
-        @Override
-        public Head decode(ByteString payload, Iterator<NodeRef> children) {
-          var proto = Messages.parse(RootProtos.Head.parser(), payload);
-          return new Head(
-              proto.getVersion(),
-              proto.getTimestampMicros(),
-              children.next(),
-              children.next(),
-              children.next(),
-              proto.getHasDroppedTables() ? children.next() : null,
-              proto.getHasOutcomes() ? children.next() : null,
-              children.hasNext() ? children.next() : null);
-        }
-      };
+  public static final NodeCodec<Head> CODEC = new HeadCodec();
 
   public static Head read(NodeReader reader, RootPointer pointer) {
+    pointer.checkFeatures();
     return reader.read(pointer.head(), CODEC);
   }
 }

@@ -1,6 +1,8 @@
 package dev.lockstep.format.root;
 
 import com.google.protobuf.ByteString;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.format.FeatureSet;
 import dev.lockstep.format.FormatVersion;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.pack.NodeRef;
@@ -11,8 +13,15 @@ import dev.lockstep.format.proto.RootProtos;
  *
  * @param root the root manifest of {@code version}. The head has it too; repeating it saves readers
  *     a GET.
+ * @param requiredFeatures the features that any commit has used. Decoding keeps unknown ones, so
+ *     that the witnesses need no upgrade for a feature.
  */
-public record RootPointer(long version, NodeRef root, NodeRef head) {
+public record RootPointer(long version, NodeRef root, NodeRef head, FeatureSet requiredFeatures) {
+  /** Throws unless this release can read and change the warehouse at this pointer. */
+  public void checkFeatures() {
+    requiredFeatures.checkSupported("the warehouse", ErrorCode.INTERNAL);
+  }
+
   /**
    * Returns the sequence of the pack that holds the head. Unlike the version, every swap increases
    * it.
@@ -27,6 +36,7 @@ public record RootPointer(long version, NodeRef root, NodeRef head) {
         .setVersion(version)
         .addAllRoot(NodeRef.encode(root))
         .addAllHead(NodeRef.encode(head))
+        .setRequiredFeatures(requiredFeatures.bits())
         .build()
         .toByteString();
   }
@@ -37,6 +47,7 @@ public record RootPointer(long version, NodeRef root, NodeRef head) {
     return new RootPointer(
         proto.getVersion(),
         NodeRef.decodeAll(proto.getRootList()).getFirst(),
-        NodeRef.decodeAll(proto.getHeadList()).getFirst());
+        NodeRef.decodeAll(proto.getHeadList()).getFirst(),
+        new FeatureSet(proto.getRequiredFeatures()));
   }
 }

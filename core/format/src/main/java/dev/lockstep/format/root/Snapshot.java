@@ -60,6 +60,7 @@ public final class Snapshot {
   }
 
   public static Snapshot open(NodeReader reader, RootPointer pointer) {
+    pointer.checkFeatures();
     return open(reader, pointer.version(), pointer.root());
   }
 

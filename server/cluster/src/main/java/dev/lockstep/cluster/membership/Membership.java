@@ -21,6 +21,7 @@ import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.FeatureSet;
 import dev.lockstep.format.FormatVersion;
 import java.time.Duration;
 import java.util.List;
@@ -181,6 +182,19 @@ public final class Membership implements AutoCloseable {
     return impliedFingerprintSupport.get();
   }
 
+  /** Throws {@code INVALID_REQUEST} if a registered node lacks one of {@code features}. */
+  public void checkMembersSupport(FeatureSet features) {
+    for (MemberMessage member : ViewPublisher.listMembers(catalog)) {
+      FeatureSet missing = features.minus(new FeatureSet(member.getSupportedFeatures()));
+      if (!missing.isEmpty()) {
+        throw new LockstepException(
+            ErrorCode.INVALID_REQUEST,
+            "the commit requires features=%s, which node %s does not support; upgrade all nodes"
+                .formatted(missing, member.getName()));
+      }
+    }
+  }
+
   /** Joins the cluster. Call it once the node can serve other nodes. */
   public void start(BooleanSupplier isCoordinator) {
     var _ =
@@ -324,6 +338,7 @@ public final class Membership implements AutoCloseable {
     ByteString value =
         self.toMessage(isStandby).toBuilder()
             .setFormatVersion(FormatVersion.CURRENT)
+            .setSupportedFeatures(FeatureSet.SUPPORTED.bits())
             .setSupportsImpliedFingerprints(true)
             .build()
             .toByteString();

@@ -1,0 +1,21 @@
+package dev.lockstep.format;
+
+/**
+ * Stored state that a node must understand before it uses the warehouse. To add one, take the next
+ * bit, and return the constant from {@link dev.lockstep.format.change.Change#getRequiredFeatures}
+ * of each change that stores that state. A released bit is never reused.
+ */
+public enum Feature {
+  /** A view records the n of its {@code varchar(n)} columns. */
+  VIEW_COLUMN_LENGTHS(0);
+
+  private final int bitIndex;
+
+  Feature(int bitIndex) {
+    this.bitIndex = bitIndex;
+  }
+
+  long getMask() {
+    return 1L << bitIndex;
+  }
+}
