@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.common.ErrorCode;
 import java.util.Collections;
+import java.util.StringJoiner;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -140,6 +141,32 @@ class CommitApiTest extends SingleNodeTest {
         .hasToString("{\"version\":%d,\"replayed\":true}".formatted(version));
     assertThat(client.query("SELECT * FROM %s ORDER BY id".formatted(events)).expectRows())
         .isEqualTo("[[1,10],[2,null],[3,30]]");
+  }
+
+  @Test
+  void limitsFilePartsOnlyByTheOperationCount() {
+    sendFileParts(10_001).expectError(ErrorCode.LIMIT_EXCEEDED, "MAX_OPERATIONS");
+    sendFileParts(600).expectVersion();
+
+    assertThat(client.query("SELECT count(*) FROM " + events).expectRows()).isEqualTo("[[600]]");
+  }
+
+  private ApiResponse sendFileParts(int partCount) {
+    String partStart = "--b\r\nContent-Disposition: form-data; name=";
+    StringBuilder body = new StringBuilder();
+    StringJoiner commit = new StringJoiner(",", "{\"operations\": [", "]}");
+    for (int index = 0; index < partCount; index++) {
+      body.append("%sp%d; filename=part-of-a-directory.csv\r\nContent-Type: text/csv\r\n\r\nid\n1\r\n".formatted(partStart, index));
+      commit.add("{\"op\": \"append\", \"table\": \"%s\", \"part\": \"p%d\"}".formatted(events, index));
+    }
+    return client.send(
+        "POST",
+        "/v1/commits",
+        body + partStart + "commit\r\n\r\n" + commit + "\r\n--b--",
+        "Idempotency-Key",
+        dataset,
+        "Content-Type",
+        "multipart/form-data; boundary=b");
   }
 
   @Test

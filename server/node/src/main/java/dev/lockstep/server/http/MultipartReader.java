@@ -3,6 +3,7 @@ package dev.lockstep.server.http;
 import com.google.common.base.Ascii;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.server.service.Limits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
@@ -21,13 +22,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams the parts of a {@code multipart/form-data} body. */
 public final class MultipartReader {
-  /** Strict parsing makes a body that ends before its closing boundary an error. */
+  private static final int MAX_PART_COUNT = Math.toIntExact(Limits.MAX_OPERATIONS.getValue()) + 2;
+  private static final int MAX_PART_HEADER_COUNT = 32;
+  private static final int MAX_TOTAL_HEADER_BYTES = 8 << 20;
+
+  /**
+   * Strict parsing makes a body that ends before its closing boundary an error. The part count
+   * leaves room for the commit part and one excess file, for which the handler names the limit.
+   */
   private static final MimeConfig CONFIG =
       MimeConfig.custom()
           .setStrictParsing(true)
           .setMaxContentLen(-1)
           .setMaxLineLen(8192)
-          .setMaxHeaderCount(32)
+          .setMaxHeaderCount(MAX_PART_HEADER_COUNT)
+          .setMaxPartCount(MAX_PART_COUNT)
+          .setMaxTotalHeaderCount(MAX_PART_COUNT * MAX_PART_HEADER_COUNT)
+          .setMaxTotalHeaderLen(MAX_TOTAL_HEADER_BYTES)
           .build();
 
   /** The headers of a part. {@code contentType} is empty if the part has none. */
