@@ -2,13 +2,12 @@
 
 - Ids: N9a
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the known issues
-- Known issue: In a CSV file with CRLF line endings, rows of only NULLs below the last value are taken for a spreadsheet's unused rows and skipped, unless the option `empty_rows=null` is set.
 
 ## Symptom
 
-pandas on Windows writes a row of NULLs as `,` and CRLF. If all such rows are at the end of the file, the load skips them.
+pandas on Windows writes a row of NULLs as `,` and CRLF. If all such rows are at the end of the file, the load skipped them. A title, an unnamed column or a delimiter at the end of each row made it skip them anywhere.
 
 ## Cause
 
@@ -16,7 +15,7 @@ Excel writes the unused rows below a table with the same bytes.
 
 ## Fix
 
-None is possible while such spreadsheets load without an option: one file would need two results. Removing `isPadding` from `CsvReader` refuses both. [Empty rows between values](crlf-null-rows-skipped.md) are refused already.
+The reader [no longer guesses](../ambiguous-input.md) from the layout: such a row needs `empty_rows`, unless the table cannot hold it.
 
 ## Failed attempts
 
@@ -24,8 +23,8 @@ None.
 
 ## Cost
 
-Not measured.
+A spreadsheet with unused rows needs `empty_rows=skip` if all its columns are nullable.
 
 ## Tests
 
-`CsvReaderTest.neverSkipsALastRowOfNullsWithCarriageReturns` is expected to fail.
+`CsvReaderTest.requiresAnOptionForAmbiguousEmptyRows` and `requiresAnOptionForAnEmptyRowBelowATitle`.

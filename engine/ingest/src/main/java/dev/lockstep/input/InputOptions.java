@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param escape the character that precedes a quote or itself in a quoted CSV field
  * @param columns the column names of a CSV file that has no header
  * @param emptyRows the meaning of a CSV row without any value
+ * @param skipLines the number of lines at the start of a CSV file that are not read
  */
 public record InputOptions(
     @Nullable Character delimiter,
@@ -32,9 +33,10 @@ public record InputOptions(
     Charset encoding,
     @Nullable Character escape,
     @Nullable List<String> columns,
-    @Nullable EmptyRows emptyRows) {
+    @Nullable EmptyRows emptyRows,
+    int skipLines) {
   public static final InputOptions DEFAULT =
-      new InputOptions(null, null, null, null, UTF_8, null, null, null);
+      new InputOptions(null, null, null, null, UTF_8, null, null, null, 0);
 
   private static final List<String> NAMES =
       List.of(
@@ -45,7 +47,8 @@ public record InputOptions(
           "encoding",
           "escape",
           "columns",
-          "empty_rows");
+          "empty_rows",
+          "skip_lines");
 
   /** The order of day and month in a date that ends with the year. */
   public enum DateOrder {
@@ -83,7 +86,8 @@ public record InputOptions(
           parseEncoding(options.getOrDefault("encoding", UTF_8.name())),
           parseCharacter(options, "escape"),
           parseNames(options.get("columns")),
-          parseEmptyRows(options.get("empty_rows")));
+          parseEmptyRows(options.get("empty_rows")),
+          parseSkipLines(options.getOrDefault("skip_lines", "0")));
     } catch (IllegalArgumentException e) {
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST,
@@ -117,6 +121,11 @@ public record InputOptions(
     return EmptyRows.valueOf(Ascii.toUpperCase(text));
   }
 
+  private static int parseSkipLines(String text) {
+    checkArgument(text.matches("[0-9]{1,9}"), "skip_lines must be a number of lines");
+    return Integer.parseInt(text);
+  }
+
   private static @Nullable List<String> parseNames(@Nullable String text) {
     return text == null ? null : Splitter.on(',').trimResults().splitToList(text);
   }
@@ -128,7 +137,15 @@ public record InputOptions(
 
   public InputOptions withDelimiter(char newDelimiter) {
     return new InputOptions(
-        newDelimiter, decimalSeparator, dateOrder, nullValue, encoding, escape, columns, emptyRows);
+        newDelimiter,
+        decimalSeparator,
+        dateOrder,
+        nullValue,
+        encoding,
+        escape,
+        columns,
+        emptyRows,
+        skipLines);
   }
 
   /**
@@ -142,6 +159,7 @@ public record InputOptions(
             .formatted(delimiter, decimalSeparator, dateOrder, nullValue, encoding)
         + (escape == null ? "" : "escape=" + escape)
         + (columns == null ? "" : "columns=" + columns)
-        + (emptyRows == null ? "" : "emptyRows=" + emptyRows);
+        + (emptyRows == null ? "" : "emptyRows=" + emptyRows)
+        + (skipLines == 0 ? "" : "skipLines=" + skipLines);
   }
 }

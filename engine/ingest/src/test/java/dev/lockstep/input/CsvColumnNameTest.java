@@ -45,6 +45,12 @@ class CsvColumnNameTest {
   }
 
   @Test
+  void doesNotTakeAQuotedSpaceForPadding() {
+    assertThat(readRows("\"a\",\" b\"\n x , y \n", "a", "b"))
+        .containsExactly(List.of(" x ", " y "));
+  }
+
+  @Test
   void prefersTheTrimmedNameInAPaddedFile() {
     assertThat(readRows("a, b, c\nx, y, z\n", "a", "b", " b", "c"))
         .containsExactly(Arrays.asList("x", "y", null, "z"));

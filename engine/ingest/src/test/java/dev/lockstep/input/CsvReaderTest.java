@@ -19,7 +19,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CsvReaderTest {
   @TempDir Path directory;
@@ -44,8 +43,8 @@ class CsvReaderTest {
         csv.replace("id,name", "ID,\"Name\""),
         csv.replace("\n", ",,\n"),
         csv.replace("\n", "\n\n  \n"),
-        (csv + ",,,\n\n,,,\n").replace("\n", "\r\n"),
-        "Title\n" + csv.replace("\n", "\n\n,,,\n  \n"),
+        "Title\n" + csv,
+        "Title,,,\r\n,,,\r\n" + csv,
         "Sales report,,,\n\nExported 2027-01-07\n" + csv,
         "sep=;\n" + csv.replace(",", ";").replace("Zoë;", "Zoë,"),
         csv.replace(",", "\t").replace("Zoë\t", "Zoë,"),
@@ -99,7 +98,19 @@ class CsvReaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"id,name\n1,a\n,\n,\n", "\"id\",\"name\"\n1,a\n,\n,\n", "id\n1\n\n\n"})
+  @ValueSource(
+      strings = {
+        "id,name\n1,a\n,\n,\n",
+        "\"id\",\"name\"\n1,a\n,\n,\n",
+        "id\n1\n\n\n",
+        "id,name\r\n1,a\r\n,\r\n,\r\n",
+        "id\r\n1\r\n\r\n\r\n",
+        "\"id\"\r\n1\r\n\r\n\r\n",
+        "\uFEFF\"id\"\r\n1\r\n\r\n\r\n",
+        "id,name,\n1,a,\n,,\n,,\n",
+        "id,name,\n1,a\n,\n,\n",
+        "id,name\n1,a,\n,,\n,,\n"
+      })
   void requiresAnOptionForAmbiguousEmptyRows(String text) throws IOException {
     byte[] content = text.getBytes(UTF_8);
 
@@ -116,16 +127,70 @@ class CsvReaderTest {
     assertThat(readRows(text)).map(List::getFirst).containsExactly(null, 1L, null);
   }
 
+  @Test
+  void requiresAnOptionForAnEmptyRowBelowATitle() {
+    assertThatThrownBy(() -> readRows("Title,\nid,name\n1,a\n,\n2,b\n"))
+        .hasMessageContainingAll("line 4", "empty_rows");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
         "id,name\r\n1,a\r\n,\r\n,\r\n",
         "id,name,\r\n,,\r\n1,a,\r\n",
         "id\r\n1\r\n\r\n",
-        "Title,\nid,name\n1,a\n,\n"
+        ",\nTitle,\nname,id\na,1\n,\n"
       })
-  void skipsEmptyRowsOfSpreadsheets(String text) throws IOException {
-    assertThat(readRows(text)).map(List::getFirst).containsExactly(1L);
+  void skipsEmptyRowsOfSpreadsheetsWithARequiredColumn(String text) throws IOException {
+    TableSchema schema = TestInput.createKeyedSchema("id BIGINT", "name VARCHAR");
+
+    assertThat(readRows(text.getBytes(UTF_8), schema, Map.of()))
+        .map(List::getFirst)
+        .containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "name\nann\nbob\n",
+        "Title\r\nNAME\r\nann\r\n",
+        "id;name\r1;ann\r",
+        "ann;1\n",
+        "ann,\n",
+        ",1\n",
+        ",\n",
+        "Exported by,ann\n"
+      })
+  void requiresAnOptionToSkipLinesThatMayBeRows(String prefix) throws IOException {
+    String text = prefix + "name,id\ncy,3\n";
+    Map<String, String> options = Map.of("skip_lines", Long.toString(prefix.lines().count()));
+
+    assertThatThrownBy(() -> readRows(text)).hasMessageContaining("skip_lines");
+    assertThat(readRows(text.getBytes(UTF_8), TestInput.SCHEMA, options))
+        .map(List::getFirst)
+        .containsExactly(3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Title\n\nname,id\ncy,3\n",
+        "Title,\n,\nid,name\n3,cy\n",
+        "sep=;\nname;id\ncy;3\n"
+      })
+  void skipsATitleThatCannotBeARow(String text) throws IOException {
+    assertThat(readRows(text)).map(List::getFirst).containsExactly(3L);
+  }
+
+  @Test
+  void countsSkippedLinesInPositionsAndFingerprints() {
+    Map<String, String> options = Map.of("skip_lines", "2");
+
+    assertThatThrownBy(() -> readRows("\"a\n\nid\nx\n".getBytes(UTF_8), TestInput.SCHEMA, options))
+        .hasMessageContaining("line 4: column 'id'");
+    assertThat(InputOptions.parse(options).toFingerprintText()).endsWith("skipLines=2");
+    assertThatThrownBy(() -> InputOptions.parse(Map.of("skip_lines", "-1")))
+        .hasMessageContaining("skip_lines must be");
   }
 
   @Test
@@ -145,7 +210,6 @@ class CsvReaderTest {
     assertThatThrownBy(() -> readRows("\"name\"\n\"a\"\n\n")).hasMessageContaining("empty_rows");
     assertThatThrownBy(() -> readRows("\uFEFF\"name\"\n\"a\"\n\n"))
         .hasMessageContaining("empty_rows");
-    assertThat(readRows("\"name\"\r\n\"a\"\r\n\r\n")).hasSize(1);
     assertThat(readRows("\uFEFF\"name\"\n\"a,b\"\n\"\"\n\"\"\"c\"\"\"\n\"\nd\n\"\n\n"))
         .map(row -> row.get(1))
         .containsExactly("a,b", "", "\"c\"", "\nd\n", null);
@@ -180,24 +244,10 @@ class CsvReaderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/crlf-last-null-rows-skipped.md",
-      withExceptions = AssertionError.class)
-  void neverSkipsALastRowOfNullsWithCarriageReturns() throws IOException {
-    try {
-      assertThat(readRows("id,name\r\n1,a\r\n,\r\n")).hasSize(2);
-    } catch (InvalidInputException e) {
-      assertThat(e).hasMessageContaining("empty_rows");
-    }
-  }
-
-  @Test
-  void neverLoadsALastBlankLineBelowAQuotedHeaderAsNull() throws IOException {
+  void neverLoadsALastBlankLineBelowAQuotedHeaderAsNull() {
     assertThatThrownBy(() -> readRows("\"id\"\n1\n\n"))
         .hasMessageContainingAll("line 3", "empty_rows");
     assertThatThrownBy(() -> readRows("\uFEFFid\n1\n\n")).hasMessageContaining("empty_rows");
-    assertThat(readRows("\"id\"\r\n1\r\n\r\n")).hasSize(1);
-    assertThat(readRows("\uFEFF\"id\"\r\n1\r\n\r\n")).hasSize(1);
   }
 
   private List<List<Object>> readWithNullValue(String text, String nullValue) throws IOException {

@@ -156,8 +156,11 @@ class CommitApiTest extends SingleNodeTest {
     StringBuilder body = new StringBuilder();
     StringJoiner commit = new StringJoiner(",", "{\"operations\": [", "]}");
     for (int index = 0; index < partCount; index++) {
-      body.append("%sp%d; filename=part-of-a-directory.csv\r\nContent-Type: text/csv\r\n\r\nid\n1\r\n".formatted(partStart, index));
-      commit.add("{\"op\": \"append\", \"table\": \"%s\", \"part\": \"p%d\"}".formatted(events, index));
+      body.append(
+          "%sp%d; filename=part-of-a-directory.csv\r\nContent-Type: text/csv\r\n\r\nid\n1\r\n"
+              .formatted(partStart, index));
+      commit.add(
+          "{\"op\": \"append\", \"table\": \"%s\", \"part\": \"p%d\"}".formatted(events, index));
     }
     return client.send(
         "POST",

@@ -3,6 +3,7 @@ package dev.lockstep.input.csv;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.parquet.InvalidInputException;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 record CsvHeader(
     char delimiter, boolean isPadded, int recordIndex, long lineNumber, List<String> names) {
-  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+  static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_TITLE_RECORD_COUNT = 50;
   private static final CharMatcher QUOTED_CHARACTERS = CharMatcher.anyOf(",\"\r\n");
 
@@ -80,7 +82,14 @@ record CsvHeader(
         if (fields == null) {
           break;
         }
-        CsvHeader header = fromFields(delimiter, index, records.getLineNumber(), fields, matcher);
+        List<String> texts = Arrays.stream(fields).map(Strings::nullToEmpty).toList();
+        // Leading spaces are padding unless they are quoted, or each belongs to a column's name.
+        boolean isPadded =
+            texts.stream().skip(1).allMatch(text -> text.startsWith(" "))
+                && !texts.stream().skip(1).allMatch(matcher::hasColumn)
+                && !hasQuotedSpaces(file, options, delimiter, index, texts);
+        CsvHeader header =
+            fromFields(delimiter, isPadded, index, records.getLineNumber(), texts, matcher);
         int nameCount = header.getColumnNames().size();
         // Only records with one field are skipped as titles. A longer one could be data.
         if (nameCount > 1) {
@@ -94,17 +103,28 @@ record CsvHeader(
     }
   }
 
+  /** A parser that trims fields leaves a leading space of {@code texts} only inside quotes. */
+  private static boolean hasQuotedSpaces(
+      InputFile file, InputOptions options, char delimiter, int recordIndex, List<String> texts)
+      throws IOException {
+    try (CsvRecords records = new CsvRecords(file, options, delimiter, /* trimsFields= */ true)) {
+      for (int index = 0; index < recordIndex; index++) {
+        records.readRecord();
+      }
+      @Nullable String[] trimmed = records.readRecord();
+      return trimmed == null
+          || IntStream.range(1, Math.min(trimmed.length, texts.size()))
+              .anyMatch(index -> texts.get(index).equals(trimmed[index]));
+    }
+  }
+
   private static CsvHeader fromFields(
       char delimiter,
+      boolean isPadded,
       int recordIndex,
       long lineNumber,
-      @Nullable String[] fields,
+      List<String> texts,
       ColumnMatcher matcher) {
-    List<String> texts = Arrays.stream(fields).map(field -> field == null ? "" : field).toList();
-    // Leading spaces are padding unless each of them belongs to a column's name.
-    boolean isPadded =
-        texts.stream().skip(1).allMatch(text -> text.startsWith(" "))
-            && !texts.stream().skip(1).allMatch(matcher::hasColumn);
     // A quote after a space is not recognized until the dialect is known to be padded.
     CharMatcher padding =
         CharMatcher.whitespace().or(isPadded ? CharMatcher.is('"') : CharMatcher.none());

@@ -1,5 +1,7 @@
 package dev.lockstep.input.csv;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.CharMatcher;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
@@ -27,9 +29,6 @@ final class CsvReader extends ConvertingReader {
   private long lineNumber = 1;
   private boolean hasRows;
   private boolean marksNullRows;
-
-  /** Whether the file has a title or an unnamed column, which programs do not write. */
-  private boolean hasSpreadsheetLayout;
 
   /** In a file of one column: the NULLs, and the record after them, that are not yet returned. */
   private long pendingNullCount;
@@ -87,21 +86,56 @@ final class CsvReader extends ConvertingReader {
           ? e
           : new InvalidInputException(
               e.getMessage()
-                  + "; if the file has no header, name its columns with the option columns",
+                  + "; if the file has no header, name its columns with the option columns; if the header is on a later line, set the option skip_lines",
               e);
     }
     setOptions(options.withDelimiter(header.delimiter()));
     CsvRecords opened =
         register(new CsvRecords(file, options, header.delimiter(), header.isPadded()));
-    for (int i = 0; i <= header.recordIndex(); i++) {
+    if (header.recordIndex() >= 0) {
+      skipTitle(opened, header);
       opened.readRecord();
     }
     marksNullRows = header.marksNullRows(opened);
-    hasSpreadsheetLayout = header.recordIndex() > 0 || names.contains("");
     if (options.nullValue() != null) {
       nullValues = register(new NullValues(file, options, header));
     }
     return opened;
+  }
+
+  /** Skips the records above the header, and refuses one that has a reading as table content. */
+  private void skipTitle(CsvRecords source, CsvHeader header) throws IOException {
+    CsvTitle title = new CsvTitle(header, getMatcher(), this::canHoldRow);
+    for (int index = 0; index < header.recordIndex(); index++) {
+      @Nullable String[] fields = requireNonNull(source.readRecord());
+      lineNumber = source.getLineNumber();
+      title.checkRecord(fields);
+    }
+  }
+
+  private boolean canHoldRow(List<String> fields) {
+    @Nullable Object[] values = new Object[columnCount];
+    int valueCount = 0;
+    for (int index = 0; index < fields.size(); index++) {
+      String field = fields.get(index);
+      if (index < names.size() && !names.get(index).isEmpty()) {
+        if (field.isBlank() && isRequired(valueCount)) {
+          return false;
+        }
+        values[valueCount++] = field.isBlank() ? null : field;
+      } else if (!field.isBlank()) {
+        return false;
+      }
+    }
+    if (valueCount < columnCount) {
+      return false;
+    }
+    try {
+      var _ = convertRow(values);
+      return options.emptyRows() != EmptyRows.SKIP || !fields.stream().allMatch(String::isBlank);
+    } catch (InvalidInputException _) {
+      return false;
+    }
   }
 
   private void matchHeader() {
@@ -121,9 +155,7 @@ final class CsvReader extends ConvertingReader {
         lineNumber = source.getLineNumber();
       }
       if (fields == null || !isBlankRecord(fields)) {
-        // Spreadsheets end lines with CRLF, and write their unused rows below the last value.
-        boolean isPadding = fields == null && source.hasCarriageReturns();
-        if (undecidedLineNumber > 0 && !isPadding && (fields == null || names.size() > 1)) {
+        if (undecidedLineNumber > 0 && (fields == null || names.size() > 1)) {
           lineNumber = undecidedLineNumber;
           throw new InvalidInputException(
               "the row has no value, so it may be a row of NULLs or padding; set the option empty_rows to null or skip");
@@ -133,7 +165,7 @@ final class CsvReader extends ConvertingReader {
         }
         return fields;
       }
-      if (fields.length != names.size() && names.size() > 1) {
+      if (fields.length == 1 && names.size() > 1) {
         continue;
       }
       EmptyRows meaning = findEmptyRowMeaning();
@@ -159,9 +191,7 @@ final class CsvReader extends ConvertingReader {
     if (marksNullRows) {
       return EmptyRows.NULL;
     }
-    return hasSpreadsheetLayout || IntStream.range(0, columnCount).anyMatch(this::isRequired)
-        ? EmptyRows.SKIP
-        : null;
+    return IntStream.range(0, columnCount).anyMatch(this::isRequired) ? EmptyRows.SKIP : null;
   }
 
   private boolean isRequired(int valueIndex) {

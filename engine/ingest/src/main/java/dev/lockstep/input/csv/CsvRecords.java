@@ -42,6 +42,7 @@ final class CsvRecords implements Closeable {
 
   private final LoadMemory memory = LoadMemory.getCurrent();
   private final char delimiter;
+  private final int skippedLineCount;
   private final boolean hasByteOrderMark;
   private final String prefix;
   private final CSVParser parser;
@@ -65,6 +66,7 @@ final class CsvRecords implements Closeable {
       @Nullable String nullText)
       throws IOException {
     this.delimiter = delimiter;
+    skippedLineCount = options.skipLines();
     BufferedReader text =
         new BufferedReader(
             new InputStreamReader(file.openStream(), options.encoding().newDecoder()));
@@ -74,6 +76,7 @@ final class CsvRecords implements Closeable {
       if (!hasByteOrderMark) {
         text.reset();
       }
+      skipLines(text, skippedLineCount);
       CharBuffer start = CharBuffer.allocate(PREFIX_CHARS);
       text.mark(PREFIX_CHARS);
       text.read(start);
@@ -97,11 +100,27 @@ final class CsvRecords implements Closeable {
     records = parser.iterator();
   }
 
+  /** Unlike {@link BufferedReader#readLine}, holds no line in memory. */
+  private static void skipLines(BufferedReader text, int lineCount) throws IOException {
+    int remainingCount = lineCount;
+    for (int character; remainingCount > 0 && (character = text.read()) >= 0; ) {
+      if (character == '\r') {
+        text.mark(1);
+        if (text.read() != '\n') {
+          text.reset();
+        }
+      }
+      if (character == '\r' || character == '\n') {
+        remainingCount--;
+      }
+    }
+  }
+
   /** Returns the fields of the next record, or null at the end. */
   @Nullable String @Nullable [] readRecord() throws IOException {
     recordChars = 0;
     recordHeapBytes = 0;
-    lineNumber = parser.getCurrentLineNumber() + 1;
+    lineNumber = skippedLineCount + parser.getCurrentLineNumber() + 1;
     try {
       return records.hasNext() ? records.next().values() : null;
     } catch (UncheckedIOException e) {
