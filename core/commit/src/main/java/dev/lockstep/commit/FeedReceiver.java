@@ -1,12 +1,9 @@
 package dev.lockstep.commit;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import dev.lockstep.commit.witness.ConfirmedRoot;
 import dev.lockstep.format.edit.DatasetUpdate;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.pack.NodeRef;
-import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import java.util.List;
@@ -16,14 +13,9 @@ import java.util.List;
  * so lost, late or reordered messages only cause cache misses. Thread-safe.
  */
 public final class FeedReceiver {
-  private static final int MAX_HINTS = 8192;
-
-  private record HintKey(NodeRef root, String dataset) {}
-
   private final HeadTracker heads;
   private final NodeCache nodeCache;
-  private final Cache<HintKey, Dataset> hints =
-      CacheBuilder.newBuilder().maximumSize(MAX_HINTS).build();
+  private final DatasetHints hints = new DatasetHints();
 
   public FeedReceiver(HeadTracker heads, NodeCache nodeCache) {
     this.heads = heads;
@@ -35,7 +27,7 @@ public final class FeedReceiver {
     for (DatasetUpdate update : updates) {
       nodeCache.add(update.nodes());
       if (update.dataset() != null) {
-        hints.put(new HintKey(pointer.root(), update.key()), update.dataset());
+        hints.addHint(pointer.root(), update.key(), update.dataset());
       }
     }
   }
@@ -51,14 +43,13 @@ public final class FeedReceiver {
    */
   public RootPointer readLatest(List<String> datasets) {
     ConfirmedRoot root = heads.readLatest(datasets);
-    root.datasets()
-        .forEach((key, dataset) -> hints.put(new HintKey(root.pointer().root(), key), dataset));
+    root.datasets().forEach((key, dataset) -> hints.addHint(root.pointer().root(), key, dataset));
     return root.pointer();
   }
 
   /** Lets {@code snapshot} skip the root manifest for the datasets that the feed has described. */
   public Snapshot addHints(Snapshot snapshot) {
     NodeRef root = snapshot.getRootRef();
-    return snapshot.withDatasetHints(dataset -> hints.getIfPresent(new HintKey(root, dataset)));
+    return snapshot.withDatasetHints(dataset -> hints.findHint(root, dataset));
   }
 }

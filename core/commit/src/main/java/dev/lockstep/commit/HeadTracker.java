@@ -1,5 +1,7 @@
 package dev.lockstep.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** A node's knowledge of the published root pointer. It only moves forward. Thread-safe. */
@@ -36,7 +39,7 @@ public final class HeadTracker {
   private final RootLowerBound lowerBound;
   private final Scheduler scheduler;
 
-  private volatile @Nullable CachedHead cachedHead;
+  private final AtomicReference<@Nullable CachedHead> cachedHead = new AtomicReference<>();
 
   HeadTracker(
       Catalog catalog, WitnessQuorum witnesses, RootLowerBound lowerBound, Scheduler scheduler) {
@@ -126,12 +129,12 @@ public final class HeadTracker {
 
   /** Returns whether the warehouse requires an unknown feature, so that every read here throws. */
   public boolean hasUnsupportedFeature() {
-    CachedHead cached = cachedHead;
+    CachedHead cached = cachedHead.get();
     return cached != null && !cached.pointer().requiredFeatures().isSupported();
   }
 
   private @Nullable CachedHead getSupportedHead() {
-    CachedHead cached = cachedHead;
+    CachedHead cached = cachedHead.get();
     if (cached != null) {
       cached.pointer().checkFeatures();
     }
@@ -160,27 +163,25 @@ public final class HeadTracker {
 
   /** Caches a pointer that a node has revealed. It may be delayed, so it confirms nothing. */
   public void offer(RootPointer pointer) {
-    CachedHead cached = cachedHead;
+    CachedHead cached = cachedHead.get();
     if (cached != null) {
       updateCache(new CachedHead(pointer, cached.confirmedAtNanos()));
     }
   }
 
-  private synchronized RootPointer updateCache(CachedHead offered) {
-    CachedHead cached = cachedHead;
-    CachedHead merged =
-        cached == null
-            ? offered
-            : new CachedHead(
-                offered.pointer().getSequence() > cached.pointer().getSequence()
-                    ? offered.pointer()
-                    : cached.pointer(),
-                offered.confirmedAtNanos() - cached.confirmedAtNanos() > 0
-                    ? offered.confirmedAtNanos()
-                    : cached.confirmedAtNanos());
-    cachedHead = merged;
-    // Cached first, so that the node never returns to an earlier pointer.
-    merged.pointer().checkFeatures();
-    return merged.pointer();
+  private RootPointer updateCache(CachedHead offered) {
+    return requireNonNull(cachedHead.updateAndGet(cached -> mergeHeads(cached, offered))).pointer();
+  }
+
+  private static CachedHead mergeHeads(@Nullable CachedHead cached, CachedHead offered) {
+    return cached == null
+        ? offered
+        : new CachedHead(
+            offered.pointer().getSequence() > cached.pointer().getSequence()
+                ? offered.pointer()
+                : cached.pointer(),
+            offered.confirmedAtNanos() - cached.confirmedAtNanos() > 0
+                ? offered.confirmedAtNanos()
+                : cached.confirmedAtNanos());
   }
 }

@@ -9,22 +9,26 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * A node's pipelined connection to one witness. Callers write to the socket themselves, and one
- * thread reads the responses. Thread-safe.
+ * A node's pipelined connection to one witness. One caller at a time writes the queued requests of
+ * all callers, so none waits for a lock, and one thread reads the responses. Thread-safe.
  */
 final class WitnessConnection {
   /** Fits the socket's send buffer, so that a frozen witness never blocks a write. */
   private static final int MAX_BYTES_IN_FLIGHT = 64 << 10;
 
-  private record PendingRequest(int frameBytes, CompletableFuture<byte[]> response) {}
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record PendingRequest(byte[] payload, CompletableFuture<byte[]> response) {}
 
   private final Socket socket;
   private final DataInputStream input;
   private final OutputStream output;
   private final IOException backlogFailure;
   private final Semaphore availableBytes = new Semaphore(MAX_BYTES_IN_FLIGHT);
+  private final AtomicBoolean isWriting = new AtomicBoolean();
+  private final Queue<PendingRequest> unsentRequests = new ConcurrentLinkedQueue<>();
   private final Queue<PendingRequest> pendingRequests = new ConcurrentLinkedQueue<>();
 
   /** The caller keeps ownership of {@code socket}, whose handshake is complete. */
@@ -45,10 +49,16 @@ final class WitnessConnection {
       return CompletableFuture.failedFuture(backlogFailure);
     }
     CompletableFuture<byte[]> response = new CompletableFuture<>();
-    try {
-      writeRequest(new PendingRequest(frameBytes, response), request);
-    } catch (IOException e) {
-      response.completeExceptionally(e);
+    unsentRequests.add(new PendingRequest(request, response));
+    while (!unsentRequests.isEmpty() && isWriting.compareAndSet(false, true)) {
+      try {
+        PendingRequest next = unsentRequests.poll();
+        if (next != null) {
+          writeRequest(next);
+        }
+      } finally {
+        isWriting.set(false);
+      }
     }
     return response;
   }
@@ -62,7 +72,7 @@ final class WitnessConnection {
         }
         byte[] response = WitnessFrames.readFrame(input);
         PendingRequest request = pendingRequests.remove();
-        availableBytes.release(request.frameBytes());
+        availableBytes.release(Integer.BYTES + request.payload().length);
         request.response().complete(response);
       }
     } catch (IOException e) {
@@ -71,11 +81,18 @@ final class WitnessConnection {
     }
   }
 
-  private synchronized void writeRequest(PendingRequest pending, byte[] request)
-      throws IOException {
-    pendingRequests.add(pending);
+  private void writeRequest(PendingRequest request) {
+    pendingRequests.add(request);
     try {
-      WitnessFrames.writeFrame(output, request);
+      writeOrClose(request.payload());
+    } catch (IOException e) {
+      request.response().completeExceptionally(e);
+    }
+  }
+
+  private void writeOrClose(byte[] payload) throws IOException {
+    try {
+      WitnessFrames.writeFrame(output, payload);
     } catch (IOException e) {
       // Responses are matched by order, so no request may follow one that was not sent.
       socket.close();

@@ -1,5 +1,7 @@
 package dev.lockstep.commit.witness;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.lockstep.commit.proto.WitnessRequest;
 import dev.lockstep.commit.proto.WitnessResponse;
@@ -9,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** One request to all witnesses. It is decided on the threads that deliver the responses. */
@@ -36,9 +40,8 @@ final class QuorumRound {
   private final boolean isRead;
   private final CompletableFuture<Result> result = new CompletableFuture<>();
 
-  // Guarded by this.
-  private final List<WitnessResponse> responses = new ArrayList<>();
-  private int failureCount;
+  private final AtomicReference<List<WitnessResponse>> responses = new AtomicReference<>(List.of());
+  private final AtomicInteger failureCount = new AtomicInteger();
 
   private QuorumRound(
       WitnessTransport transport,
@@ -88,7 +91,7 @@ final class QuorumRound {
   }
 
   private void handleFailure(String cause) {
-    if (addFailure() > witnesses.witnessCount() - witnesses.getMajority()) {
+    if (failureCount.incrementAndGet() > witnesses.witnessCount() - witnesses.getMajority()) {
       result.complete(new Failed(cause));
     }
   }
@@ -136,13 +139,14 @@ final class QuorumRound {
   }
 
   /** Returns all responses so far, in sequence order. */
-  private synchronized List<WitnessResponse> addResponse(WitnessResponse response) {
-    responses.add(response);
-    responses.sort(BY_SEQUENCE);
-    return List.copyOf(responses);
-  }
-
-  private synchronized int addFailure() {
-    return ++failureCount;
+  private List<WitnessResponse> addResponse(WitnessResponse response) {
+    return requireNonNull(
+        responses.updateAndGet(
+            earlier -> {
+              List<WitnessResponse> sorted = new ArrayList<>(earlier);
+              sorted.add(response);
+              sorted.sort(BY_SEQUENCE);
+              return sorted;
+            }));
   }
 }

@@ -56,6 +56,7 @@ public final class WitnessQuorum {
   private final Scheduler scheduler;
   private final RootLowerBound lowerBound;
   private final WitnessAdmission admission;
+  private final SharedReads sharedReads = new SharedReads(this::startRead);
   private final Semaphore refillPermits = new Semaphore(MAX_CONCURRENT_REFILLS);
   private volatile @Nullable WitnessSet activeSet;
 
@@ -105,11 +106,7 @@ public final class WitnessQuorum {
       return Optional.empty();
     }
     List<String> keys = toKeys(datasetNames);
-    List<WitnessResponse> responses =
-        runRounds(
-            () ->
-                QuorumRound.startRead(transport, witnesses, admission, keys)
-                    .thenApply(this::applyLowerBound));
+    List<WitnessResponse> responses = runRounds(() -> sharedReads.startRead(witnesses, keys));
     RootPointer pointer = RootPointer.fromBytes(responses.getFirst().getPointer());
     List<String> unknownKeys = new ArrayList<>(keys);
     Map<String, Dataset> datasets = new HashMap<>();
@@ -142,6 +139,11 @@ public final class WitnessQuorum {
     }
   }
 
+  private CompletableFuture<QuorumRound.Result> startRead(WitnessSet witnesses, List<String> keys) {
+    return QuorumRound.startRead(transport, witnesses, admission, keys)
+        .thenApply(this::applyLowerBound);
+  }
+
   private QuorumRound.Result applyLowerBound(QuorumRound.Result result) {
     if (result instanceof QuorumRound.Confirmed(List<WitnessResponse> responses)) {
       Optional<PackId> missingPack =
@@ -156,12 +158,7 @@ public final class WitnessQuorum {
   private List<WitnessResponse> runRounds(Supplier<CompletableFuture<QuorumRound.Result>> starter) {
     Deadline deadline = Deadline.createAfter(scheduler, TIMEOUT);
     for (int retryCount = 0; ; retryCount++) {
-      CompletableFuture<QuorumRound.Result> round = starter.get();
-      QuorumRound.Result result =
-          scheduler.waitFor(round, RESEND_TIMEOUT)
-              ? round.resultNow()
-              : new QuorumRound.Failed("no response within " + RESEND_TIMEOUT);
-      switch (result) {
+      switch (waitForRound(starter.get())) {
         case QuorumRound.Confirmed(List<WitnessResponse> responses) -> {
           return responses;
         }
@@ -180,6 +177,16 @@ public final class WitnessQuorum {
           scheduler.sleep(BACKOFF.getDelay(retryCount, scheduler.getRandom()));
         }
       }
+    }
+  }
+
+  private QuorumRound.Result waitForRound(CompletableFuture<QuorumRound.Result> round) {
+    try {
+      return scheduler.waitFor(round, RESEND_TIMEOUT)
+          ? round.resultNow()
+          : new QuorumRound.Failed("no response within " + RESEND_TIMEOUT);
+    } finally {
+      round.cancel(false);
     }
   }
 

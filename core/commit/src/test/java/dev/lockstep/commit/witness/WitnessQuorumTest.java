@@ -132,7 +132,7 @@ class WitnessQuorumTest implements WitnessTransport {
     return node;
   }
 
-  private static RootPointer createPointer(long sequence) {
+  static RootPointer createPointer(long sequence) {
     NodeRef ref = new NodeRef(new PackId(false, 1, sequence), 0, 1, 0, sequence, NodeRef.NONE, 0);
     return new RootPointer(sequence, ref, ref, FeatureSet.NONE);
   }

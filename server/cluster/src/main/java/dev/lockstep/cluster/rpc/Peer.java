@@ -9,6 +9,8 @@ import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,13 +52,14 @@ final class Peer {
   private volatile @Nullable ClientConnection connection;
 
   private boolean isClosed;
-  private boolean isAwaitingResponse;
-  private long silenceStartNanos;
-  private boolean hasFailed;
-  private boolean isPinging;
-  private long nextPingNanos;
-  private long lastReconnectNanos;
-  private int reconnectCount;
+  // No lock guards these: the event loop would queue for it behind unscheduled virtual threads.
+  private final AtomicBoolean isPinging = new AtomicBoolean();
+  private volatile boolean isAwaitingResponse;
+  private volatile long silenceStartNanos;
+  private volatile boolean hasFailed;
+  private volatile long nextPingNanos;
+  private volatile long lastReconnectNanos;
+  private final AtomicInteger reconnectCount = new AtomicInteger();
 
   Peer(String address, Connector connector, MonotonicClock clock, LongSupplier peerCount) {
     this.peerCount = peerCount;
@@ -130,27 +133,23 @@ final class Peer {
   }
 
   /** Returns whether the last call reached the peer, and it is not silent for {@code duration}. */
-  synchronized boolean isResponsive(Duration duration) {
+  boolean isResponsive(Duration duration) {
     return !hasFailed && !isSilentFor(duration);
   }
 
-  synchronized boolean isSilentFor(Duration duration) {
+  boolean isSilentFor(Duration duration) {
     return isAwaitingResponse && clock.hasElapsed(silenceStartNanos, duration);
   }
 
   /** Sends a ping, unless one is in flight or was just sent. */
   void sendPing() {
-    synchronized (this) {
-      if (isPinging || clock.getNanos() - nextPingNanos < 0) {
-        return;
-      }
-      isPinging = true;
-      nextPingNanos =
-          clock.getNanos()
-              + Math.max(
-                  PING_INTERVAL.toNanos(),
-                  PING_INTERVAL_PER_PEER.toNanos() * peerCount.getAsLong());
+    if (clock.getNanos() - nextPingNanos < 0 || !isPinging.compareAndSet(false, true)) {
+      return;
     }
+    nextPingNanos =
+        clock.getNanos()
+            + Math.max(
+                PING_INTERVAL.toNanos(), PING_INTERVAL_PER_PEER.toNanos() * peerCount.getAsLong());
     if (startReconnect()) {
       // Calls in flight keep the old connection, which closes after the last of them.
       eventLoop.execute(this::drainConnection);
@@ -204,44 +203,45 @@ final class Peer {
     draining.startCall(ping.call);
   }
 
-  private synchronized boolean startReconnect() {
+  private boolean startReconnect() {
     Duration interval =
-        RECONNECT_TIMEOUT.multipliedBy(1L << Math.min(reconnectCount, MAX_RECONNECT_DOUBLINGS));
+        RECONNECT_TIMEOUT.multipliedBy(
+            1L << Math.min(reconnectCount.get(), MAX_RECONNECT_DOUBLINGS));
     boolean isDue =
         isSilentFor(RECONNECT_TIMEOUT) && clock.hasElapsed(lastReconnectNanos, interval);
     if (isDue) {
-      reconnectCount++;
+      reconnectCount.incrementAndGet();
       lastReconnectNanos = clock.getNanos();
     }
     return isDue;
   }
 
   /** Returns a delay of at least {@link #PING_INTERVAL} after which a ping is allowed. */
-  private synchronized long getPingDelayNanos() {
+  private long getPingDelayNanos() {
     return Math.max(PING_INTERVAL.toNanos(), nextPingNanos - clock.getNanos());
   }
 
-  synchronized boolean isPinging() {
-    return isPinging;
+  boolean isPinging() {
+    return isPinging.get();
   }
 
-  private synchronized void finishPing() {
-    isPinging = false;
+  private void finishPing() {
+    isPinging.set(false);
   }
 
-  private synchronized void recordRequest() {
+  private void recordRequest() {
     if (!isAwaitingResponse) {
-      isAwaitingResponse = true;
       // A peer is not silent while it cannot be pinged.
-      long graceNanos = isPinging ? 0 : getPingDelayNanos() - PING_INTERVAL.toNanos();
+      long graceNanos = isPinging.get() ? 0 : getPingDelayNanos() - PING_INTERVAL.toNanos();
       silenceStartNanos = clock.getNanos() + graceNanos;
+      isAwaitingResponse = true;
     }
   }
 
-  synchronized void recordCompletion(boolean isFailure) {
+  void recordCompletion(boolean isFailure) {
     isAwaitingResponse = false;
     hasFailed = isFailure;
-    reconnectCount = 0;
+    reconnectCount.set(0);
   }
 
   private final class ResponseFuture extends CompletableFuture<byte[]>

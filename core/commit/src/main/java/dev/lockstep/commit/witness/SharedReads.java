@@ -1,0 +1,104 @@
+package dev.lockstep.commit.witness;
+
+import dev.lockstep.commit.warehouse.WitnessSet;
+import dev.lockstep.commit.witness.QuorumRound.Result;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
+
+/**
+ * Answers concurrent reads with one round, so that a backlog of queries costs fewer messages per
+ * query. A round answers only the reads that were queued before it sent its first request: an
+ * earlier round could miss a commit that was acknowledged before the read. Lock-free.
+ */
+final class SharedReads {
+  /** With one, most reads on a slow network would first wait for the rest of another round. */
+  static final int MAX_ROUNDS_IN_FLIGHT = 2;
+
+  /** A round takes no further read once its datasets add this much to a response. */
+  private static final int MAX_DATASET_BYTES = 8 << 10;
+
+  private static final int REFERENCE_BYTES = 64;
+
+  private record Read(
+      WitnessSet witnesses, List<String> datasetKeys, CompletableFuture<Result> result) {}
+
+  private final BiFunction<WitnessSet, List<String>, CompletableFuture<Result>> roundStarter;
+  private final Queue<Read> queuedReads = new ConcurrentLinkedQueue<>();
+  private final Semaphore roundPermits = new Semaphore(MAX_ROUNDS_IN_FLIGHT);
+
+  /** {@code roundStarter} must not block: it also runs on the threads that deliver responses. */
+  SharedReads(BiFunction<WitnessSet, List<String>, CompletableFuture<Result>> roundStarter) {
+    this.roundStarter = roundStarter;
+  }
+
+  /** A round may never end, so the caller must cancel the result when it stops waiting. */
+  CompletableFuture<Result> startRead(WitnessSet witnesses, List<String> datasetKeys) {
+    Read read = new Read(witnesses, datasetKeys, new CompletableFuture<>());
+    queuedReads.add(read);
+    startRounds();
+    return read.result();
+  }
+
+  private void startRounds() {
+    while (!queuedReads.isEmpty() && roundPermits.tryAcquire()) {
+      Set<String> datasetKeys = new LinkedHashSet<>();
+      List<Read> reads = pollReads(datasetKeys);
+      if (reads.isEmpty()) {
+        roundPermits.release();
+      } else {
+        startRound(reads, List.copyOf(datasetKeys));
+      }
+    }
+  }
+
+  /** Removes the reads of one round from the queue, and adds their keys to {@code datasetKeys}. */
+  private List<Read> pollReads(Set<String> datasetKeys) {
+    List<Read> reads = new ArrayList<>();
+    int datasetBytes = 0;
+    while (datasetBytes < MAX_DATASET_BYTES) {
+      Read read = queuedReads.poll();
+      if (read == null) {
+        break;
+      }
+      if (!reads.isEmpty() && !read.witnesses().equals(reads.getFirst().witnesses())) {
+        queuedReads.add(read);
+        break;
+      }
+      if (!read.result().isDone()) {
+        reads.add(read);
+        for (String key : read.datasetKeys()) {
+          datasetBytes += datasetKeys.add(key) ? REFERENCE_BYTES + 2 * key.length() : 0;
+        }
+      }
+    }
+    return reads;
+  }
+
+  private void startRound(List<Read> reads, List<String> datasetKeys) {
+    // The first read that is answered or cancelled returns the round's permit.
+    AtomicBoolean holdsPermit = new AtomicBoolean(true);
+    for (Read read : reads) {
+      var _ =
+          read.result()
+              .whenComplete(
+                  (_, _) -> {
+                    if (holdsPermit.getAndSet(false)) {
+                      roundPermits.release();
+                      startRounds();
+                    }
+                  });
+    }
+    var _ =
+        roundStarter
+            .apply(reads.getFirst().witnesses(), datasetKeys)
+            .thenAccept(result -> reads.forEach(read -> read.result().complete(result)));
+  }
+}
