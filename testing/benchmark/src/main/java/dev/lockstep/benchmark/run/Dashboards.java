@@ -11,13 +11,14 @@ import dev.lockstep.benchmark.workload.WorkloadSettings;
 import dev.lockstep.benchmark.workload.Zipf;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.TimeSlices;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Sends queries as a Poisson process, whether or not earlier ones have been answered. */
@@ -43,7 +44,9 @@ final class Dashboards implements AutoCloseable {
   private final Recorder recorder;
 
   /** Platform threads, which the kernel wakes directly when a response arrives. */
-  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(
+          TimeSlices.createShortSliceFactory(Thread.ofPlatform().name("query-", 0).factory()));
 
   private final Semaphore permits = new Semaphore(MAX_QUERIES_IN_FLIGHT);
 
@@ -71,17 +74,20 @@ final class Dashboards implements AutoCloseable {
           startQuery(
               offset,
               listSeries(next.name(), datasetIndex),
-              () ->
+              onResponse ->
                   driver.sendQuery(
                       next.query(),
                       /* retriesRefusal= */ settings.querySteps().getFactor(offset) <= 1,
+                      onResponse,
                       model ->
                           recorder.recordScannedRows(
                               offset, next.query().countScannedRows(model))));
           if (random.nextDouble() < SPOT_CHECK_FRACTION) {
             Query spotCheck = generator.drawSpotCheck(random);
             startQuery(
-                offset, List.of("spot_check"), () -> driver.sendQuery(spotCheck, Target.ANY_NODE));
+                offset,
+                List.of("spot_check"),
+                onResponse -> driver.sendQuery(spotCheck, Target.ANY_NODE, onResponse));
           }
         });
   }
@@ -99,7 +105,12 @@ final class Dashboards implements AutoCloseable {
           startQuery(
               offset,
               List.of("stub_query"),
-              () -> stub.query(driver.getDataset(), query.statements(), Target.ANY_NODE));
+              onResponse -> {
+                Target.QueryResult result =
+                    stub.query(driver.getDataset(), query.statements(), Target.ANY_NODE);
+                onResponse.run();
+                return result;
+              });
         });
   }
 
@@ -108,7 +119,9 @@ final class Dashboards implements AutoCloseable {
     Query query =
         driver.getQueryGenerator().createReconcileQuery(tenant, clock.toEventTime(commitOffset));
     startQuery(
-        commitOffset, List.of("commit_to_dashboard"), () -> driver.sendQuery(query, commitNode));
+        commitOffset,
+        List.of("commit_to_dashboard"),
+        onResponse -> driver.sendQuery(query, commitNode, onResponse));
   }
 
   /** Waits for the queries in flight. */
@@ -132,8 +145,9 @@ final class Dashboards implements AutoCloseable {
     }
   }
 
+  /** {@code sender} runs its argument as soon as it has the response. */
   private void startQuery(
-      long scheduledOffset, List<String> series, Supplier<Target.QueryResult> sender) {
+      long scheduledOffset, List<String> series, Function<Runnable, Target.QueryResult> sender) {
     clock.waitUntil(scheduledOffset - HANDOFF_NANOS);
     if (!permits.tryAcquire()) {
       recorder.recordFailure(
@@ -145,8 +159,8 @@ final class Dashboards implements AutoCloseable {
           try {
             clock.waitPreciselyUntil(scheduledOffset);
             long sendOffset = clock.getOffset();
-            Target.QueryResult result = sender.get();
-            recorder.recordSuccess(scheduledOffset, series);
+            Target.QueryResult result =
+                sender.apply(() -> recorder.recordSuccess(scheduledOffset, series));
             if (result.fetchedBytes() > 0) {
               recorder.recordSuccess(scheduledOffset, List.of(series.getFirst() + ".cache_miss"));
             }

@@ -107,24 +107,33 @@ final class DatasetDriver {
 
   /** Reads the latest version and queues the answer for its check. Throws if the query fails. */
   Target.QueryResult sendQuery(Query query, int excludedNode) {
+    return sendQuery(query, excludedNode, () -> {});
+  }
+
+  /** Also runs {@code onResponse} before the checker, whose work is not the target's latency. */
+  Target.QueryResult sendQuery(Query query, int excludedNode, Runnable onResponse) {
     return checkQuery(
-        query, () -> target.query(dataset, query.statements(), excludedNode), _ -> {});
+        query, () -> target.query(dataset, query.statements(), excludedNode), onResponse, _ -> {});
   }
 
   /** Also passes the model at the version of the answer to {@code inspection}. */
   Target.QueryResult sendQuery(
-      Query query, boolean retriesRefusal, Consumer<DatasetModel> inspection) {
+      Query query, boolean retriesRefusal, Runnable onResponse, Consumer<DatasetModel> inspection) {
     return checkQuery(
         query,
         () ->
             retriesRefusal
                 ? target.query(dataset, query.statements(), Target.ANY_NODE)
                 : target.queryUnlessOverloaded(dataset, query.statements()),
+        onResponse,
         inspection);
   }
 
   private Target.QueryResult checkQuery(
-      Query query, Supplier<Target.QueryResult> sender, Consumer<DatasetModel> inspection) {
+      Query query,
+      Supplier<Target.QueryResult> sender,
+      Runnable onResponse,
+      Consumer<DatasetModel> inspection) {
     HistoryChecker.Ticket ticket = checker.beginRead();
     Target.QueryResult result;
     try {
@@ -133,6 +142,7 @@ final class DatasetDriver {
       checker.endRequest(ticket);
       throw e;
     }
+    onResponse.run();
     checker.finishRead(
         ticket,
         result.version(),

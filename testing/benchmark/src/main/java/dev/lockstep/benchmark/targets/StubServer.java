@@ -1,5 +1,6 @@
 package dev.lockstep.benchmark.targets;
 
+import dev.lockstep.common.TimeSlices;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -30,8 +31,10 @@ public final class StubServer implements AutoCloseable {
 
   public StubServer() {
     HttpRequestHandler handler =
-        (_, response, _) ->
-            response.setEntity(new ByteArrayEntity(RESPONSE, ContentType.APPLICATION_JSON));
+        (_, response, _) -> {
+          TimeSlices.requestShortSlice();
+          response.setEntity(new ByteArrayEntity(RESPONSE, ContentType.APPLICATION_JSON));
+        };
     server =
         ServerBootstrap.bootstrap()
             .setLocalAddress(InetAddress.ofLiteral(HOST))
