@@ -25,6 +25,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
 import java.time.Instant;
@@ -82,16 +83,24 @@ public final class Committer {
    * @throws KeyReusedException if the key has an outcome for another fingerprint
    */
   public OpenResult openAttempt(String key, Fingerprint fingerprint) {
-    return openAttempt(key, fingerprint, ClientConnection.ALWAYS_OPEN);
+    return openAttempt(key, fingerprint, "", ClientConnection.ALWAYS_OPEN);
   }
 
   /**
    * Like {@link #openAttempt(String, Fingerprint)}, for a client that may disconnect. From then on
    * no attempt is opened, and an open one is renewed only while a retry of the request waits for
    * it.
+   *
+   * @param dataset the commit's main dataset, for a fair share under overload; empty if unknown
    */
-  public OpenResult openAttempt(String key, Fingerprint fingerprint, ClientConnection connection) {
-    return sendOpen(createOpenRequest(key).setFingerprint(fingerprint.value()), 0, connection);
+  public OpenResult openAttempt(
+      String key, Fingerprint fingerprint, String dataset, ClientConnection connection) {
+    return sendOpen(
+        createOpenRequest(key)
+            .setFingerprint(fingerprint.value())
+            .setDataset(Identifiers.normalize(dataset)),
+        0,
+        connection);
   }
 
   /** Opens an attempt under a generated key, for work that no client retries. */

@@ -13,6 +13,7 @@ import dev.lockstep.commit.sequencer.SequencerHooks;
 import dev.lockstep.commit.testing.TestCluster;
 import dev.lockstep.commit.testing.TestCommits;
 import dev.lockstep.common.Futures;
+import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.edit.SealedPack;
@@ -103,6 +104,14 @@ class CommitGroupTest {
 
     assertThat(listVersions(outcomes)).hasSize(COMMIT_COUNT - COMMIT_COUNT / 20);
     assertFilesMatch(outcomes);
+  }
+
+  @Test
+  void ordersMaintenanceBeforeQueuedCommits() {
+    List<Function<DataPack, ChangeSet>> changes = new ArrayList<>(createAppends());
+    changes.add(_ -> ChangeSet.of(new Change.ReleaseDroppedTables()));
+
+    assertThat(listVersions(commitTogether(changes)).getLast()).isLessThan(COMMIT_COUNT / 4);
   }
 
   private static int getTableIndex(int commitIndex) {

@@ -159,7 +159,10 @@ final class CommitExecution {
     String clientAttemptId = request.clientAttemptId();
     try {
       return clientAttemptId == null
-          ? dependencies.committer().openAttempt(request.key(), fingerprint, connection)
+          ? dependencies
+              .committer()
+              .openAttempt(
+                  request.key(), fingerprint, request.findMainDataset().orElse(""), connection)
           : dependencies
               .committer()
               .resumeAttempt(request.key(), clientAttemptId, fingerprint, connection);

@@ -4,11 +4,14 @@ import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.LocalFile;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.transaction.sql.SqlFragment;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +49,20 @@ public record CommitRequest(
       DatasetRights rights,
       @Nullable String clientAttemptId) {
     this(key, base, message, operations, reads, rights, clientAttemptId, List.of(), null);
+  }
+
+  /** Returns the first dataset that an operation names outside of SQL text. */
+  Optional<String> findMainDataset() {
+    return operations.stream()
+        .flatMap(
+            operation ->
+                switch (operation) {
+                  case Operation.OnTable onTable -> Stream.of(onTable.table().dataset());
+                  case Operation.Restore restore ->
+                      restore.tables().stream().map(TableName::dataset);
+                  case Operation.Sql sql -> Stream.ofNullable(sql.options().defaultDataset());
+                })
+        .findFirst();
   }
 
   public CommitRequest withUploads(List<LocalFile> files) {

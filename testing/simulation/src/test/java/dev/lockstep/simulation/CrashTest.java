@@ -339,7 +339,7 @@ class CrashTest {
             0,
             node ->
                 node.getCommitter()
-                    .openAttempt(REQUEST.key(), REQUEST.getFingerprint(), connection)));
+                    .openAttempt(REQUEST.key(), REQUEST.getFingerprint(), "", connection)));
   }
 
   /** Starts the commit on a node, and blocks until {@code newFault} has run after {@code step}. */

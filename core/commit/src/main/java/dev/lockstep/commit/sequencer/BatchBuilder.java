@@ -1,5 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.outcome.OutcomeUpdate;
@@ -13,26 +14,27 @@ import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ChangeSource;
 import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.edit.ChangeRefusedException;
+import dev.lockstep.format.edit.GroupMember;
 import dev.lockstep.format.edit.HeadEditor;
 import dev.lockstep.format.edit.HeadEditor.KeyedChanges;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.pack.PinnedNodes;
 import dev.lockstep.format.root.RootPointer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides proposals in order and collects them into batches. Every answer that depends on an
  * unpublished version, a refusal too, waits for that version's publication. Not thread-safe.
  */
 final class BatchBuilder {
-  private static final Logger LOG = LoggerFactory.getLogger(BatchBuilder.class);
+
   private static final int MAX_WORKER_COUNT = 7;
   private static final int MAX_BATCH_INTENTS = 256;
 
@@ -51,9 +53,13 @@ final class BatchBuilder {
   private final WriteLog writeLog;
   private final WriteSummaryWriter summaryWriter;
   private final CallerRunsPool pool;
+  private final NodeReader cachedReader;
 
   /** The earlier refusals of the commits in {@code batch}, and those that clients are reading. */
   private final Set<StoredOutcome> renewedRefusals = new LinkedHashSet<>();
+
+  /** Those of the commits in {@code batch}. */
+  private final PinnedNodes pinnedNodes = new PinnedNodes();
 
   private Batch batch = new Batch();
   private HeadEditor editor;
@@ -77,8 +83,9 @@ final class BatchBuilder {
     this.reservations = reservations;
     this.publisher = publisher;
     this.pool = new CallerRunsPool(context.scheduler(), MAX_WORKER_COUNT);
+    this.cachedReader = pinnedNodes.createReader(context.nodeCache().getCachedOnlyReader());
     RootPointer root = publisher.getSealedPointer();
-    this.editor = HeadEditor.open(context.nodeCache(), root, epoch);
+    this.editor = HeadEditor.open(pinnedNodes.createReader(context.nodeCache()), root, epoch);
     this.latestPublication = CompletableFuture.completedFuture(root);
   }
 
@@ -113,39 +120,48 @@ final class BatchBuilder {
   }
 
   /**
-   * Commits those of {@code group} that need no other answer, each on its own thread if cores are
-   * idle, and returns the rest for {@link #decideProposal}.
+   * Answers those of {@code group} that can commit, each on its own thread if cores are idle, and
+   * returns the rest for {@link #decideProposal}. A failure affects only its own commit.
    *
    * @param group commits whose independent datasets are disjoint
    */
   List<Submission> commitConcurrently(List<Submission> group) {
-    NodeReader source = context.nodeCache().getCachedOnlyReader();
     List<Submission> accepted = new ArrayList<>();
-    long version;
-    try {
-      for (Submission submission : group) {
-        if (!isUndecided(getCommit(submission)) && submission.intent.startCommitting()) {
-          accepted.add(submission);
-        }
+    List<Submission> remaining = new ArrayList<>();
+    for (Submission submission : group) {
+      pinnedNodes.pinAll(getCommit(submission).pinnedNodes());
+      try {
+        boolean canCommit =
+            !isUndecided(getCommit(submission)) && submission.intent.startCommitting();
+        (canCommit ? accepted : remaining).add(submission);
+      } catch (RuntimeException e) {
+        submission.response.completeExceptionally(e);
       }
-      version =
-          editor.applyAll(
-              accepted.stream()
-                  .map(submission -> toKeyedChanges(submission.intent, getCommit(submission)))
-                  .toList(),
-              context.clusterClock().getTime(),
-              source,
-              pool::runAll);
-    } catch (RuntimeException e) {
-      // A refusal or a cache miss, which decideProposal attributes to its commit.
-      LOG.debug("applying {} commits one by one", group.size(), e);
-      accepted.forEach(submission -> submission.intent.cancelDeciding());
-      return group;
     }
+    Iterator<GroupMember> results =
+        editor
+            .applyAll(
+                Lists.transform(
+                    accepted,
+                    submission -> toKeyedChanges(submission.intent, getCommit(submission))),
+                context.clusterClock().getTime(),
+                cachedReader,
+                pool::runAll)
+            .iterator();
     for (Submission submission : accepted) {
-      submission.answerWith(recordCommit(submission.intent, getCommit(submission), version++));
+      try {
+        submission.answerWith(
+            answerCommit(submission.intent, getCommit(submission), results.next()));
+      } catch (RuntimeException e) {
+        submission.intent.cancelDeciding();
+        submission.response.completeExceptionally(e);
+      }
     }
-    return group.stream().filter(submission -> !accepted.contains(submission)).toList();
+    return remaining;
+  }
+
+  private NodeReader getReader(Proposal.Commit commit) {
+    return commit.mayBlock() ? pinnedNodes.createReader(context.nodeCache()) : cachedReader;
   }
 
   private static Proposal.Commit getCommit(Submission submission) {
@@ -177,7 +193,7 @@ final class BatchBuilder {
 
   private List<WriteLog.Probe> createProbes(Proposal.Commit commit) {
     return WriteLog.Probe.createForPresentTables(
-        commit.changeSet(), editor.getSnapshot(commit.nodeSource()));
+        commit.changeSet(), editor.getSnapshot(getReader(commit)));
   }
 
   /** Returns the changes since the screened version, or empty if they are too many. */
@@ -190,7 +206,7 @@ final class BatchBuilder {
     // Applying the change set refuses a table that was dropped or replaced.
     return probe
         .read()
-        .findTable(editor.getSnapshot(commit.nodeSource()))
+        .findTable(editor.getSnapshot(getReader(commit)))
         .map(table -> ChangeSource.MANIFESTS.listChanges(table, version))
         .orElse(Optional.of(List.of()))
         .map(changes -> changes.stream().map(RecordedChange::create).toList());
@@ -241,29 +257,37 @@ final class BatchBuilder {
     CompletableFuture<RootPointer> publication = batch.getPublication();
     publisher.addBatch(batch, new Publisher.Content(pack, update));
     batch = new Batch();
-    editor = HeadEditor.open(context.nodeCache(), pack.getPointer(), epoch);
+    pinnedNodes.releaseAll();
+    editor =
+        HeadEditor.open(pinnedNodes.createReader(context.nodeCache()), pack.getPointer(), epoch);
     return publication;
   }
 
   private CompletableFuture<SequencerResponse> decideCommit(
       OpenIntent intent, Proposal.Commit commit) {
-    ChangeSet changeSet = commit.changeSet();
+    pinnedNodes.pinAll(commit.pinnedNodes());
     if (isUndecided(commit)) {
       intent.cancelDeciding();
-      reservations.recordRound(intent.getIntent(), changeSet, commit.validatedVersion());
+      reservations.recordRound(intent.getIntent(), commit.changeSet(), commit.validatedVersion());
       return latestPublication.thenApply(Responses::createNeedsValidation);
     }
+    List<GroupMember> results =
+        editor.applyAll(
+            List.of(toKeyedChanges(intent, commit)),
+            context.clusterClock().getTime(),
+            getReader(commit),
+            pool::runAll);
+    return answerCommit(intent, commit, results.getFirst());
+  }
+
+  private CompletableFuture<SequencerResponse> answerCommit(
+      OpenIntent intent, Proposal.Commit commit, GroupMember result) {
     long version;
     try {
-      version =
-          editor.applyAll(
-              List.of(toKeyedChanges(intent, commit)),
-              context.clusterClock().getTime(),
-              commit.nodeSource(),
-              pool::runAll);
+      version = result.getVersion();
     } catch (ChangeRefusedException e) {
       if (commit.recordsSchemaConflict()
-          && changeSet.readSet().baseVersion() > 0
+          && commit.changeSet().readSet().baseVersion() > 0
           && commit.validatedVersion() < intent.recordRefusingVersion(editor.getVersion())) {
         // Only the writer's checker can afford to search for the version that caused the conflict.
         intent.cancelDeciding();

@@ -8,19 +8,23 @@ import dev.lockstep.commit.proto.CommitProtos.SubmitRequest;
 import dev.lockstep.commit.request.DataPackUploader;
 import dev.lockstep.commit.request.Responses;
 import dev.lockstep.commit.request.ValidationLoop;
+import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.sequencer.PublishedScreen.Verdict;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.FeatureSet;
+import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.edit.AttachedPack;
 import dev.lockstep.format.edit.HeadEditor;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.pack.NodeNotCachedException;
 import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.pack.PinnedNodes;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.table.FileEntry;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -36,10 +40,14 @@ import org.slf4j.LoggerFactory;
 final class CommitHandler {
   private static final Logger LOG = LoggerFactory.getLogger(CommitHandler.class);
 
-  /** After this many misses the cache is too small for the commit, and the serial section reads. */
-  private static final int MAX_CACHE_MISSES = 2;
+  /**
+   * A repeated miss needs a node that was written and evicted while the commit was queued. After
+   * this many the cache is too small for one pack, and the serial section reads.
+   */
+  private static final int MAX_CACHE_MISSES = 4;
 
   private final NodeCache nodeCache;
+  private final Scheduler scheduler;
   private final UploadCheck uploadCheck;
   private final TermFence fence;
   private final WriteThrottle throttle;
@@ -62,6 +70,7 @@ final class CommitHandler {
       WriteSummaryWriter summaryWriter) {
     this.summaryWriter = summaryWriter;
     this.nodeCache = context.nodeCache();
+    this.scheduler = context.scheduler();
     this.uploadCheck = new UploadCheck(context.store());
     this.fence = fence;
     this.throttle = context.hooks().throttle();
@@ -76,10 +85,6 @@ final class CommitHandler {
   /** Returns whether writers should attach small data packs to their requests. */
   boolean acceptsDataPack() {
     return DataPackUploader.offersAttachment(intents.countIntents());
-  }
-
-  boolean isOverloaded() {
-    return screen.isOverloaded() || serialSection.isOverloaded();
   }
 
   /**
@@ -225,13 +230,13 @@ final class CommitHandler {
                 intent.getIntent().stagingPrefix().getDataPackKey(), request.getDataPack())
             : null;
     Set<String> datasets = changeSet.findIndependentDatasets().orElse(Set.of());
+    PinnedNodes pinnedNodes = new PinnedNodes();
     for (int missCount = 0; ; missCount++) {
       // Users' tables are nearly always cached. A checkpoint skips what is not, without failing.
       if (missCount > 0 || (changeSet.isMaintenance() && datasets.isEmpty())) {
-        HeadEditor.warmUp(nodeCache, publisher.getSealedPointer(), changeSet, screenedVersion);
+        loadNodes(pinnedNodes.createPinningReader(nodeCache), changeSet, screenedVersion);
       }
-      NodeReader source =
-          missCount < MAX_CACHE_MISSES ? nodeCache.getCachedOnlyReader() : nodeCache;
+      boolean mayBlock = missCount >= MAX_CACHE_MISSES;
       try {
         return serialSection.submitProposal(
             intent,
@@ -244,12 +249,33 @@ final class CommitHandler {
                 screenedVersion,
                 request.getRecordsSchemaConflict(),
                 attachedPack,
-                source,
-                missCount == 0 ? datasets : Set.of()));
+                mayBlock,
+                pinnedNodes,
+                mayBlock ? Set.of() : datasets));
       } catch (NodeNotCachedException e) {
         LOG.debug("attempt={} left the serial section", intent.getIntent().getAttemptId(), e);
       }
     }
+  }
+
+  /** The dry run reads one node at a time, so the tables are loaded concurrently before it. */
+  private void loadNodes(NodeReader reader, ChangeSet changeSet, long screenedVersion) {
+    Snapshot snapshot = Snapshot.open(reader, publisher.getSealedPointer());
+    snapshot.prefetchTables(changeSet.listUsedTables());
+    var _ =
+        scheduler.mapConcurrently(
+            changeSet.changes(),
+            change -> {
+              if (change instanceof Change.OnTable edit) {
+                List<FileEntry.Key> keys =
+                    edit instanceof Change.Compact compact ? compact.removed() : List.of();
+                snapshot
+                    .findTable(edit.target().name())
+                    .ifPresent(table -> table.prefetchEdit(keys));
+              }
+              return true;
+            });
+    HeadEditor.warmUp(reader, publisher.getSealedPointer(), changeSet, screenedVersion);
   }
 
   private SequencerResponse submitConflict(

@@ -67,6 +67,7 @@ final class IntentTable {
     Intent intent =
         createIntent(request, StagingPrefix.generate(scheduler.getRandom()), baseVersion);
     OpenIntent created = new OpenIntent(intent, scheduler);
+    created.setDataset(request.getDataset());
     OpenIntent existing = intentsByKey.putIfAbsent(intent.key(), created);
     if (existing != null) {
       return answerDuplicate(existing, request);

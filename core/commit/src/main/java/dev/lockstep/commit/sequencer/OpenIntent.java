@@ -57,6 +57,7 @@ final class OpenIntent {
   private final CompletableFuture<SequencerResponse> resolution = new CompletableFuture<>();
 
   private final List<RunningSubmit> runningSubmits = new ArrayList<>();
+  private volatile String dataset = "";
   private State state = State.WRITING;
   private Intent intent;
   private volatile @Nullable DecodedChanges decodedChanges;
@@ -87,6 +88,15 @@ final class OpenIntent {
 
   synchronized Intent getIntent() {
     return intent;
+  }
+
+  /** Returns the dataset under which {@link Admission} counts the attempt; empty if unknown. */
+  String getDataset() {
+    return dataset;
+  }
+
+  void setDataset(String newDataset) {
+    dataset = newDataset;
   }
 
   /** Decodes {@code bytes} once for all the requests of this attempt. */

@@ -4,7 +4,7 @@ import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.proto.CommitProtos.TableWrites;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.edit.AttachedPack;
-import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.pack.PinnedNodes;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,8 @@ sealed interface Proposal {
    * @param probes null if the published version lacks a table that was read
    * @param screenedVersion no row conflicts up to this version; at least {@code validatedVersion}
    * @param attachedPack null if the writer has stored the data pack
-   * @param nodeSource normally reads only the cache, so that a miss stalls nobody else
+   * @param mayBlock lets the serial section read the store, which stalls all other commits
+   * @param pinnedNodes what its request has loaded after a miss, which sealing may need too
    * @param independentDatasets empty unless it may be applied concurrently with other commits
    */
   record Commit(
@@ -29,7 +30,8 @@ sealed interface Proposal {
       long screenedVersion,
       boolean recordsSchemaConflict,
       @Nullable AttachedPack attachedPack,
-      NodeReader nodeSource,
+      boolean mayBlock,
+      PinnedNodes pinnedNodes,
       Set<String> independentDatasets)
       implements Proposal {}
 

@@ -69,7 +69,6 @@ final class PublishedScreen {
   private final Scheduler scheduler;
   private final TermFence fence;
   private final WriteLog writeLog;
-  private final Backlog backlog;
 
   /** Virtual threads are not preempted, so long comparisons must leave carriers to requests. */
   private final ConcurrencyLimiter limiter;
@@ -81,15 +80,10 @@ final class PublishedScreen {
     this.summaries = new WriteSummaryReader(reader, scheduler);
     this.fence = fence;
     this.writeLog = writeLog;
-    this.backlog = new Backlog(scheduler);
+
     this.limiter =
         new ConcurrencyLimiter(
             Math.max(1, Runtime.getRuntime().availableProcessors() / 2), scheduler);
-  }
-
-  /** Returns whether too many screens wait for history or for a permit. */
-  boolean isOverloaded() {
-    return backlog.isOverloaded();
   }
 
   /**
@@ -123,14 +117,7 @@ final class PublishedScreen {
     if (changeSet.readSet().reads().isEmpty() || checkedVersion >= published.version()) {
       return new Verdict.Clear(checkedVersion);
     }
-    Screening screening = new Screening(intent, published, changeSet, checkedVersion);
-    try {
-      return screening.createVerdict(probes);
-    } finally {
-      if (screening.isQueued) {
-        backlog.removeRequest(screening);
-      }
-    }
+    return new Screening(intent, published, changeSet, checkedVersion).createVerdict(probes);
   }
 
   /** One call of {@link #checkReads}. */
@@ -140,7 +127,6 @@ final class PublishedScreen {
     private final ChangeSet changeSet;
     private final long checkedVersion;
     private final Deadline deadline = Deadline.createAfter(scheduler, TIMEOUT);
-    private boolean isQueued;
 
     Screening(OpenIntent intent, RootPointer published, ChangeSet changeSet, long checkedVersion) {
       this.intent = intent;
@@ -178,11 +164,6 @@ final class PublishedScreen {
           probes == null ? changeSet.readSet().reads() : List.copyOf(candidatesByRead.keySet()));
     }
 
-    private void enterBacklog() {
-      isQueued = true;
-      backlog.addRequest(this);
-    }
-
     private Snapshot openSnapshot() {
       Snapshot snapshot = Snapshot.open(reader, published);
       snapshot.prefetchTables(
@@ -201,7 +182,7 @@ final class PublishedScreen {
               CompletableFuture.completedFuture(new Comparison(probe, logged.changes())));
         } else {
           if (snapshot == null || chain == null) {
-            enterBacklog();
+
             snapshot = openSnapshot();
             chain = readSummaries(snapshot, probes);
           }
@@ -275,7 +256,7 @@ final class PublishedScreen {
       if (comparisons.stream().mapToLong(Comparison::estimateCost).sum() <= MAX_UNQUEUED_COST) {
         return compareChanges(comparisons, MAX_UNQUEUED_COST);
       }
-      enterBacklog();
+
       Optional<Map<TableRead, List<TableChange>>> result =
           limiter.tryCall(1, deadline, () -> compareChanges(comparisons, MAX_COST));
       return result.isPresent() ? result.get() : compareChanges(comparisons, MAX_UNQUEUED_COST);

@@ -9,25 +9,16 @@ import dev.lockstep.commit.runtime.Signal;
 import dev.lockstep.format.root.RootPointer;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 
 /**
  * The one task that orders proposals, and decides when a batch is sealed. An idle sequencer seals
  * at once; a busy one seals once per {@link #MIN_SEAL_INTERVAL}, so batches grow with the load.
  */
 final class SerialSection {
-  /** Half of the queue stays free for attempts that are already staging. */
-  private static final int MAX_QUEUE_LENGTH = 2 * Backlog.MAX_SIZE;
-
   private static final Duration MIN_SEAL_INTERVAL = Duration.ofMillis(10);
   private static final Duration SEAL_INTERVAL_PER_BATCH = Duration.ofMillis(2);
   private static final Duration DEFERRAL_POLL_INTERVAL = Duration.ofMillis(10);
@@ -37,22 +28,16 @@ final class SerialSection {
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
-  /**
-   * Bounds the search for commits to different datasets, and so the size of a group. The busiest
-   * dataset has one commit in each, so long groups would starve it.
-   */
-  private static final int MAX_GROUP_SEARCH_LENGTH = 24;
-
   private record Renewal(StoredOutcome refusal, CompletableFuture<RootPointer> publication) {}
 
   private final TermFence fence;
   private final BatchBuilder builder;
   private final Publisher publisher;
   private final Reservations reservations;
+  private final Admission admission;
   private final Scheduler scheduler;
   private final Signal changed;
-  private final Backlog backlog;
-  private final Queue<Submission> queue = new LinkedBlockingQueue<>(MAX_QUEUE_LENGTH);
+  private final SubmissionQueue queue = new SubmissionQueue();
   private final Queue<Renewal> renewals = new ConcurrentLinkedQueue<>();
   private final Queue<Submission> deferred = new ArrayDeque<>();
 
@@ -63,21 +48,19 @@ final class SerialSection {
       BatchBuilder builder,
       Publisher publisher,
       Reservations reservations,
+      Admission admission,
       Scheduler scheduler) {
     this.fence = fence;
     this.builder = builder;
     this.publisher = publisher;
     this.reservations = reservations;
+    this.admission = admission;
     this.scheduler = scheduler;
-    this.backlog = new Backlog(scheduler);
+
     this.changed = new Signal(scheduler);
     publisher.setProgressListener(changed::wakeWaiters);
     fence.addEndListener(changed::wakeWaiters);
     this.sealedAtNanos = scheduler.getNanos();
-  }
-
-  boolean isOverloaded() {
-    return backlog.isOverloaded();
   }
 
   /** Queues {@code proposal} and blocks for its answer. Thread-safe. */
@@ -88,9 +71,7 @@ final class SerialSection {
   /** Queues {@code proposal} and returns its future answer. Thread-safe. */
   CompletableFuture<SequencerResponse> queueProposal(OpenIntent intent, Proposal proposal) {
     Submission submission = new Submission(intent, proposal);
-    backlog.addRequest(submission);
-    var _ = submission.response.whenComplete((_, _) -> backlog.removeRequest(submission));
-    if (!queue.offer(submission)) {
+    if (!queue.tryAdd(submission)) {
       submission.response.complete(Responses.createRetry("the sequencer's queue is full"));
     }
     changed.wakeWaiters();
@@ -111,8 +92,8 @@ final class SerialSection {
       for (int count = deferred.size(); count > 0 && !builder.isFull(); count--) {
         decideSubmission(deferred.remove());
       }
-      for (int count = queue.size(); count > 0 && canDecide(); ) {
-        List<Submission> group = removeGroup();
+      for (int count = queue.countSubmissions(); count > 0 && canDecide(); ) {
+        List<Submission> group = queue.removeGroup(this::mustDefer);
         count -= group.size();
         (group.size() == 1 ? group : builder.commitConcurrently(group))
             .forEach(this::decideSubmission);
@@ -138,33 +119,6 @@ final class SerialSection {
     }
   }
 
-  /**
-   * Removes the first submission, and later ones that commute with it and with all that they
-   * overtake. Groups grow with the queue, so a sequencer that keeps up uses one thread.
-   */
-  private List<Submission> removeGroup() {
-    List<Submission> group = new ArrayList<>();
-    Set<String> seenDatasets = new HashSet<>();
-    Iterator<Submission> submissions = queue.iterator();
-    for (int count = 0; count < MAX_GROUP_SEARCH_LENGTH && submissions.hasNext(); count++) {
-      Submission submission = submissions.next();
-      if (count > 0 && submission.proposal instanceof Proposal.Refuse) {
-        continue;
-      }
-      if (!(submission.proposal instanceof Proposal.Commit commit)
-          || commit.independentDatasets().isEmpty()
-          || mustDefer(submission)) {
-        break;
-      }
-      if (Collections.disjoint(seenDatasets, commit.independentDatasets())) {
-        submissions.remove();
-        group.add(submission);
-      }
-      seenDatasets.addAll(commit.independentDatasets());
-    }
-    return group.isEmpty() ? List.of(queue.remove()) : group;
-  }
-
   private boolean mustDefer(Submission submission) {
     OpenIntent intent = submission.intent;
     return submission.proposal instanceof Proposal.Commit commit
@@ -175,7 +129,7 @@ final class SerialSection {
   private void decideSubmission(Submission submission) {
     if (mustDefer(submission) && submission.intent.tryDefer(MAX_DEFERRAL)) {
       // It waits for a reservation, which is no sign of overload.
-      backlog.removeRequest(submission);
+      admission.removeRequest(submission.intent);
       deferred.add(submission);
       return;
     }
@@ -187,7 +141,7 @@ final class SerialSection {
   }
 
   private boolean canDecide() {
-    return !queue.isEmpty() && !builder.isFull();
+    return queue.countSubmissions() > 0 && !builder.isFull();
   }
 
   private boolean canSeal() {

@@ -6,6 +6,7 @@ import dev.lockstep.commit.proto.CommitProtos.AttemptReference;
 import dev.lockstep.commit.proto.CommitProtos.OpenRequest;
 import dev.lockstep.commit.proto.CommitProtos.SequencerRequest;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
+import dev.lockstep.commit.proto.CommitProtos.SubmitRequest;
 import dev.lockstep.commit.request.Responses;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.Signal;
@@ -35,6 +36,7 @@ final class Term {
   private final SerialSection serialSection;
   private final CommitHandler commitHandler;
   private final Publisher publisher;
+  private final Admission admission;
   private final Signal requestFinished;
   private final AtomicInteger activeRequestCount = new AtomicInteger();
 
@@ -47,6 +49,7 @@ final class Term {
       SerialSection serialSection,
       CommitHandler commitHandler,
       Publisher publisher,
+      Admission admission,
       Scheduler scheduler) {
     this.fence = fence;
     this.intents = intents;
@@ -54,6 +57,7 @@ final class Term {
     this.serialSection = serialSection;
     this.commitHandler = commitHandler;
     this.publisher = publisher;
+    this.admission = admission;
     this.requestFinished = new Signal(scheduler);
   }
 
@@ -119,11 +123,14 @@ final class Term {
     // The rest of the adopted ones, and any that a damaged catalog has brought back.
     intents.deleteAll(store.callWithRetries(intents::listFinished));
 
-    SerialSection serial = new SerialSection(fence, builder, publisher, reservations, scheduler);
+    Admission admission = new Admission(scheduler);
+    SerialSection serial =
+        new SerialSection(fence, builder, publisher, reservations, admission, scheduler);
     CommitHandler commitHandler =
         new CommitHandler(
             context, fence, intents, serial, publisher, reservations, writeLog, summaryWriter);
-    Term term = new Term(fence, intents, outcomes, serial, commitHandler, publisher, scheduler);
+    Term term =
+        new Term(fence, intents, outcomes, serial, commitHandler, publisher, admission, scheduler);
     IntentRecovery recovery =
         new IntentRecovery(
             context, fence, intents, marker, store, request -> term.handleRequest(request.build()));
@@ -172,7 +179,7 @@ final class Term {
       case SUBMIT ->
           resolveAttempt(
               request.getSubmit().getAttempt(),
-              intent -> commitHandler.handleSubmit(intent, request.getSubmit()));
+              intent -> submitChanges(intent, request.getSubmit()));
       case DISCARD -> resolveAttempt(request.getDiscard(), this::discardAttempt);
       case VOTE_ON_EPOCH, EXCHANGE_CLOCKS, CALL_NOT_SET ->
           Responses.createError(ErrorCode.INTERNAL, "the sequencer does not know this request");
@@ -198,14 +205,27 @@ final class Term {
       return intents.claimAttempt(request);
     }
     // A resent request must find the intent that it created.
-    if (commitHandler.isOverloaded()
-        && !request.getIsMaintenance()
-        && !intents.hasIntent(request.getKey())) {
+    if (!request.getIsMaintenance()
+        && !intents.hasIntent(request.getKey())
+        && !admission.tryAdmit(request.getDataset())) {
       return Responses.createError(
           ErrorCode.OVERLOADED,
           "earlier commits are waiting for the sequencer, the object store or the catalog; retry later");
     }
     return intents.openAttempt(request, publisher.getPublishedPointer().version());
+  }
+
+  private SequencerResponse submitChanges(OpenIntent intent, SubmitRequest request) {
+    admission.addRequest(intent, intent.getDataset());
+    try {
+      SequencerResponse response = commitHandler.handleSubmit(intent, request);
+      if (response.hasFinished()) {
+        admission.recordOutcome();
+      }
+      return response;
+    } finally {
+      admission.removeRequest(intent);
+    }
   }
 
   private SequencerResponse discardAttempt(OpenIntent intent) {

@@ -111,6 +111,7 @@ final class WriteSummaryWriter {
     partialSummary = isFull ? null : ref;
     hasCheckpoint = false;
     if (isFull) {
+      writer.supersede(ref);
       if (links.size() == MAX_LINK_COUNT) {
         links.removeLast();
       }

@@ -28,4 +28,9 @@ record BatchState(
   BatchState withOutcomes(@Nullable NodeRef newOutcomes) {
     return new BatchState(version, timestampMicros, root, versionIndex, droppedTables, newOutcomes);
   }
+
+  BatchState withRoot(long newVersion, NodeRef newRoot) {
+    return new BatchState(
+        newVersion, timestampMicros, newRoot, versionIndex, droppedTables, outcomes);
+  }
 }

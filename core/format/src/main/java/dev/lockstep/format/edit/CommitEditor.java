@@ -138,6 +138,18 @@ final class CommitEditor {
     return new BatchState(version, timestampMicros, rootRef, versionIndex, droppedTables, outcomes);
   }
 
+  /** Writes a maintenance version that changes nothing, and returns the state after it. */
+  BatchState writeEmptyVersion(BatchState previous) {
+    long emptyVersion = previous.version() + 1;
+    Instant time = Timestamps.toInstant(previous.timestampMicros());
+    RootManifest manifest =
+        new RootManifest(
+            new CommitInfo(emptyVersion, time, "", "", true, List.of()),
+            writer.read(previous.root(), RootManifest.CODEC).datasets());
+    writer.supersede(previous.root());
+    return previous.withRoot(emptyVersion, writer.write(RootManifest.CODEC, manifest));
+  }
+
   Map<String, Optional<Dataset>> getChangedDatasets() {
     return namespace.getChangedDatasets();
   }

@@ -1,8 +1,8 @@
 package dev.lockstep.format.edit;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.FeatureSet;
 import dev.lockstep.format.change.ChangeSet;
@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -173,78 +174,96 @@ public final class HeadEditor {
    */
   public long apply(ChangeSet changeSet, String key, Instant now, NodeReader source) {
     return applyAll(
-        List.of(new KeyedChanges(changeSet, key)),
-        now,
-        source,
-        tasks -> tasks.forEach(Runnable::run));
+            List.of(new KeyedChanges(changeSet, key)),
+            now,
+            source,
+            tasks -> tasks.forEach(Runnable::run))
+        .getFirst()
+        .getVersion();
   }
 
   /**
-   * Applies all of {@code commits} or none, as consecutive versions, and returns the first. Several
-   * commits must have disjoint {@link ChangeSet#findIndependentDatasets independent datasets}.
+   * Applies each of {@code commits} wholly or not at all. Several commits must have disjoint {@link
+   * ChangeSet#findIndependentDatasets independent datasets}. Versions are assigned in advance, so
+   * that of a failed commit becomes an empty maintenance version if a later commit succeeds.
    *
-   * @param taskRunner runs tasks, concurrently if it can, and returns or throws after all have
-   *     ended
+   * @param taskRunner runs tasks, concurrently if it can, and returns after all have ended
    */
-  public long applyAll(
+  public List<GroupMember> applyAll(
       List<KeyedChanges> commits,
       Instant now,
       NodeReader source,
       Consumer<List<Runnable>> taskRunner) {
-    long firstVersion = state.version() + 1;
-    NodeRef storedHead = basePointer == null ? null : basePointer.head();
+    long baseVersion = state.version();
     PackWriter.Mark mark = pack.createMark();
-    LedgerEditor nestedLedger = ledger.openNested();
-    Map<String, Optional<Dataset>> datasets = new LinkedHashMap<>();
-    List<BatchState> states = new ArrayList<>();
-    List<EmbeddedFile> newFiles = new ArrayList<>();
-    long packVersion = basePointer == null ? 0 : basePointer.version() + 1;
+    List<GroupMember> members = new ArrayList<>();
+    for (KeyedChanges commit : commits) {
+      members.add(new GroupMember(commit, baseVersion + 1 + members.size(), ledger.openNested()));
+    }
+    taskRunner.accept(Lists.transform(members, member -> () -> applyChanges(member, source)));
+    for (GroupMember member : members) {
+      if (member.editor != null) {
+        appendCommit(member, member.editor, now);
+      }
+      if (member.failure != null) {
+        pack.discardScopes(
+            mark, member.commit.changeSet.findIndependentDatasets().orElse(Set.of()));
+      }
+    }
+    if (state.version() == baseVersion) {
+      pack.rollBack(mark);
+    }
+    return members;
+  }
+
+  /** Returns the first version of the batch. */
+  private long getPackVersion() {
+    return basePointer == null ? 0 : basePointer.version() + 1;
+  }
+
+  /** Runs concurrently for the members of a group. */
+  private void applyChanges(GroupMember member, NodeReader source) {
+    KeyedChanges commit = member.commit;
     try {
-      List<CommitEditor> editors = new ArrayList<>();
-      List<Runnable> tasks = new ArrayList<>();
-      for (KeyedChanges commit : commits) {
-        var editor =
-            new CommitEditor(
-                pack, source, state, firstVersion + editors.size(), packVersion, nestedLedger);
-        editors.add(editor);
-        ChangeSet changeSet =
-            commit.attachedPack == null
-                ? commit.changeSet
-                : commit.attachedPack.embedFiles(commit.changeSet, pack, newFiles);
-        tasks.add(() -> editor.applyChanges(changeSet, storedHead));
+      var editor =
+          new CommitEditor(pack, source, state, member.version, getPackVersion(), member.ledger);
+      editor.applyChanges(
+          commit.attachedPack == null
+              ? commit.changeSet
+              : commit.attachedPack.embedFiles(commit.changeSet, pack, member.files),
+          basePointer == null ? null : basePointer.head());
+      member.editor = editor;
+    } catch (RuntimeException e) {
+      member.failure = e;
+    }
+  }
+
+  private void appendCommit(GroupMember member, CommitEditor editor, Instant now) {
+    PackWriter.Mark mark = pack.createMark();
+    List<BatchState> states = new ArrayList<>();
+    try {
+      BatchState previous = state;
+      while (previous.version() + 1 < member.version) {
+        previous = editor.writeEmptyVersion(previous);
+        states.add(previous);
       }
-      if (files.isEmpty() && !newFiles.isEmpty()) {
-        nestedLedger.addPackWithFiles(pack.getPackId(), packVersion);
+      if (files.isEmpty() && !member.files.isEmpty()) {
+        member.ledger.addPackWithFiles(pack.getPackId(), getPackVersion());
       }
-      taskRunner.accept(tasks);
-      for (int index = 0; index < commits.size(); index++) {
-        CommitEditor editor = editors.get(index);
-        KeyedChanges commit = commits.get(index);
-        editor
-            .getChangedDatasets()
-            .forEach(
-                (name, dataset) ->
-                    checkArgument(
-                        datasets.put(name, dataset) == null,
-                        "two commits change dataset=%s",
-                        name));
-        states.add(
-            editor.writeRoot(
-                index == 0 ? state : states.getLast(), commit.changeSet, commit.key, now));
-      }
+      states.add(editor.writeRoot(previous, member.commit.changeSet, member.commit.key, now));
     } catch (RuntimeException e) {
       pack.rollBack(mark);
-      throw e;
+      member.failure = e;
+      return;
     }
-    nestedLedger.mergeIntoParent();
-    files.addAll(newFiles);
-    changedDatasets.putAll(datasets);
-    commits.forEach(commit -> changeSets.add(commit.changeSet));
+    member.ledger.mergeIntoParent();
+    files.addAll(member.files);
+    changedDatasets.putAll(editor.getChangedDatasets());
+    changeSets.add(member.commit.changeSet);
     for (BatchState next : states) {
       state = next;
       indexVersion();
     }
-    return firstVersion;
   }
 
   private void indexVersion() {

@@ -1,5 +1,7 @@
 package dev.lockstep.format.edit;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
@@ -141,6 +143,14 @@ final class NamespaceEditor {
 
   /** Moves the edits onto a later dataset tree, in which the edited datasets are unchanged. */
   void rebase(@Nullable NodeRef laterDatasets) {
+    for (ByteString key : datasetEdits.keySet()) {
+      checkArgument(
+          Dataset.TREE
+              .find(sharedWriter, datasets, key)
+              .equals(Dataset.TREE.find(sharedWriter, laterDatasets, key)),
+          "two commits change dataset=%s",
+          key.toStringUtf8());
+    }
     datasets = laterDatasets;
   }
 

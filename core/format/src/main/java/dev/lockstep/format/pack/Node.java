@@ -1,6 +1,7 @@
 package dev.lockstep.format.pack;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.WireFormat;
 import dev.lockstep.format.Checksums;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.proto.PackProtos;
@@ -76,6 +77,11 @@ public final class Node {
 
   public List<NodeRef> getChildren() {
     return getEnvelope().children;
+  }
+
+  /** Does not decode the node. References are always its first field. */
+  boolean hasChildren() {
+    return WireFormat.getTagFieldNumber(bytes.byteAt(0)) == PackProtos.Node.CHILDREN_FIELD_NUMBER;
   }
 
   Node withChildren(List<NodeRef> newChildren) {

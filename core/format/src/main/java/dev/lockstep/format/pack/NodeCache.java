@@ -3,9 +3,7 @@ package dev.lockstep.format.pack;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,18 +16,13 @@ import org.jspecify.annotations.Nullable;
  * entries need no invalidation. Thread-safe.
  *
  * <p>Nearly every node is superseded within seconds. Those soon move to a {@link NodeRing}, where
- * they cannot evict the long-lived nodes of quiet tables. The others are evicted by the CLOCK
- * algorithm, because the lists of an LRU cache took an eighth of a busy sequencer; see
- * journal/sequencer-load.md.
+ * they cannot evict the long-lived nodes of quiet tables. The nodes that the next commit to a table
+ * reads are resident: neither the leaves of indexes, which grow with the history and with the
+ * backlog of compaction, nor the reads of queries evict them. See journal/sequencer-overload.md.
  */
 public final class NodeCache implements NodeReader {
-  private static final int HEAP_BYTES_PER_STORED_BYTE = 8;
-  private static final int HEAP_BYTES_PER_NODE = 300;
-
-  /** A node of this size holds a long list or text, whose decoded form is no larger than it. */
-  private static final int MIN_LARGE_NODE_BYTES = 512 << 10;
-
-  private static final int HEAP_BYTES_PER_LARGE_NODE_BYTE = 3;
+  /** Above a schema or a file entry of an ordinary table, and below most leaves of an index. */
+  private static final int MAX_RESIDENT_LEAF_BYTES = 1024;
 
   private static final int MAX_PREFETCH_BYTES = 1 << 20;
 
@@ -41,16 +34,15 @@ public final class NodeCache implements NodeReader {
 
   private final RangeReader rangeReader;
   private final long maxNodeBytes;
-  private final Map<NodeRef, Node> nodes = new ConcurrentHashMap<>();
+  private final NodeClock residentNodes = new NodeClock();
+  private final NodeClock otherNodes = new NodeClock();
   private final NodeRing ring;
   private final Map<PackId, Map<NodeRef, Node>> unpublished = new ConcurrentHashMap<>();
 
   private final Lock lock = new ReentrantLock();
 
-  // Guarded by lock, as are all changes of nodes.
+  // Guarded by lock, as are all changes of residentNodes and otherNodes.
   private final Deque<NodeRef> supersededRefs = new ArrayDeque<>();
-  private Iterator<Map.Entry<NodeRef, Node>> clockHand = Collections.emptyIterator();
-  private long nodeBytes;
 
   public NodeCache(RangeReader rangeReader, long maxHeapBytes) {
     this.rangeReader = rangeReader;
@@ -73,53 +65,45 @@ public final class NodeCache implements NodeReader {
   public void add(NodeBatch batch) {
     lock.lock();
     try {
-      batch.nodes().forEach(this::putNode);
+      batch
+          .nodes()
+          .forEach(
+              (ref, node) ->
+                  putNode(
+                      ref.length() <= MAX_RESIDENT_LEAF_BYTES || node.hasChildren()
+                          ? residentNodes
+                          : otherNodes,
+                      ref,
+                      node));
       batch.superseded().forEach(this::markSuperseded);
     } finally {
       lock.unlock();
     }
   }
 
-  private void putNode(NodeRef ref, Node node) {
-    if (nodes.putIfAbsent(ref, node) == null) {
-      nodeBytes += estimateHeapBytes(ref);
-    }
-    while (nodeBytes > maxNodeBytes) {
-      if (!clockHand.hasNext()) {
-        clockHand = nodes.entrySet().iterator();
-      }
-      Map.Entry<NodeRef, Node> candidate = clockHand.next();
-      if (!candidate.getValue().wasRead) {
-        removeNode(candidate.getKey());
-      }
-      candidate.getValue().wasRead = false;
+  private void putNode(NodeClock target, NodeRef ref, Node node) {
+    target.addNode(ref, node);
+    while (residentNodes.getHeapBytes() + otherNodes.getHeapBytes() > maxNodeBytes) {
+      (otherNodes.getHeapBytes() > maxNodeBytes / 4 ? otherNodes : residentNodes).advanceHand();
     }
   }
 
-  private void removeNode(NodeRef ref) {
-    if (nodes.remove(ref) != null) {
-      nodeBytes -= estimateHeapBytes(ref);
-    }
+  private @Nullable Node findDecoded(NodeRef ref) {
+    Node node = residentNodes.findNode(ref);
+    return node == null ? otherNodes.findNode(ref) : node;
   }
 
   private void markSuperseded(NodeRef ref) {
     supersededRefs.add(ref);
     if (supersededRefs.size() > MAX_DECODED_SUPERSEDED_COUNT) {
       NodeRef oldestRef = supersededRefs.remove();
-      Node oldest = nodes.get(oldestRef);
+      Node oldest = findDecoded(oldestRef);
       if (oldest != null) {
         ring.addNode(oldestRef, oldest);
-        removeNode(oldestRef);
+        residentNodes.removeNode(oldestRef);
+        otherNodes.removeNode(oldestRef);
       }
     }
-  }
-
-  private static long estimateHeapBytes(NodeRef ref) {
-    int factor =
-        ref.length() < MIN_LARGE_NODE_BYTES
-            ? HEAP_BYTES_PER_STORED_BYTE
-            : HEAP_BYTES_PER_LARGE_NODE_BYTE;
-    return (long) ref.length() * factor + HEAP_BYTES_PER_NODE;
   }
 
   /**
@@ -175,7 +159,7 @@ public final class NodeCache implements NodeReader {
     Map<NodeRef, Node> heldNodes = unpublished.get(ref.pack());
     Node node = heldNodes == null ? null : heldNodes.get(ref);
     if (node == null) {
-      node = nodes.get(ref);
+      node = findDecoded(ref);
     }
     if (node == null) {
       return restoreSuperseded(ref);
@@ -196,7 +180,7 @@ public final class NodeCache implements NodeReader {
     // Keeping the decoded node is optional, so readers never queue in front of the sequencer.
     if (lock.tryLock()) {
       try {
-        putNode(ref, node);
+        putNode(otherNodes, ref, node);
         markSuperseded(ref);
       } finally {
         lock.unlock();
@@ -216,7 +200,7 @@ public final class NodeCache implements NodeReader {
     lock.lock();
     try {
       for (int i = 0; i < refs.size(); i++) {
-        putNode(refs.get(i), fetched.get(i));
+        putNode(otherNodes, refs.get(i), fetched.get(i));
       }
     } finally {
       lock.unlock();

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +117,15 @@ public final class PackWriter {
 
   /** Discards everything written since {@code mark}. */
   public void rollBack(Mark mark) {
-    for (List<Event> events : eventsByScope.values()) {
+    discardScopes(mark, eventsByScope.keySet());
+    packBytes.set(mark.packBytes);
+    checkpointBytes.set(mark.checkpointBytes);
+  }
+
+  /** Discards what was written to {@code scopes} since {@code mark}. Its bytes become zeros. */
+  public void discardScopes(Mark mark, Set<String> scopes) {
+    for (String scope : scopes) {
+      List<Event> events = eventsByScope.getOrDefault(scope, List.of());
       while (!events.isEmpty() && events.getLast().generation >= mark.generation) {
         Event event = events.removeLast();
         if (event.node != null) {
@@ -124,8 +133,6 @@ public final class PackWriter {
         }
       }
     }
-    packBytes.set(mark.packBytes);
-    checkpointBytes.set(mark.checkpointBytes);
   }
 
   /** Returns the content of the object {@code id}, the pack or its checkpoint. */

@@ -1,5 +1,6 @@
 package dev.lockstep.format.table;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.pack.NodeReader;
@@ -91,6 +92,14 @@ public final class Table {
   /** Fetches the schema, the recent entries and the index root in one concurrent round. */
   public void prefetch() {
     reader.readNodes(manifest.getChildren());
+  }
+
+  /** Fetches the index nodes that a commit reads if it adds entries and removes {@code keys}. */
+  public void prefetchEdit(List<FileEntry.Key> keys) {
+    prefetch();
+    List<ByteString> indexKeys = new ArrayList<>(Lists.transform(keys, FileEntry.Key::toBytes));
+    indexKeys.add(new FileEntry.Key(Long.MAX_VALUE, Long.MAX_VALUE).toBytes());
+    TableManifest.FILE_INDEX.prefetch(reader, manifest.index(), indexKeys);
   }
 
   /** Returns the number of data and delta files. */

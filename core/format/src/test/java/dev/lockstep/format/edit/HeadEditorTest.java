@@ -28,6 +28,7 @@ import dev.lockstep.format.table.FileEntry;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,52 @@ class HeadEditorTest {
     assertThat(editor.getSizeBytes()).isEqualTo(sizeBytes);
     warehouse.publish(editor.seal());
     assertThat(listEntries(events)).hasSize(1);
+  }
+
+  @Test
+  void keepsTheOtherCommitsOfGroupAfterFailures() {
+    List<TableTarget> tables =
+        IntStream.range(0, 5).mapToObj(index -> warehouse.createTable("d" + index, "t")).toList();
+    List<HeadEditor.KeyedChanges> commits = new ArrayList<>();
+    for (TableTarget table : tables) {
+      // The second write of the commits 1 and 4 is refused.
+      long tableId = commits.size() % 3 == 1 ? 7 : table.tableId();
+      ChangeSet changeSet =
+          ChangeSet.of(
+              warehouse.createWrite(table, 1),
+              warehouse.createWrite(new TableTarget(table.name(), tableId, 1), 2));
+      commits.add(new HeadEditor.KeyedChanges(changeSet, "key"));
+    }
+    HeadEditor editor = warehouse.openEditor();
+    long baseVersion = editor.getVersion();
+
+    List<GroupMember> results =
+        editor.applyAll(
+            commits,
+            Instant.EPOCH,
+            warehouse.createColdReader(),
+            tasks -> tasks.forEach(Runnable::run));
+    SealedPack pack = warehouse.publish(editor.seal());
+
+    for (int index : List.of(0, 2, 3)) {
+      assertThat(results.get(index).getVersion()).isEqualTo(baseVersion + 1 + index);
+      assertThat(listEntries(tables.get(index)))
+          .hasSize(2)
+          .allMatch(entry -> entry.getAddedVersion() == baseVersion + 1 + index);
+    }
+    for (int index : List.of(1, 4)) {
+      assertThatThrownBy(results.get(index)::getVersion).hasMessageContaining("was replaced");
+      assertThat(listEntries(tables.get(index))).isEmpty();
+    }
+    assertThat(pack.getPointer().version()).isEqualTo(baseVersion + 4);
+    assertThat(pack.getChangedDatasets()).containsOnlyKeys("d0", "d2", "d3");
+    NodeReader reader = warehouse.createColdReader();
+    Snapshot emptyVersion =
+        new VersionIndex(reader, Head.read(reader, pack.getPointer()))
+            .findSnapshot(baseVersion + 2)
+            .orElseThrow();
+    assertThat(emptyVersion.getTable(tables.get(0).name()).countFiles()).isEqualTo(2);
+    assertThat(emptyVersion.getTable(tables.get(2).name()).countFiles()).isZero();
   }
 
   @Test

@@ -52,10 +52,28 @@ class NodeCacheTest {
     assertThat(IntStream.range(0, 30_000).filter(this::isCached).count()).isBetween(5000L, 6000L);
   }
 
+  @Test
+  void keepsUnreadSmallNodesWhileIndexLeavesExceedTheCache() {
+    for (int count = 0; count < 2000; count++) {
+      addNode(/* isSuperseded= */ false);
+    }
+    NodeCodec<ByteString> codec = NodeCodec.ofLeaf(bytes -> bytes, bytes -> bytes);
+    ByteString leaf = Node.encode(codec, ByteString.copyFrom(new byte[4000])).toBytes();
+    for (int count = 0; count < 5000; count++) {
+      addNode(leaf, /* isSuperseded= */ false);
+    }
+
+    assertThat(IntStream.range(0, 2000).filter(this::isCached).count()).isEqualTo(2000);
+    assertThat(IntStream.range(2000, 7000).filter(this::isCached).count()).isBetween(200L, 400L);
+  }
+
   private void addNode(boolean isSuperseded) {
     byte[] bytes = new byte[random.nextInt(1, 600)];
     random.nextBytes(bytes);
-    ByteString content = ByteString.copyFrom(bytes);
+    addNode(ByteString.copyFrom(bytes), isSuperseded);
+  }
+
+  private void addNode(ByteString content, boolean isSuperseded) {
     int index = refs.size();
     NodeRef ref =
         NodeRef.create(
