@@ -29,5 +29,5 @@ One field in the member entry. A key that is committed during the upgrade has th
 
 ## Tests
 
-`MixedReleaseReplayTest.recordsThePreviousReleasesFingerprintWhileOneOfItsNodesIsRegistered` failed without the fix.
+`MixedReleaseReplayTest.recordsThePreviousReleasesFingerprintWhileOneOfItsNodesIsRegistered` failed without the fix. Both were deleted with format 3, whose nodes store no implied fingerprint.
 With real processes of both releases, 2 of 16 kinds of retry had another answer than the first request, and now none has.

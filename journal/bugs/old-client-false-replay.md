@@ -32,4 +32,4 @@ An unmarked lookup of a committed `key#N` makes one more call to the sequencer.
 
 ## Tests
 
-`RunKeyTest.makesUnmarkedClientSendItsRowsUnlessItComparesThem` and `refusesIntentOfUnmarkedClientUnlessTheCommitHasADigest` failed without the fix. The reproduction holds.
+`RunKeyTest.makesUnmarkedClientSendItsRowsUnlessItComparesThem` and `refusesIntentOfUnmarkedClientUnlessTheCommitHasADigest` failed without the fix. The reproduction holds. [A refusal](old-client-replays-newer-commit.md) has since replaced this fix and its tests.

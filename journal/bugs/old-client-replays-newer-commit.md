@@ -2,9 +2,8 @@
 
 - Ids: N2
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of the clients
-- Known issue: A 0.1.0 Java or Python client that runs a transaction under a key that a newer client has committed reports a replay, even if its rows differ and are not written.
 
 ## Symptom
 
@@ -12,22 +11,24 @@ A newer client committed a key. A 0.1.0 client then ran that key with other rows
 
 ## Cause
 
-A 0.1.0 client returns as soon as its lookup has a version. The clients of the next release send the same lookup, and need that version. `UncheckedReplays` tells them apart only by the client that committed the key.
+A 0.1.0 client returns as soon as its lookup has a version. The clients of the next release send the same lookup, and need that version. The node told them apart only by the client that committed the key.
 
 ## Fix
 
-No node can fix it while the previous release's clients work. Captured on a socket, their lookups and those of 0.1.0 are equal byte for byte, in Java and in Python. So both get the same response, and a committed state with a version makes 0.1.0 return. Without the version, the previous Python client reruns its function on the latest version, and the previous Java client fails. With another state, `find_outcome` would be wrong. An honest retry of those clients would then be told that its key committed other changes, which is more common than this bug, and invites a duplicate under a new key.
+Clients now declare a protocol version. `OutdatedClients` refuses a lookup of a committed `key#N` that declares none and has the headers of a 0.1.0 client.
+The error names the committed version. A 0.1.0 client that gets `IDEMPOTENCY_KEY_REUSED` from its commit repeats the lookup, so commits need no special case any more.
 
-Once they are no longer supported, withhold the version from every lookup without a `User-Agent` of a current client. `RunKeyTest.makesUnmarkedClientSendItsRowsUnlessItComparesThem` asserts their lookup, and must change then.
+The lookups of `989b95bc` are equal to those of 0.1.0 byte for byte, so its clients get that error too, also for an honest retry. Those of `1439f83f` have their own `User-Agent`.
 
 ## Failed attempts
 
-None.
+None was built. Requiring the header would break curl and the clients of `1439f83f`, so a check of the other headers remains.
+A proxy that adds or replaces `User-Agent` defeats it, which is why the upgrade steps also require new clients.
 
 ## Cost
 
-Not measured.
+Not measured. The check no longer reads the outcome a second time.
 
 ## Tests
 
-`RunKeyTest.withholdsVersionOfNewerClientsCommitFromUnmarkedClient` is expected to fail.
+`RunKeyTest.refusesLookupOfCommittedRunOnlyToOutdatedClients`, which replaces the expected failure. `bin/test-upgrade --all` runs the released clients.

@@ -13,6 +13,7 @@ from typing import Any
 from lockstep.errors import ConflictError, LockstepError
 from lockstep.nodes import Node, ReplicaDirectory
 
+_PROTOCOL_VERSION = "1"
 _INITIAL_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 2.0
 # 502 and 504 come from a load balancer in front of the nodes.
@@ -105,7 +106,8 @@ class Transport:
         """
         all_headers = {
             "Authorization": f"Bearer {self._token}",
-            "User-Agent": "lockstep-python",  # Nodes take a request without it for release 0.1.0.
+            "User-Agent": "lockstep-python",
+            "Lockstep-Protocol": _PROTOCOL_VERSION,
             "Content-Type": "application/json",
             "Content-Length": str(sum(map(len, body_chunks))),
             **(headers or {}),

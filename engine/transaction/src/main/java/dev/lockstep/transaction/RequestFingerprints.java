@@ -15,7 +15,9 @@ public final class RequestFingerprints {
   /** The top 16 bits of a fingerprint that covers only writes. */
   private static final long WRITES_TAG = 0x7752;
 
-  /** Replaces {@link #WRITES_TAG} if the client did not ask for a comparison of its writes. */
+  /**
+   * Replaces {@link #WRITES_TAG} in the outcomes that earlier releases stored for a 0.1.0 client.
+   */
   private static final long IMPLIED_WRITES_TAG = 0x7753;
 
   private static final int TAG_SHIFT = 48;
@@ -34,18 +36,13 @@ public final class RequestFingerprints {
     return new RequestFingerprints().putFields("digest", contentDigest).finishWrites();
   }
 
-  /** Marks a fingerprint of writes as that of a client which takes a lookup for a replay. */
+  /** Returns {@code writes} with {@link #IMPLIED_WRITES_TAG}, to compare it with a stored one. */
   public static Fingerprint markImplied(Fingerprint writes) {
     return new Fingerprint(writes.value() | (IMPLIED_WRITES_TAG << TAG_SHIFT));
   }
 
-  /** Returns whether the client asked to compare its writes, as those after release 0.1.0 do. */
-  public static boolean hasExplicitComparison(Fingerprint fingerprint) {
-    return fingerprint.value() >>> TAG_SHIFT == WRITES_TAG;
-  }
-
   static boolean coversOnlyWrites(Fingerprint fingerprint) {
-    return hasExplicitComparison(fingerprint)
+    return fingerprint.value() >>> TAG_SHIFT == WRITES_TAG
         || fingerprint.value() >>> TAG_SHIFT == IMPLIED_WRITES_TAG;
   }
 

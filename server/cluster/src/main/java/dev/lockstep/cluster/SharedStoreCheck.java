@@ -35,8 +35,6 @@ public final class SharedStoreCheck {
   /** What a peer could tell about this node's store. */
   public enum Result {
     SAME_STORE,
-    /** In a rolling upgrade, the sequencer can be of a release that lacks the method. */
-    EARLIER_RELEASE,
     UNKNOWN
   }
 
@@ -134,7 +132,7 @@ public final class SharedStoreCheck {
       if (!e.isRejected()) {
         throw e;
       }
-      return e.isRejectedByEarlierRelease() ? Result.EARLIER_RELEASE : Result.UNKNOWN;
+      return Result.UNKNOWN;
     }
   }
 

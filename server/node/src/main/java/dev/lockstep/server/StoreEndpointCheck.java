@@ -92,9 +92,6 @@ final class StoreEndpointCheck {
     if (isProbeFound(own, probed)) {
       return true;
     }
-    if (result == Result.EARLIER_RELEASE) {
-      return false;
-    }
     throw new LockstepException(
         ErrorCode.UNAVAILABLE,
         "the store endpoints %s are new, and neither a sequencer nor the recorded endpoints %s confirm that they are not those of a copy; %s"

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.common.ErrorCode;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.List;
 import java.util.Scanner;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The keys of transaction functions replay only the writes that they committed. */
 class RunKeyTest extends SingleNodeTest {
@@ -31,63 +33,59 @@ class RunKeyTest extends SingleNodeTest {
         .expectError(ErrorCode.IDEMPOTENCY_KEY_REUSED);
   }
 
-  @Test
-  void failsUnmarkedRunOnlyIfItsRowsDiffer() throws IOException {
+  /** A 0.1.0 client returns a version from its lookup as a replay, without sending any rows. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\"compare\": \"operations\",", "\"content_digest\": \"a\","})
+  void refusesLookupOfCommittedRunOnlyToOutdatedClients(String comparison) throws IOException {
     long base = client.append(events, "[{\"id\": 0}]").expectVersion();
+    long version = client.commit(key, formatRun(base, comparison, 1)).expectVersion();
+    String pythonHeaders = "Content-Type: application/json\r\n";
 
-    assertThat(commitWithoutUserAgent(formatRun(base, "", 1))).endsWith("200");
-    assertThat(commitWithoutUserAgent(formatRun(base + 1, "", 1))).endsWith("200");
-    assertThat(commitWithoutUserAgent(formatRun(base, "", 2))).endsWith("400");
-    assertThat(client.query("SELECT id FROM %s ORDER BY 1".formatted(events)).expectRows())
-        .isEqualTo("[[0],[1]]");
-  }
-
-  @Test
-  void makesUnmarkedClientSendItsRowsUnlessItComparesThem() throws IOException {
-    long base = client.append(events, "[{\"id\": 0}]").expectVersion();
-    String compare = "\"compare\": \"operations\",";
-    assertThat(commitWithoutUserAgent(formatRun(base, "", 1))).endsWith("200");
-    long version = client.commit(key, formatRun(base, compare, 1)).expectVersion();
-    client.commit(dataset + "#1", formatRun(version, compare, 2)).expectOk();
-
-    assertThat(lookUpWithoutUserAgent(0)).contains("\"committed\"").doesNotContain("\"version\"");
-    assertThat(lookUpWithoutUserAgent(1)).contains("\"committed\"", "\"version\"");
-    assertThat(client.get("/v1/commits/" + dataset + "%230").expectVersion()).isEqualTo(version);
-  }
-
-  @Test
-  void refusesIntentOfUnmarkedClientUnlessTheCommitHasADigest() {
-    long base = client.append(events, "[{\"id\": 0}]").expectVersion();
-    client.commit(key, formatRun(base, "", 1)).expectOk();
-    String digestKey = dataset + "#1";
-    long version =
-        client.commit(digestKey, formatRun(base, "\"content_digest\": \"a\",", 2)).expectVersion();
-
+    assertThat(lookUpRun(pythonHeaders))
+        .contains("INVALID_REQUEST", "upgrade the client", "as version " + version);
     client
         .send("POST", "/v1/intents", "{}", "Idempotency-Key", key)
-        .expectError(ErrorCode.IDEMPOTENCY_KEY_REUSED, "upgrade");
+        .expectError(ErrorCode.INVALID_REQUEST, "upgrade the client");
+
+    for (String headers :
+        List.of(
+            "",
+            pythonHeaders + "User-Agent: lockstep-python\r\n",
+            pythonHeaders + "Lockstep-Protocol: 1\r\n")) {
+      assertThat(lookUpRun(headers)).contains("\"version\":" + version);
+    }
+    assertThat(openAttempt(client).expectVersion()).isEqualTo(version);
     assertThat(
-            client.send("POST", "/v1/intents", "{}", "Idempotency-Key", digestKey).expectVersion())
+            client
+                .send("POST", "/v1/intents", "{}", "Idempotency-Key", key, "Lockstep-Protocol", "1")
+                .expectVersion())
         .isEqualTo(version);
   }
 
-  /** A 0.1.0 client returns a version from its lookup as a replay, without sending any rows. */
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/old-client-replays-newer-commit.md",
-      withExceptions = AssertionError.class)
-  void withholdsVersionOfNewerClientsCommitFromUnmarkedClient() throws IOException {
-    long base = client.append(events, "[{\"id\": 0}]").expectVersion();
-    client.commit(key, formatRun(base, "\"compare\": \"operations\",", 1)).expectOk();
+  @ParameterizedTest
+  @ValueSource(strings = {"1000", "0", "one"})
+  void refusesUnsupportedProtocolVersion(String protocolVersion) {
+    String body = TestClient.formatAppend(events, "[{\"id\": 1}]");
 
-    assertThat(lookUpWithoutUserAgent(0)).doesNotContain("\"version\"");
+    client
+        .send(
+            "POST",
+            "/v1/commits",
+            body,
+            "Idempotency-Key",
+            key,
+            "Lockstep-Protocol",
+            protocolVersion)
+        .expectError(ErrorCode.INVALID_REQUEST, "Lockstep-Protocol=" + protocolVersion);
+
+    assertThat(client.query("SELECT id FROM " + events).expectRows()).isEqualTo("[]");
   }
 
-  private String lookUpWithoutUserAgent(int runIndex) throws IOException {
+  private String lookUpRun(String headers) throws IOException {
     try (Socket socket = new Socket(client.url().getHost(), client.url().getPort())) {
       String request =
-          "GET /v1/commits/%s%%23%d HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\n\r\n"
-              .formatted(dataset, runIndex, client.token());
+          "GET /v1/commits/%s%%230 HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\n%s\r\n"
+              .formatted(dataset, client.token(), headers);
       socket.getOutputStream().write(request.getBytes(UTF_8));
       return new Scanner(socket.getInputStream(), UTF_8).useDelimiter("}").next();
     }
@@ -116,13 +114,6 @@ class RunKeyTest extends SingleNodeTest {
     String request = "{\"name\": \"job\", \"write\": [\"%s\"]}".formatted(writableDataset);
     return client.withToken(
         client.send("POST", "/v1/tokens", request).expectOk().path("token").asText());
-  }
-
-  private String commitWithoutUserAgent(String body) throws IOException {
-    try (Socket socket =
-        RawHttpTest.sendCommit(client, key, "Content-Length: " + body.length(), body)) {
-      return RawHttpTest.readStatus(socket);
-    }
   }
 
   private String formatRun(long baseVersion, String extraField, int rowId) {

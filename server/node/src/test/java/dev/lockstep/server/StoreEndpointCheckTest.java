@@ -113,7 +113,7 @@ class StoreEndpointCheckTest {
   }
 
   @Test
-  void acceptsRejectionOnlyFromSequencerOfEarlierRelease() {
+  void waitsWhileTheSequencerRejectsTheCheck() {
     startSequencer().close();
     String address = Membership.readCoordinatorAddress(catalog).orElseThrow();
     int port = URI.create("rpc://" + address).getPort();
@@ -122,11 +122,6 @@ class StoreEndpointCheckTest {
     try (var _ = startServer(port, getSecurity().withCatalogId(catalogId))) {
       assertWaits(store, SECOND);
     }
-    try (var _ = startServer(port, getSecurity())) {
-      checkEndpoints(store, SECOND);
-    }
-
-    assertThat(readEndpoints()).containsExactly(SECOND, FIRST);
   }
 
   private void assertWaits(ObjectStore nodeStore, URI... endpoints) {

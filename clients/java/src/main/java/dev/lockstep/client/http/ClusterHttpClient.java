@@ -16,6 +16,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.common.PemFiles;
+import dev.lockstep.common.ProtocolVersion;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -123,6 +124,7 @@ public final class ClusterHttpClient implements AutoCloseable {
       BodyHandler<InputStream> handler,
       RetryPolicy policy) {
     request.header("Authorization", "Bearer " + token);
+    request.setHeader(ProtocolVersion.HEADER, Integer.toString(ProtocolVersion.CURRENT));
     Call call = new Call(request, path, ReplicaDirectory.guessDataset(querySql), handler, policy);
     HttpResponse<InputStream> response = call.tryReplica();
     return response != null ? response : call.sendWithRetries();

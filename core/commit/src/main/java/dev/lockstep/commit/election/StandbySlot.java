@@ -45,11 +45,9 @@ final class StandbySlot {
     return heldEntry != null;
   }
 
-  /** Omits nodes of release 0.1.0, which store no address and do not vote. */
   List<NodeIdentity> listHolders() {
     return catalog.listEntriesStale(DIRECTORY).stream()
         .map(entry -> entry.value().toStringUtf8())
-        .filter(value -> value.indexOf(SEPARATOR) >= 0)
         .map(StandbySlot::parseHolder)
         .toList();
   }

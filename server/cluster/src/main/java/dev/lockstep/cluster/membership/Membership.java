@@ -1,7 +1,6 @@
 package dev.lockstep.cluster.membership;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.AtomicLongMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -36,7 +35,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,7 +73,6 @@ public final class Membership implements AutoCloseable {
   private final MonotonicClock clock;
   private final LoadEstimator loads;
   private final LinkKeeper links;
-  private final Supplier<Boolean> impliedFingerprintSupport;
   private final AtomicLongMap<String> unreportedMicros = AtomicLongMap.create();
   private final AtomicLongMap<String> unreportedRefusals = AtomicLongMap.create();
   private final Set<DatasetJoin> unreportedJoins = ConcurrentHashMap.newKeySet();
@@ -107,12 +104,6 @@ public final class Membership implements AutoCloseable {
     this.clock = clock;
     this.loads = new LoadEstimator(clock);
     this.links = new LinkKeeper(rpcClient::keepConnected);
-    this.impliedFingerprintSupport =
-        Suppliers.memoizeWithExpiration(
-            () ->
-                ViewPublisher.listMembers(catalog).stream()
-                    .allMatch(MemberMessage::getSupportsImpliedFingerprints),
-            REGISTRATION_CHECK_INTERVAL);
     this.lastReportNanos = clock.getNanos();
     this.lastViewCheckNanos = clock.getNanos();
     this.lastRegistrationCheckNanos = clock.getNanos();
@@ -175,11 +166,6 @@ public final class Membership implements AutoCloseable {
       LOG.debug("the registered node with name={} does not answer", member.name(), e);
       return false;
     }
-  }
-
-  /** Returns whether every node that was recently registered replays implied fingerprints. */
-  public boolean supportsImpliedFingerprints() {
-    return impliedFingerprintSupport.get();
   }
 
   /** Throws {@code INVALID_REQUEST} if a registered node lacks one of {@code features}. */
@@ -339,7 +325,6 @@ public final class Membership implements AutoCloseable {
         self.toMessage(isStandby).toBuilder()
             .setFormatVersion(FormatVersion.CURRENT)
             .setSupportedFeatures(FeatureSet.SUPPORTED.bits())
-            .setSupportsImpliedFingerprints(true)
             .build()
             .toByteString();
     Optional<Entry> entry = catalog.read(path);

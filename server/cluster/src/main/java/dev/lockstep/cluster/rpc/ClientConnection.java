@@ -19,7 +19,6 @@ final class ClientConnection extends FrameHandler {
   private final IntObjectMap<ClientCall> callsById = new IntObjectHashMap<>();
   private int lastCallId;
   private boolean isAuthenticated;
-  private boolean isEarlierRelease;
   private boolean isDraining;
   private volatile boolean isClosed;
 
@@ -132,7 +131,6 @@ final class ClientConnection extends FrameHandler {
       return;
     }
     isAuthenticated = true;
-    isEarlierRelease = peerCatalogId.isEmpty();
     List.copyOf(callsById.values()).forEach(this::sendRequest);
   }
 
@@ -149,10 +147,7 @@ final class ClientConnection extends FrameHandler {
       }
       case REJECTION -> {
         call.isRequestSent = false;
-        failCall(
-            call,
-            "it is starting or stopping",
-            isEarlierRelease ? Cause.REJECTED_BY_EARLIER_RELEASE : Cause.REJECTED);
+        failCall(call, "it is starting or stopping", Cause.REJECTED);
       }
       default -> failCall(call, "the call failed there; see its log");
     }

@@ -8,8 +8,7 @@ public final class PeerUnavailableException extends LockstepException {
   enum Cause {
     NO_RESPONSE,
     SECRET_REFUSED,
-    REJECTED,
-    REJECTED_BY_EARLIER_RELEASE
+    REJECTED
   }
 
   private final Cause failureCause;
@@ -25,11 +24,6 @@ public final class PeerUnavailableException extends LockstepException {
 
   /** Returns whether the peer is stopping, or has not registered the method. */
   public boolean isRejected() {
-    return failureCause == Cause.REJECTED || isRejectedByEarlierRelease();
-  }
-
-  /** Like {@link #isRejected}, for a peer whose handshake has no catalog id. */
-  public boolean isRejectedByEarlierRelease() {
-    return failureCause == Cause.REJECTED_BY_EARLIER_RELEASE;
+    return failureCause == Cause.REJECTED;
   }
 }

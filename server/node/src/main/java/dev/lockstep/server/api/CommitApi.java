@@ -53,9 +53,6 @@ final class CommitApi {
     // Before the body is read, so that a reader cannot fill the disk with uploads.
     principal.grants().checkWriteAny();
     String key = OutcomeJson.getKey(exchange);
-    // The Python client of 0.1.0 sends neither this header nor the field "compare".
-    boolean isUnmarkedRun =
-        RunKeys.isRunKey(key) && exchange.findHeader(HeaderNames.USER_AGENT).isEmpty();
     Cancellation cancellation = new Cancellation();
     CommitResult result;
     try (var _ = services.scheduler().admitCommit(cancellation);
@@ -65,9 +62,6 @@ final class CommitApi {
                 services.admission().getMemoryBudget(),
                 exchange.getMemory())) {
       CommitFields fields = readRequest(exchange, parts);
-      isUnmarkedRun = isUnmarkedRun && fields.enableOperationComparison();
-      // A node of the previous release would take a marked fingerprint for another request's.
-      boolean marksImplied = isUnmarkedRun && services.membership().supportsImpliedFingerprints();
       CommitRequest request =
           fields
               .toRequest(key, principal, parts, services.snapshots())
@@ -78,8 +72,7 @@ final class CommitApi {
           () -> {
             CommitRequest compared =
                 loads.runLoad(
-                    cancellation::checkActive,
-                    () -> fields.addWritesFingerprint(request, marksImplied));
+                    cancellation::checkActive, () -> fields.addWritesFingerprint(request));
             return services.transactions().commit(compared, connection, cancellation);
           };
       List<String> statements = listStatements(request);
@@ -102,11 +95,8 @@ final class CommitApi {
                     commit);
       }
     } catch (KeyReusedException e) {
-      // That client reports success after IDEMPOTENCY_KEY_REUSED.
       throw new ApiException(
-          isUnmarkedRun && e.getOutcome() instanceof Outcome.Committed
-              ? new LockstepException(ErrorCode.INVALID_REQUEST, e.getMessage(), e)
-              : e,
+          e,
           Json.createObject().set("outcome", OutcomeJson.formatOutcome(e.getOutcome(), principal)));
     }
     exchange.sendJson(
@@ -149,11 +139,7 @@ final class CommitApi {
       services
           .transactions()
           .checkReplayRights(key, version, exchange.getPrincipal().getDatasetRights());
-      if (UncheckedReplays.isPythonLookup(exchange, services.commits().getCommitter(), key)) {
-        // Without the version, that client sends its commit, which is then compared.
-        exchange.sendJson(OutcomeJson.formatState("committed"));
-        return;
-      }
+      OutdatedClients.checkOutcomeLookup(exchange, key, version);
     }
     exchange.sendJson(
         switch (state) {

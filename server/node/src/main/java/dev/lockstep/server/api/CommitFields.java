@@ -21,7 +21,6 @@ final class CommitFields {
   private @Nullable String attempt;
   private @Nullable String contentDigest;
   private boolean comparesOnlyOperations;
-  private boolean isComparisonImplied;
   private boolean isPending;
   private List<OperationFields> operations = List.of();
   private List<DeclaredRead> reads = List.of();
@@ -41,16 +40,6 @@ final class CommitFields {
     return fields;
   }
 
-  /** Implies {@code "compare"} for a numeric base, and returns whether that changed the request. */
-  boolean enableOperationComparison() {
-    isComparisonImplied =
-        !comparesOnlyOperations
-            && contentDigest == null
-            && attempt == null
-            && base instanceof BaseVersion.Numbered;
-    return isComparisonImplied;
-  }
-
   CommitRequest toRequest(
       String key, Principal principal, UploadedParts parts, SnapshotSource snapshots) {
     List<Operation> boundOperations =
@@ -66,16 +55,11 @@ final class CommitFields {
   }
 
   /** Applies {@code "compare"} or {@code content_digest}. The former reads all uploaded rows. */
-  CommitRequest addWritesFingerprint(CommitRequest request, boolean marksImplied) {
+  CommitRequest addWritesFingerprint(CommitRequest request) {
     if (contentDigest != null) {
       return request.withWritesFingerprint(RequestFingerprints.computeForDigest(contentDigest));
     }
-    if (isComparisonImplied && marksImplied) {
-      return request.withWritesFingerprint(
-          RequestFingerprints.markImplied(
-              RequestFingerprints.computeForWrites(request.operations())));
-    }
-    return comparesOnlyOperations || isComparisonImplied
+    return comparesOnlyOperations
         ? request.withWritesFingerprint(RequestFingerprints.computeForWrites(request.operations()))
         : request;
   }

@@ -7,8 +7,6 @@ import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.OpenResult;
 import dev.lockstep.commit.outcome.Outcome;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.server.Backends;
 import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.http.Route;
@@ -60,12 +58,7 @@ final class IntentApi {
     OpenResult result = commits.getCommitter().openClientAttempt(key);
     if (result instanceof OpenResult.Finished(Outcome.Committed(long version))) {
       transactions.checkReplayRights(key, version, exchange.getPrincipal().getDatasetRights());
-      if (UncheckedReplays.isJavaLookup(exchange, commits.getCommitter(), key)) {
-        throw new LockstepException(
-            ErrorCode.IDEMPOTENCY_KEY_REUSED,
-            "idempotency key '%s' was committed as version %d without a content_digest, so its rows cannot be compared; upgrade a client of release 0.1.0"
-                .formatted(key, version));
-      }
+      OutdatedClients.checkIntentLookup(exchange, key, version);
     }
     exchange.sendJson(
         switch (result) {

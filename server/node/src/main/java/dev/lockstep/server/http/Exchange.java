@@ -10,6 +10,7 @@ import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
+import dev.lockstep.common.ProtocolVersion;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.auth.TokenStore;
@@ -38,12 +39,14 @@ import org.jspecify.annotations.Nullable;
 /** One request and its response, as a handler sees them. Not thread-safe. */
 public final class Exchange {
   static final String JSON_MEDIA_TYPE = "application/json";
+  private static final HeaderName PROTOCOL_HEADER = HeaderNames.create(ProtocolVersion.HEADER);
 
   private static final int MIN_DIRECT_CHUNK_BYTES = 64 << 10;
   private static final int MAX_WRITE_BYTES = 256 << 10;
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
 
   private final ServerRequest request;
+  private final int protocolVersion;
   private final RequestBody requestBody;
   private final ServerResponse response;
   private final Map<String, String> pathParameters;
@@ -62,6 +65,12 @@ public final class Exchange {
       MemoryBudget.Lease memory) {
 
     this.request = request;
+    this.protocolVersion =
+        request
+            .headers()
+            .value(PROTOCOL_HEADER)
+            .map(ProtocolVersion::parseHeader)
+            .orElse(ProtocolVersion.UNDECLARED);
     this.requestBody = requestBody;
     this.response = response;
     this.pathParameters = pathParameters;
@@ -98,6 +107,10 @@ public final class Exchange {
               }
               return value;
             });
+  }
+
+  public int getProtocolVersion() {
+    return protocolVersion;
   }
 
   public Optional<String> findHeader(HeaderName name) {

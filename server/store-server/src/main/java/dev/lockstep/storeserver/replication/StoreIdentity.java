@@ -55,11 +55,7 @@ final class StoreIdentity {
     return commonId;
   }
 
-  /**
-   * Stores the id of the peers that this replica has copied.
-   *
-   * @param responses one of each peer, in the order of the shard's replicas
-   */
+  /** Stores the id of the peers that this replica has copied. */
   void adoptId(List<ReplicaResponse> responses) throws IOException {
     String commonId = findCommonId(responses);
     if (commonId.isEmpty() && isFirstReplica) {
@@ -68,8 +64,7 @@ final class StoreIdentity {
     if (!commonId.isEmpty()) {
       disk.putStoreId(shardIndex, commonId);
       storeId = commonId;
-    } else if (responses.getFirst().hasStoreId()) {
-      // In a rolling upgrade the field is absent, and waiting would keep this replica out.
+    } else {
       throw new IOException("the first replica has not generated the store id yet");
     }
   }
