@@ -63,8 +63,13 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Lists all objects under {@code prefix}, fetching pages as the stream is consumed. */
   default Stream<ObjectSummary> streamObjects(String prefix) {
+    return streamObjects(prefix, null);
+  }
+
+  /** Like {@link #streamObjects(String)}, for the keys that sort after {@code startAfter}. */
+  default Stream<ObjectSummary> streamObjects(String prefix, @Nullable String startAfter) {
     return Stream.iterate(
-            listObjects(prefix, null),
+            listObjects(prefix, startAfter),
             page -> !page.objects().isEmpty(),
             page ->
                 page.truncated()

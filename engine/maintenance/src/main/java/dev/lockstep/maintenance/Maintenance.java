@@ -154,8 +154,9 @@ public final class Maintenance implements AutoCloseable {
   }
 
   /** Checks every object that a retained version references. */
-  public VerificationReport verify(Consumer<VerificationReport> progressListener) {
-    return new Verifier(context, progressListener).verify();
+  public VerificationReport verify(
+      Consumer<VerificationReport> progressListener, Runnable... extraChecks) {
+    return new Verifier(context, progressListener).verify(extraChecks);
   }
 
   /** Stops the loops. Work in progress either commits or is discarded like any dead writer's. */

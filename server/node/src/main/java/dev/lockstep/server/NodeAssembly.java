@@ -36,6 +36,7 @@ import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.sequencer.SequencerHooks;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.pack.NodeCache;
@@ -45,6 +46,7 @@ import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.engine.DuckDbQueryEngine;
+import dev.lockstep.server.auth.AccessLog;
 import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.metrics.ComponentMetrics;
 import dev.lockstep.server.metrics.NodeMetrics;
@@ -198,10 +200,8 @@ final class NodeAssembly {
         new Admission(engine.getMemoryBudget(), shutdown.add(CarrierMonitor.start()));
 
     TokenStore tokens =
-        shutdown.add(
-            new TokenStore(
-                catalog, config.adminToken(), InstantSource.system(), CLOCK, new SecureRandom()));
-
+        new TokenStore(
+            openAccessLog(), config.adminToken(), InstantSource.system(), new SecureRandom());
     StatementRegistry statements =
         shutdown.add(new StatementRegistry(config.name(), tokens, slowQueryLog));
     ComponentMetrics.registerEngine(metrics, engine);
@@ -254,6 +254,24 @@ final class NodeAssembly {
     metrics.addGauge("queued_requests", "Requests that wait for a core", scheduler::getWaiterCount);
     metrics.addCounter("refused_requests", "Requests that got no core", scheduler::getRefusalCount);
     return queries;
+  }
+
+  private AccessLog openAccessLog() {
+    AccessLog log =
+        shutdown.add(
+            new AccessLog(
+                backends.catalog(), store, new RecordedStoreIdentity(backends, storeCheck), CLOCK));
+    if (config.duties().contains(Duty.SEQUENCER)) {
+      StartupChecks.repeatWhileRetryable(log::loadState);
+      return log;
+    }
+    try {
+      log.loadState();
+    } catch (LockstepException e) {
+      // The log of a new warehouse needs a sequencer, which may start after this node.
+      LOG.info("the first request with an issued token loads the tokens: {}", e.getMessage());
+    }
+    return log;
   }
 
   private RecentPacks createRecentPacks() {

@@ -27,7 +27,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Nodes in this process, with real sockets, over an in-memory catalog and object store. */
-final class TestCluster implements AutoCloseable {
+public final class TestCluster implements AutoCloseable {
   static final String ADMIN_TOKEN = "admin-token-for-tests";
 
   static final String CLUSTER_SECRET = "cluster-secret-for-tests";
@@ -94,7 +94,7 @@ final class TestCluster implements AutoCloseable {
         tuning);
   }
 
-  static void waitUntil(BooleanSupplier condition) {
+  public static void waitUntil(BooleanSupplier condition) {
     long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(WAIT_TIMEOUT);

@@ -87,7 +87,7 @@ public final class Verifier {
    * Holds only the latest version, which stands for all later ones. Holding the older ones too
    * would let frequent runs keep them from ever expiring.
    */
-  public VerificationReport verify() {
+  public VerificationReport verify(Runnable... extraChecks) {
     VersionSet retained = context.retention().readRetainedVersions();
     RootPointer pointer = context.heads().readFromCatalog();
     try (var _ = context.snapshots().openConfirmed(pointer)) {
@@ -95,6 +95,7 @@ public final class Verifier {
       checkReference(latest, () -> Warehouse.verifyMarker(context.catalog(), context.store()));
       checkReference(latest, context.retention()::verifyBackup);
       checkReference(latest, context.retention()::verifyRetainedBackup);
+      List.of(extraChecks).forEach(check -> checkReference(latest, check));
       verifyVersions(pointer, retained);
       if (!context.retention().readRetainedVersions().contains(pointer.version())) {
         throw new LockstepException(

@@ -10,10 +10,11 @@ import picocli.CommandLine.Parameters;
 /** Manages tokens. */
 @Command(
     name = "token",
-    description = "Create, list and revoke access tokens. Needs the admin right.",
+    description = "Create, list, enable and revoke access tokens. Needs the admin right.",
     subcommands = {
       TokenCommand.Create.class,
       TokenCommand.ListAll.class,
+      TokenCommand.Enable.class,
       TokenCommand.Revoke.class
     })
 public final class TokenCommand {
@@ -50,6 +51,21 @@ public final class TokenCommand {
     @Override
     void runCommand(ApiClient client) {
       printObjects(client.get(PATH).path("tokens"));
+    }
+  }
+
+  @Command(name = "enable", description = "Enable a token that was restored from a backup.")
+  static final class Enable extends ClientCommand {
+    @Parameters(paramLabel = "ID", description = "The id that 'token list' shows.")
+    private String id = "";
+
+    @Override
+    void runCommand(ApiClient client) {
+      client.sendOnce(
+          "POST",
+          PATH + "/" + ApiClient.encodeSegment(id) + "/enable",
+          /* body= */ null,
+          "token list");
     }
   }
 

@@ -29,7 +29,7 @@ import picocli.CommandLine.Spec;
     name = "restore",
     description =
         "Rebuild a lost catalog from the object store, with every acknowledged commit. Nodes must"
-            + " be stopped and the catalog empty. Issued tokens are not restored.")
+            + " be stopped and the catalog empty.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class CatalogRestoreCommand implements Callable<Integer> {
   @Spec private CommandSpec command;

@@ -18,7 +18,8 @@ public final class HttpApi {
             new RetentionApi(services).getRoutes(),
             new HistoryApi(services).getRoutes(),
             new UsageApi(services).getRoutes(),
-            new MaintenanceApi(services.maintenance(), services.engine()).getRoutes(),
+            new MaintenanceApi(services.maintenance(), services.engine(), services.tokens())
+                .getRoutes(),
             new TokenApi(services.tokens()).getRoutes(),
             new OperationsApi(services).getRoutes())
         .flatMap(List::stream)

@@ -7,6 +7,7 @@ import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.maintenance.Maintenance;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryEngine;
+import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.http.ApiException;
 import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.http.Route;
@@ -33,8 +34,10 @@ final class MaintenanceApi {
   private final Maintenance maintenance;
 
   private final QueryEngine engine;
+  private final TokenStore tokens;
 
-  MaintenanceApi(Maintenance maintenance, QueryEngine engine) {
+  MaintenanceApi(Maintenance maintenance, QueryEngine engine, TokenStore tokens) {
+    this.tokens = tokens;
     this.engine = engine;
     this.maintenance = maintenance;
   }
@@ -53,7 +56,7 @@ final class MaintenanceApi {
   }
 
   private void verify(Exchange exchange) throws IOException {
-    runTask(exchange, progress -> maintenance.verify(progress::accept));
+    runTask(exchange, progress -> maintenance.verify(progress::accept, tokens::verifyObjects));
   }
 
   private void previewCleanup(Exchange exchange) throws IOException {

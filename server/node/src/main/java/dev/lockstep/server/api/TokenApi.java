@@ -24,6 +24,7 @@ final class TokenApi {
     return List.of(
         new Route("GET", "/v1/tokens", this::listTokens),
         new Route("POST", "/v1/tokens", this::createToken),
+        new Route("POST", "/v1/tokens/{id}/enable", this::enableToken),
         new Route("DELETE", "/v1/tokens/{id}", this::revokeToken));
   }
 
@@ -41,6 +42,11 @@ final class TokenApi {
     exchange.sendJson(formatToken(issued.info()).put("token", issued.token()));
   }
 
+  private void enableToken(Exchange exchange) {
+    tokens.enableToken(exchange.getPrincipal(), exchange.getPathParameter("id"));
+    exchange.sendNoContent();
+  }
+
   private void revokeToken(Exchange exchange) {
     tokens.revokeToken(exchange.getPrincipal(), exchange.getPathParameter("id"));
     exchange.sendNoContent();
@@ -53,6 +59,7 @@ final class TokenApi {
         .put("admin", info.grants().admin())
         .putPOJO("read", info.grants().read())
         .putPOJO("write", info.grants().write())
+        .put("disabled", info.disabled())
         .put("created_at", info.createdAt().toString());
   }
 

@@ -5,8 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.lockstep.catalog.Entry;
+import dev.lockstep.server.proto.AccessChange;
 import dev.lockstep.server.proto.TokenMessage;
 import java.time.Instant;
 
@@ -21,33 +20,37 @@ record StoredToken(TokenInfo info, HashCode sha256, ScramVerifier scramVerifier)
     return Hashing.sha256().hashString(token, UTF_8);
   }
 
-  static StoredToken parse(Entry entry) {
-    TokenMessage message;
-    try {
-      message = TokenMessage.parseFrom(entry.value());
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("malformed token entry: path=" + entry.path(), e);
-    }
+  static StoredToken fromMessage(TokenMessage message) {
     return new StoredToken(
         new TokenInfo(
-            entry.getName(),
+            message.getId(),
             message.getName(),
             Grants.fromMessage(message.getGrants()),
-            Instant.ofEpochSecond(message.getCreatedAtEpochSeconds())),
+            Instant.ofEpochSecond(message.getCreatedAtEpochSeconds()),
+            message.getDisabled()),
         HashCode.fromBytes(message.getSha256().toByteArray()),
         new ScramVerifier(message.getScramStoredKey(), message.getScramServerKey()));
   }
 
-  ByteString toBytes() {
-    return TokenMessage.newBuilder()
-        .setName(info.name())
-        .setGrants(info.grants().toMessage())
-        .setCreatedAtEpochSeconds(info.createdAt().getEpochSecond())
-        .setSha256(ByteString.copyFrom(sha256.asBytes()))
-        .setScramStoredKey(scramVerifier.storedKey())
-        .setScramServerKey(scramVerifier.serverKey())
-        .build()
-        .toByteString();
+  StoredToken withDisabled(boolean disabled) {
+    return new StoredToken(
+        new TokenInfo(info.id(), info.name(), info.grants(), info.createdAt(), disabled),
+        sha256,
+        scramVerifier);
+  }
+
+  AccessChange toChange() {
+    TokenMessage.Builder message =
+        TokenMessage.newBuilder()
+            .setId(info.id())
+            .setDisabled(info.disabled())
+            .setName(info.name())
+            .setGrants(info.grants().toMessage())
+            .setCreatedAtEpochSeconds(info.createdAt().getEpochSecond())
+            .setSha256(ByteString.copyFrom(sha256.asBytes()))
+            .setScramStoredKey(scramVerifier.storedKey())
+            .setScramServerKey(scramVerifier.serverKey());
+    return AccessChange.newBuilder().setToken(message).build();
   }
 
   Principal toPrincipal() {

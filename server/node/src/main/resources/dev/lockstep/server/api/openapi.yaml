@@ -449,6 +449,14 @@ paths:
       responses:
         "204": {description: The token is revoked.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tokens/{id}/enable:
+    post:
+      operationId: enableToken
+      summary: Enable a token that was restored from a backup.
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "204": {description: The token is enabled.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/verify:
     post:
       operationId: verify
@@ -763,6 +771,7 @@ components:
         read: {type: array, items: {type: string}, description: "Datasets, or `*`."}
         write: {type: array, items: {type: string}, description: "Datasets, or `*`."}
         created_at: {type: string, format: date-time, readOnly: true}
+        disabled: {type: boolean, readOnly: true, description: True for a token from a backup until it is enabled.}
         token: {type: string, readOnly: true}
     Error:
       type: object

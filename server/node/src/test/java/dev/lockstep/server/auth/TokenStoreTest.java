@@ -1,21 +1,22 @@
 package dev.lockstep.server.auth;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Splitter;
-import com.google.protobuf.ByteString;
 import com.ongres.scram.client.ScramClient;
 import com.ongres.scram.common.exception.ScramException;
 import dev.lockstep.catalog.InMemoryCatalog;
-import dev.lockstep.catalog.Operation;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.server.TestCluster;
+import dev.lockstep.storage.InMemoryObjectStore;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class TokenStoreTest {
@@ -23,13 +24,17 @@ class TokenStoreTest {
   private static final Grants FLEET_READER = new Grants(false, Set.of("Fleet"), Set.of());
 
   private final InMemoryCatalog catalog = new InMemoryCatalog();
-  @AutoClose private final TokenStore store = createStore();
-  @AutoClose private final TokenStore otherNode = createStore();
+  private final InMemoryObjectStore objects = new InMemoryObjectStore();
+  private final TokenStore store = createStore();
+  private final TokenStore otherNode = createStore();
   private final Principal admin = store.authenticate(ADMIN_TOKEN);
 
   private TokenStore createStore() {
     return new TokenStore(
-        catalog, ADMIN_TOKEN, InstantSource.system(), () -> 0, new SecureRandom());
+        new AccessLog(catalog, objects, new FixedStoreIdentity("store"), () -> 0),
+        ADMIN_TOKEN,
+        InstantSource.system(),
+        new SecureRandom());
   }
 
   private static void assertFails(Runnable action, ErrorCode code) {
@@ -46,17 +51,19 @@ class TokenStoreTest {
 
     store.revokeToken(admin, issued.info().id());
 
+    TestCluster.waitUntil(
+        
+        () -> catchThrowable(() -> otherNode.checkNotRevoked(principal)) != null);
     assertFails(() -> otherNode.authenticate(issued.token()), ErrorCode.UNAUTHENTICATED);
     assertFails(() -> otherNode.checkNotRevoked(principal), ErrorCode.UNAUTHENTICATED);
   }
 
   @Test
   void refusesATokenBeyondTheLimitUntilOneIsRevoked() {
-    String id = store.createToken(admin, "first", FLEET_READER).info().id();
-    ByteString value = catalog.listEntries("/tokens").getFirst().value();
     for (int index = 2; index < TokenStore.MAX_TOKENS; index++) {
-      var _ = catalog.transact(new Operation.Create("/tokens/" + index, value));
+      var _ = catalog.transact(AccessLogTest.createCatalogToken("%016x".formatted(index)));
     }
+    String id = store.createToken(admin, "first", FLEET_READER).info().id();
     otherNode.createToken(admin, "last", FLEET_READER);
 
     assertFails(
@@ -78,7 +85,7 @@ class TokenStoreTest {
     TokenStore.IssuedToken issued = store.createToken(admin, "dashboards", FLEET_READER);
     String secret = issued.token().substring(issued.token().lastIndexOf('_') + 1);
 
-    assertThat(catalog.listEntries("/tokens").getFirst().value().toStringUtf8())
+    assertThat(new String(objects.getObject("access/log/0000000000000002"), UTF_8))
         .contains("dashboards")
         .doesNotContain(secret);
     assertThat(issued.toString()).doesNotContain(secret);

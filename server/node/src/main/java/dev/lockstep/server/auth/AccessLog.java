@@ -1,0 +1,305 @@
+package dev.lockstep.server.auth;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.lockstep.catalog.Catalog;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.Futures;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.server.proto.AccessChange;
+import dev.lockstep.server.proto.AccessEntry;
+import dev.lockstep.storage.ObjectStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The durable record of who may access a warehouse, and this node's copy of it. Thread-safe.
+ *
+ * <p>A change takes effect with the conditional PUT of the next numbered object, and is
+ * acknowledged once the {@link AccessPointer} has reached it. The store alone decides, so no state
+ * of the catalog can undo a change. See journal/access-log.md.
+ */
+public final class AccessLog implements AutoCloseable {
+  /** How long a node that is cut off from the catalog keeps using its state. */
+  static final Duration MAX_STATE_AGE = Duration.ofSeconds(30);
+
+  static final int SNAPSHOT_INTERVAL = 128;
+
+  private static final Logger LOG = LoggerFactory.getLogger(AccessLog.class);
+  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
+  private static final int MAX_APPEND_ATTEMPTS = 100;
+
+  /** One caller's part of a batch. A refusal fails only that caller. */
+  private static final class Update {
+    private final Function<AccessState, AccessChange> function;
+    private @Nullable LockstepException refusal;
+
+    Update(Function<AccessState, AccessChange> function) {
+      this.function = function;
+    }
+  }
+
+  private final Catalog catalog;
+  private final AccessObjects objects;
+  private final StoreIdentity storeIdentity;
+  private final MonotonicClock clock;
+  private final AtomicReference<AccessState> state = new AtomicReference<>(AccessState.EMPTY);
+  private final Batcher<Boolean> refreshes = new Batcher<>(_ -> refreshState());
+  private final Batcher<Boolean> notifications = new Batcher<>(_ -> handleNotification());
+  private final Batcher<Update> updates = new Batcher<>(this::writeUpdates);
+  private final AtomicBoolean isRefreshing = new AtomicBoolean();
+  private final Catalog.Subscription subscription;
+
+  /** The state has every change that was acknowledged before this time. */
+  private volatile long confirmedNanos;
+
+  /** The catalog connection that was last compared with the store. Empty until the log is open. */
+  private volatile OptionalLong checkedConnectionId = OptionalLong.empty();
+
+  /** Does no I/O; the first read opens the log. */
+  public AccessLog(
+      Catalog catalog, ObjectStore store, StoreIdentity storeIdentity, MonotonicClock clock) {
+    this.catalog = catalog;
+    this.objects = new AccessObjects(store);
+    this.storeIdentity = storeIdentity;
+    this.clock = clock;
+    this.confirmedNanos = clock.getNanos() - MAX_STATE_AGE.toNanos();
+    this.subscription =
+        catalog.watch(
+            AccessPointer.PATH,
+            () -> {
+              var _ = notifications.submitRequest(true);
+            });
+  }
+
+  /**
+   * Opens the log now. A damaged log is only reported, so that the node still serves the admin
+   * token.
+   */
+  public void loadState() {
+    try {
+      var _ = readLatest();
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.DATA_CORRUPTED) {
+        throw e;
+      }
+      LOG.error("no issued token is accepted: {}", e.getMessage());
+    }
+  }
+
+  /**
+   * Throws {@code DATA_CORRUPTED} if a starting node could not read the log, even after this node
+   * has stored its state as a snapshot.
+   */
+  public void verifyObjects() {
+    AccessState latest = readLatest();
+    try {
+      var _ = objects.readUpTo(objects.readLatest(AccessState.EMPTY), latest.sequence());
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.DATA_CORRUPTED) {
+        throw e;
+      }
+      LOG.warn("storing a snapshot of the access log: {}", e.getMessage());
+      objects.writeSnapshot(latest);
+      var _ = objects.readLatest(AccessState.EMPTY);
+    }
+  }
+
+  @Override
+  public void close() {
+    subscription.close();
+  }
+
+  /** Returns the state in memory. Blocks only if it is older than {@link #MAX_STATE_AGE}. */
+  AccessState getRecentState() {
+    long ageNanos = clock.getNanos() - confirmedNanos;
+    if (ageNanos >= MAX_STATE_AGE.toNanos()) {
+      return readLatest();
+    }
+    if (ageNanos >= REFRESH_INTERVAL.toNanos() && isRefreshing.compareAndSet(false, true)) {
+      var _ = refreshes.submitRequest(true).whenComplete((_, _) -> isRefreshing.set(false));
+    }
+    return getState();
+  }
+
+  /** Returns a state with every change that was acknowledged before this call. */
+  AccessState readLatest() {
+    Futures.await(refreshes.submitRequest(true));
+    return getState();
+  }
+
+  /** Like {@link #readLatest}, and completes the changes whose writers failed after their PUT. */
+  AccessState resolveLatest() {
+    return announceState(advanceState(objects.readLatest(readLatest())));
+  }
+
+  /**
+   * Durably applies the change that {@code function} derives from the latest state. The function
+   * may run several times, and refuses by throwing. After {@code UNAVAILABLE} the change may still
+   * take effect.
+   */
+  void applyChange(Function<AccessState, AccessChange> function) {
+    Update update = new Update(function);
+    Futures.await(updates.submitRequest(update));
+    if (update.refusal != null) {
+      throw update.refusal;
+    }
+  }
+
+  private void refreshState() {
+    long startNanos = clock.getNanos();
+    AccessEntry pointer = AccessPointer.parseEntry(catalog.read(AccessPointer.PATH));
+    // Between two connections, the catalog may have restarted from old disks.
+    OptionalLong connectionId = OptionalLong.of(catalog.getConnectionId());
+    if (!connectionId.equals(checkedConnectionId)) {
+      advanceState(objects.readUpTo(objects.readLatest(getState()), pointer.getSequence()));
+      if (checkedConnectionId.isEmpty()) {
+        appendEntry(current -> listOpeningChanges(current, pointer.getSequence() > 0));
+        CatalogTokens.deleteTokens(catalog);
+      } else if (getState().sequence() > pointer.getSequence()) {
+        announceState(getState());
+      }
+      checkedConnectionId = connectionId;
+      // Notifications are ignored until the log is open.
+      var _ = notifications.submitRequest(true);
+    }
+    followPointer(pointer);
+    confirmedNanos = startNanos;
+  }
+
+  /**
+   * A catalog with a pointer has seen every acknowledged revocation. Without one, a log at a new
+   * address is a backup, which may lack some.
+   */
+  private List<AccessChange> listOpeningChanges(AccessState current, boolean hasPointer) {
+    List<AccessChange> changes = new ArrayList<>();
+    Set<String> addresses = new TreeSet<>(storeIdentity.listAddresses());
+    if (current.sequence() == 0) {
+      changes.addAll(CatalogTokens.readTokens(catalog));
+    } else if (!Collections.disjoint(addresses, current.storeAddresses())) {
+      addresses.addAll(current.storeAddresses());
+    } else if (!hasPointer) {
+      current
+          .tokensById()
+          .values()
+          .forEach(token -> changes.add(token.withDisabled(true).toChange()));
+      LOG.warn(
+          "the store is a copy of {}, so its {} tokens are disabled; `lockstep token enable` enables one",
+          current.storeAddresses(),
+          changes.size());
+    }
+    if (current.sequence() == 0 || !addresses.equals(current.storeAddresses())) {
+      changes.add(AccessState.createAddressChange(addresses));
+    }
+    return changes;
+  }
+
+  /** A failure is left to the next refresh. */
+  private void handleNotification() {
+    if (checkedConnectionId.isPresent()) {
+      followPointer(AccessPointer.parseEntry(catalog.readStale(AccessPointer.PATH)));
+    }
+  }
+
+  private void followPointer(AccessEntry pointer) {
+    AccessState current = getState();
+    if (pointer.getSequence() > current.sequence()) {
+      advanceState(
+          pointer.getChangesCount() == 0
+              ? objects.readUpTo(current, pointer.getSequence())
+              : objects
+                  .readUpTo(current, pointer.getSequence() - 1)
+                  .applyEntries(List.of(pointer)));
+    }
+  }
+
+  private void writeUpdates(List<Update> batch) {
+    var _ = readLatest();
+    appendEntry(current -> evaluateUpdates(batch, current));
+  }
+
+  private static List<AccessChange> evaluateUpdates(List<Update> batch, AccessState base) {
+    List<AccessChange> changes = new ArrayList<>();
+    AccessState current = base;
+    for (Update update : batch) {
+      try {
+        update.refusal = null;
+        AccessChange change = update.function.apply(current);
+        current =
+            current.applyEntries(List.of(AccessEntry.newBuilder().addChanges(change).build()));
+        changes.add(change);
+      } catch (LockstepException e) {
+        update.refusal = e;
+      }
+    }
+    return changes;
+  }
+
+  private void appendEntry(Function<AccessState, List<AccessChange>> function) {
+    for (int attemptCount = 0; attemptCount < MAX_APPEND_ATTEMPTS; attemptCount++) {
+      AccessState base = getState();
+      List<AccessChange> changes = function.apply(base);
+      if (changes.isEmpty()) {
+        // A refusal reveals the state, for example that a token is already revoked.
+        announceState(base);
+        return;
+      }
+      AccessEntry entry =
+          AccessEntry.newBuilder().setSequence(base.sequence() + 1).addAllChanges(changes).build();
+      storeIdentity.checkWritable();
+      if (objects.tryWriteEntry(entry)) {
+        AccessState next = base.applyEntries(List.of(entry));
+        advanceState(next);
+        AccessPointer.advanceTo(catalog, entry);
+        if (next.sequence() % SNAPSHOT_INTERVAL == 0) {
+          tryWriteSnapshot(next);
+        }
+        return;
+      }
+      advanceState(objects.readUpTo(getState(), entry.getSequence()));
+    }
+    throw new LockstepException(
+        ErrorCode.UNAVAILABLE,
+        "other nodes changed the tokens during all MAX_APPEND_ATTEMPTS=%d attempts; retry"
+            .formatted(MAX_APPEND_ATTEMPTS));
+  }
+
+  private void tryWriteSnapshot(AccessState snapshot) {
+    try {
+      objects.writeSnapshot(snapshot);
+    } catch (LockstepException e) {
+      LOG.warn(
+          "skipping the snapshot of access sequence={}: {}", snapshot.sequence(), e.getMessage());
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private AccessState announceState(AccessState stored) {
+    AccessPointer.advanceTo(
+        catalog, AccessEntry.newBuilder().setSequence(stored.sequence()).build());
+    return stored;
+  }
+
+  @CanIgnoreReturnValue
+  private AccessState advanceState(AccessState candidate) {
+    return state.updateAndGet(
+        current -> candidate.sequence() > current.sequence() ? candidate : current);
+  }
+
+  private AccessState getState() {
+    return requireNonNull(state.get());
+  }
+}

@@ -1,0 +1,55 @@
+package dev.lockstep.server.auth;
+
+import com.google.protobuf.ByteString;
+import dev.lockstep.catalog.Catalog;
+import dev.lockstep.catalog.Entry;
+import dev.lockstep.catalog.Operation;
+import dev.lockstep.catalog.TransactionResult;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.Messages;
+import dev.lockstep.server.proto.AccessEntry;
+import java.util.Optional;
+
+/**
+ * The catalog's copy of the last acknowledged entry of the {@link AccessLog}. It lets nodes follow
+ * the log, and confirm their state, without store requests. A large entry has no changes here.
+ */
+final class AccessPointer {
+  static final String PATH = "/access";
+  private static final int MAX_COPIED_BYTES = 16 * 1024;
+  private static final int MAX_ATTEMPTS = 16;
+
+  private AccessPointer() {}
+
+  /** Returns sequence number 0 for a new, upgraded or restored catalog. */
+  static AccessEntry parseEntry(Optional<Entry> pointer) {
+    return pointer
+        .map(entry -> Messages.parse(AccessEntry.parser(), entry.value()))
+        .orElse(AccessEntry.getDefaultInstance());
+  }
+
+  /** Returns once the pointer is at or after the stored {@code entry}. */
+  static void advanceTo(Catalog catalog, AccessEntry entry) {
+    ByteString value =
+        (entry.getSerializedSize() <= MAX_COPIED_BYTES
+                ? entry
+                : entry.toBuilder().clearChanges().build())
+            .toByteString();
+    for (int attemptCount = 0; attemptCount < MAX_ATTEMPTS; attemptCount++) {
+      Optional<Entry> pointer = catalog.read(PATH);
+      if (parseEntry(pointer).getSequence() >= entry.getSequence()) {
+        return;
+      }
+      Operation operation =
+          pointer.isEmpty()
+              ? new Operation.Create(PATH, value)
+              : new Operation.Update(PATH, pointer.get().revision(), value);
+      if (catalog.transact(operation) instanceof TransactionResult.Applied) {
+        return;
+      }
+    }
+    throw new LockstepException(
+        ErrorCode.UNAVAILABLE, "the catalog did not confirm the change; list the tokens");
+  }
+}

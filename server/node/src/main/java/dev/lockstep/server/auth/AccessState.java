@@ -1,0 +1,63 @@
+package dev.lockstep.server.auth;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
+import dev.lockstep.format.Messages;
+import dev.lockstep.server.proto.AccessChange;
+import dev.lockstep.server.proto.AccessEntry;
+import dev.lockstep.server.proto.StoreAddresses;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The result of the entries 1 to {@code sequence} of the {@link AccessLog}.
+ *
+ * @param storeAddresses where the log has been written; anywhere else it may be a backup
+ */
+record AccessState(
+    long sequence,
+    ImmutableMap<String, StoredToken> tokensById,
+    ImmutableSet<String> storeAddresses) {
+  static final AccessState EMPTY = new AccessState(0, ImmutableMap.of(), ImmutableSet.of());
+
+  static AccessChange createAddressChange(Collection<String> addresses) {
+    return AccessChange.newBuilder()
+        .setStoreAddresses(StoreAddresses.newBuilder().addAllAddresses(addresses))
+        .build();
+  }
+
+  /** Applies the {@code entries} that follow this state. The first may be a snapshot. */
+  AccessState applyEntries(List<AccessEntry> entries) {
+    if (entries.isEmpty()) {
+      return this;
+    }
+    Map<String, StoredToken> tokens = new LinkedHashMap<>(tokensById);
+    Collection<String> addresses = storeAddresses;
+    for (AccessEntry entry : entries) {
+      for (AccessChange change : entry.getChangesList()) {
+        switch (change.getKindCase()) {
+          case TOKEN ->
+              tokens.put(change.getToken().getId(), StoredToken.fromMessage(change.getToken()));
+          case REVOKED_TOKEN_ID -> tokens.remove(change.getRevokedTokenId());
+          case STORE_ADDRESSES -> addresses = change.getStoreAddresses().getAddressesList();
+          case KIND_NOT_SET -> throw Messages.createUnknownKindError("access change");
+        }
+      }
+    }
+    return new AccessState(
+        entries.getLast().getSequence(),
+        ImmutableMap.copyOf(tokens),
+        ImmutableSet.copyOf(addresses));
+  }
+
+  /** Returns the entry that turns {@link #EMPTY} into this state. */
+  AccessEntry toSnapshot() {
+    return AccessEntry.newBuilder()
+        .setSequence(sequence)
+        .addChanges(createAddressChange(storeAddresses))
+        .addAllChanges(tokensById.values().stream().map(StoredToken::toChange).toList())
+        .build();
+  }
+}

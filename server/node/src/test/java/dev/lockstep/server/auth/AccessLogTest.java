@@ -1,0 +1,305 @@
+package dev.lockstep.server.auth;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.lockstep.catalog.Catalog;
+import dev.lockstep.catalog.Entry;
+import dev.lockstep.catalog.InMemoryCatalog;
+import dev.lockstep.catalog.Operation;
+import dev.lockstep.catalog.TransactionResult;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.Futures;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.server.proto.AccessEntry;
+import dev.lockstep.server.proto.GrantsMessage;
+import dev.lockstep.server.proto.TokenMessage;
+import dev.lockstep.storage.CountingObjectStore;
+import dev.lockstep.storage.ForwardingObjectStore;
+import dev.lockstep.storage.InMemoryObjectStore;
+import dev.lockstep.storage.RequestType;
+import java.security.SecureRandom;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tokens under failures of the catalog, the store and the nodes. */
+class AccessLogTest {
+  private static final Principal ADMIN = new Principal("admin", Grants.ADMIN);
+  private static final String OLD_ID = "00000000000000aa";
+  private static final String OTHER_OLD_ID = "00000000000000bb";
+
+  private final InMemoryCatalog catalog = new InMemoryCatalog();
+  private final InMemoryObjectStore objects = new InMemoryObjectStore(/* pageSize= */ 50);
+  private final AtomicBoolean losesPutResponse = new AtomicBoolean();
+  private final AtomicBoolean failsGets = new AtomicBoolean();
+  private final AtomicLong nanos = new AtomicLong();
+  private final CountingObjectStore store =
+      new CountingObjectStore(
+          new ForwardingObjectStore(objects) {
+            @Override
+            public void putIfAbsent(String key, byte[] content) {
+              super.putIfAbsent(key, content);
+              failIf(losesPutResponse.getAndSet(false));
+            }
+
+            @Override
+            public byte[] getObject(String key) {
+              failIf(failsGets.get());
+              return super.getObject(key);
+            }
+          });
+
+  @Test
+  void ignoresACatalogFromBeforeTheLastChanges() {
+    TokenStore node = startNode();
+    TokenStore.IssuedToken revoked = createToken(node);
+    TokenStore partitioned = startNodeWithoutWatch();
+    ByteString oldPointer = readPointer().value();
+    node.revokeToken(ADMIN, revoked.info().id());
+    TokenStore.IssuedToken created = createToken(node);
+
+    replacePointer(oldPointer);
+    TokenStore restarted = startNode();
+    assertRefused(restarted, revoked.token(), ErrorCode.UNAUTHENTICATED);
+    assertAccepted(restarted, created.token());
+
+    replacePointer(oldPointer);
+    catalog.reconnect();
+    nanos.addAndGet(AccessLog.MAX_STATE_AGE.toNanos());
+    assertRefused(partitioned, revoked.token(), ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void keepsTokensAndRevocationsInARestoredCatalog() {
+    TokenStore node = startNode();
+    TokenStore.IssuedToken kept = createToken(node);
+    TokenStore.IssuedToken revoked = createToken(node);
+    node.revokeToken(ADMIN, revoked.info().id());
+
+    TokenStore restored = startNode(new InMemoryCatalog(), "store");
+
+    assertAccepted(restored, kept.token());
+    assertRefused(restored, revoked.token(), ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void disablesTheTokensOfABackupUntilAnAdminEnablesThem() {
+    TokenStore node = startNode();
+    TokenStore.IssuedToken enabled = createToken(node);
+    TokenStore.IssuedToken disabled = createToken(node);
+    InMemoryCatalog restoredCatalog = new InMemoryCatalog();
+
+    TokenStore restored = startNode(restoredCatalog, "backup");
+    assertRefused(restored, enabled.token(), ErrorCode.UNAUTHENTICATED);
+    restored.enableToken(ADMIN, enabled.info().id());
+
+    TokenStore restarted = startNode(restoredCatalog, "backup");
+    assertAccepted(restarted, enabled.token());
+    assertRefused(restarted, disabled.token(), ErrorCode.UNAUTHENTICATED);
+    assertThat(restarted.listTokens(ADMIN))
+        .extracting(TokenInfo::disabled)
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void keepsTheTokensOfAStoreThatMovesWithItsCatalog() {
+    String token = createToken(startNode()).token();
+
+    assertAccepted(startNode(catalog, "moved"), token);
+    assertAccepted(startNode(new InMemoryCatalog(), "moved"), token);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void importsTheTokensOfEarlierReleasesOnce(boolean crashesAfterImport) {
+    var _ = catalog.transact(createCatalogToken(OLD_ID), createCatalogToken(OTHER_OLD_ID));
+    if (crashesAfterImport) {
+      losesPutResponse.set(true);
+      assertThatThrownBy(this::startNode).hasMessage("injected failure");
+    }
+
+    startNode().revokeToken(ADMIN, OTHER_OLD_ID);
+    assertThat(catalog.list("/tokens")).isEmpty();
+
+    InMemoryCatalog catalogBeforeUpgrade = new InMemoryCatalog();
+    var _ = catalogBeforeUpgrade.transact(createCatalogToken(OTHER_OLD_ID));
+    TokenStore node = startNode(catalogBeforeUpgrade, "store");
+    assertThat(node.authenticate(formatSecret(OLD_ID)).grants().read()).containsExactly("fleet");
+    assertRefused(node, formatSecret(OTHER_OLD_ID), ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void completesAnInterruptedRevocationBeforeListingIt() {
+    TokenStore node = startNode();
+    TokenStore.IssuedToken token = createToken(node);
+    TokenStore other = startNodeWithoutWatch();
+    losesPutResponse.set(true);
+    assertThatThrownBy(() -> node.revokeToken(ADMIN, token.info().id()))
+        .hasMessage("injected failure");
+
+    assertThat(node.listTokens(ADMIN)).isEmpty();
+
+    nanos.addAndGet(AccessLog.MAX_STATE_AGE.toNanos());
+    assertRefused(other, token.token(), ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void authenticatesAndFollowsARevocationWithoutTheStore() {
+    TokenStore node = startNodeWithoutWatch();
+    TokenStore.IssuedToken kept = createToken(node);
+    TokenStore.IssuedToken revoked = createToken(node);
+    TokenStore other = startNodeWithoutWatch();
+    node.revokeToken(ADMIN, revoked.info().id());
+    store.resetCounts();
+
+    nanos.addAndGet(AccessLog.MAX_STATE_AGE.toNanos());
+
+    assertAccepted(other, kept.token());
+    assertRefused(other, revoked.token(), ErrorCode.UNAUTHENTICATED);
+    assertThat(store.getRequestCount()).isZero();
+  }
+
+  @Test
+  void stopsAcceptingTokensIfItCannotReadAMissedChange() {
+    String token = createToken(startNodeWithoutWatch()).token();
+    TokenStore node = startNode();
+    failsGets.set(true);
+    replacePointer(AccessEntry.newBuilder().setSequence(3).build().toByteString());
+    assertAccepted(node, token);
+
+    nanos.addAndGet(AccessLog.MAX_STATE_AGE.toNanos());
+
+    assertRefused(node, token, ErrorCode.UNAVAILABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesTokensAfterALostEntryUntilVerificationRepairsIt(boolean hasLaterEntry) {
+    TokenStore node = startNode();
+    TokenStore.IssuedToken kept = createToken(node);
+    TokenStore.IssuedToken revoked = createToken(node);
+    node.revokeToken(ADMIN, revoked.info().id());
+    if (hasLaterEntry) {
+      var _ = createToken(node);
+    }
+    var _ = objects.deleteObjects(List.of("access/log/0000000000000004"));
+
+    TokenStore restarted = startNode();
+    assertRefused(restarted, revoked.token(), ErrorCode.DATA_CORRUPTED);
+    assertThatThrownBy(() -> createToken(restarted))
+        .hasMessageContaining("access/log/0000000000000004");
+    assertThatThrownBy(restarted::verifyObjects)
+        .hasMessageContaining("access/log/0000000000000004");
+
+    node.verifyObjects();
+    assertAccepted(restarted, kept.token());
+    assertRefused(restarted, revoked.token(), ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void keepsEveryConcurrentChangeOfSeveralNodes() {
+    List<TokenStore> nodes = List.of(startNode(), startNode(), startNode());
+
+    List<TokenInfo> kept =
+        Futures.mapConcurrently(
+            IntStream.range(0, 24).boxed().toList(),
+            index -> {
+              String id = createToken(nodes.get(index % 3)).info().id();
+              nodes.get((index + 1) % 3).revokeToken(ADMIN, id);
+              return createToken(nodes.get(index % 3)).info();
+            },
+            Futures.VIRTUAL_THREADS);
+
+    assertThat(startNode().listTokens(ADMIN)).containsExactlyInAnyOrderElementsOf(kept);
+  }
+
+  @Test
+  void startsFromTheLastSnapshot() {
+    TokenStore node = startNodeWithoutWatch();
+    TokenStore.IssuedToken token = createToken(node);
+    for (int index = 0; index < 2 * AccessLog.SNAPSHOT_INTERVAL; index++) {
+      node.enableToken(ADMIN, token.info().id());
+    }
+    store.resetCounts();
+
+    assertAccepted(startNode(), token.token());
+
+    assertThat(store.getRequestCount(RequestType.GET)).isEqualTo(3);
+    assertThat(objects.streamObjects("access/snapshots/")).hasSize(1);
+  }
+
+  /** Returns the catalog write with which an earlier release has issued a token. */
+  static Operation createCatalogToken(String id) {
+    return new Operation.Create(
+        "/tokens/" + id,
+        TokenMessage.newBuilder()
+            .setName("old")
+            .setGrants(GrantsMessage.newBuilder().addRead("fleet"))
+            .setSha256(ByteString.copyFrom(StoredToken.hashToken(formatSecret(id)).asBytes()))
+            .build()
+            .toByteString());
+  }
+
+  private static String formatSecret(String id) {
+    return "lst_" + id + "_" + "7".repeat(64);
+  }
+
+  private TokenStore startNode() {
+    return startNode(catalog, "store");
+  }
+
+  private TokenStore startNode(Catalog nodeCatalog, String storeAddress) {
+    return openTokens(createLog(nodeCatalog, storeAddress));
+  }
+
+  private TokenStore startNodeWithoutWatch() {
+    AccessLog log = createLog(catalog, "store");
+    log.close();
+    return openTokens(log);
+  }
+
+  private AccessLog createLog(Catalog nodeCatalog, String storeAddress) {
+    return new AccessLog(nodeCatalog, store, new FixedStoreIdentity(storeAddress), nanos::get);
+  }
+
+  private static TokenStore openTokens(AccessLog log) {
+    log.loadState();
+    return new TokenStore(log, "admin-token-for-tests", InstantSource.system(), new SecureRandom());
+  }
+
+  private static TokenStore.IssuedToken createToken(TokenStore node) {
+    return node.createToken(ADMIN, "name", Grants.ADMIN);
+  }
+
+  private Entry readPointer() {
+    return catalog.read(AccessPointer.PATH).orElseThrow();
+  }
+
+  private void replacePointer(ByteString value) {
+    assertThat(
+            catalog.transact(
+                new Operation.Update(AccessPointer.PATH, readPointer().revision(), value)))
+        .isInstanceOf(TransactionResult.Applied.class);
+  }
+
+  private static void assertAccepted(TokenStore node, String token) {
+    assertThat(token).contains(node.authenticate(token).tokenId());
+  }
+
+  private static void assertRefused(TokenStore node, String token, ErrorCode code) {
+    assertThatThrownBy(() -> node.authenticate(token)).hasFieldOrPropertyWithValue("code", code);
+  }
+
+  private static void failIf(boolean shouldFail) {
+    if (shouldFail) {
+      throw new LockstepException(ErrorCode.UNAVAILABLE, "injected failure");
+    }
+  }
+}
