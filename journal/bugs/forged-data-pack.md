@@ -2,26 +2,29 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: a developer (a model), looking for the mistake behind the [forged pending result](forged-pending-result.md) elsewhere
-- Known issue: A client that has object-store credentials for uploads can store a forged data pack under its attempt, which recovery commits without checking its token's dataset rights.
 
 ## Symptom
 A client stores `0.pack` under its attempt's prefix, sends a commit that takes over 10 s, and disconnects. Recovery commits the change set of that pack.
 This was shown through `Committer`, not on real processes.
 
 ## Cause
-Once an attempt has a fingerprint, `IntentRecovery` takes any data pack under its prefix for the node's. The client's credentials cover that key.
+Once an attempt has a fingerprint, `IntentRecovery` took any data pack under its prefix for the node's. The client's credentials cover that key.
 
 ## Fix
-The claim of a client's attempt must record a secret in the intent, the node must sign its pack with it, and recovery must discard a pack without that signature.
-The same credentials can also replace the data files of every dataset, so a complete fix needs credentials that cover only one attempt.
+The node signs the change set with the intent's owner token: 64 random bits that the open or the claim stores in the catalog, and that no client sees.
+Recovery discards a pack without that signature. Every attempt is signed, since the credentials also cover the attempts that nodes open.
+An attempt of an earlier release that is still open at the upgrade is discarded; it was never acknowledged.
+
+The signature covers the change set, with its file checksums. Credentials that can overwrite data files remain [a stated limit](../../docs/security.md).
 
 ## Failed attempts
-A draft that signs the change set with the owner token of the intent was not finished or tested.
+Three designs were rejected on paper. Never rolling a client's attempt forward weakens a documented promise. A secret object name is revealed by a listing,
+after which the pack can be overwritten. A prefix for nodes alone protects nothing on the bundled store, whose only key has every right.
 
 ## Cost
-None.
+One HMAC over the change set on the writer's node, and 34 bytes.
 
 ## Tests
-`ForgedDataPackTest.discardsAnAttemptWhoseDataPackNoNodeHasStored` is expected to fail.
+`ForgedDataPackTest.discardsAnAttemptWhoseDataPackNoNodeHasStored`.

@@ -1,7 +1,10 @@
 package dev.lockstep.commit;
 
+import com.google.protobuf.ByteString;
+import dev.lockstep.commit.intent.ChangeSetSignatures;
 import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.commit.proto.CommitProtos.AttemptReference;
+import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.StagingPrefix;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -15,6 +18,7 @@ public final class Attempt implements AutoCloseable {
   private final String key;
   private final StagingPrefix stagingPrefix;
   private final @Nullable Fingerprint fingerprint;
+  private final long ownerToken;
   private final long epoch;
   private final boolean canAttachDataPack;
   private final ClientConnection connection;
@@ -26,6 +30,7 @@ public final class Attempt implements AutoCloseable {
       String key,
       StagingPrefix stagingPrefix,
       @Nullable Fingerprint fingerprint,
+      long ownerToken,
       long epoch,
       boolean canAttachDataPack,
       ClientConnection connection,
@@ -33,6 +38,7 @@ public final class Attempt implements AutoCloseable {
     this.key = key;
     this.stagingPrefix = stagingPrefix;
     this.fingerprint = fingerprint;
+    this.ownerToken = ownerToken;
     this.epoch = epoch;
     this.canAttachDataPack = canAttachDataPack;
     this.connection = connection;
@@ -49,6 +55,11 @@ public final class Attempt implements AutoCloseable {
 
   public StagingPrefix getStagingPrefix() {
     return stagingPrefix;
+  }
+
+  /** Encodes {@code changeSet} for this attempt's data pack. Recovery commits no other. */
+  public ByteString signChangeSet(ChangeSet changeSet) {
+    return ChangeSetSignatures.appendSignature(changeSet.toBytes(), ownerToken);
   }
 
   /**

@@ -354,7 +354,7 @@ public final class Committer {
     String key = open.getKey();
     Fingerprint fingerprint = open.hasFingerprint() ? new Fingerprint(open.getFingerprint()) : null;
     return switch (response.getResultCase()) {
-      case OPENED -> new OpenResult.Opened(createAttempt(key, fingerprint, response, connection));
+      case OPENED -> new OpenResult.Opened(createAttempt(open, fingerprint, response, connection));
       case FINISHED -> new OpenResult.Finished(readOutcome(response, key, fingerprint));
       case PENDING ->
           throw new LockstepException(
@@ -370,16 +370,17 @@ public final class Committer {
   }
 
   private Attempt createAttempt(
-      String key,
+      OpenRequest.Builder open,
       @Nullable Fingerprint fingerprint,
       SequencerResponse response,
       ClientConnection connection) {
     StagingPrefix prefix = new StagingPrefix(response.getOpened());
     Attempt attempt =
         new Attempt(
-            key,
+            open.getKey(),
             prefix,
             fingerprint,
+            open.getOwnerToken(),
             response.getEpoch(),
             response.getAcceptsDataPack(),
             connection,

@@ -100,7 +100,7 @@ class DataPackUploadTest {
     Attempt attempt = openAttempt(node, "key");
     DataPack pack = new DataPack(attempt.getStagingPrefix().getDataPackKey());
     ChangeSet changeSet = appendFiles(0, 0).apply(pack);
-    byte[] content = pack.finish(changeSet.toBytes());
+    byte[] content = pack.finish(attempt.signChangeSet(changeSet));
     content[pack.getSize() - 1]++;
 
     assertThatThrownBy(

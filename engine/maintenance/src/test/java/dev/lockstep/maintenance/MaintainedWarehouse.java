@@ -162,7 +162,7 @@ public final class MaintainedWarehouse implements AutoCloseable {
     Stager stager =
         new Stager(objects, attempt.getStagingPrefix(), directory, scheduler.getRandom());
     ChangeSet changeSet = new ChangeSet(stageChanges.apply(stager), ReadSet.EMPTY, "");
-    stager.finish(changeSet.toBytes());
+    stager.finish(attempt.signChangeSet(changeSet));
     return () -> context.committer().submit(attempt, changeSet, ConflictChecker.CONSERVATIVE);
   }
 
@@ -193,7 +193,7 @@ public final class MaintainedWarehouse implements AutoCloseable {
     Stager stager =
         new Stager(objects, attempt.getStagingPrefix(), directory, scheduler.getRandom());
     ChangeSet changeSet = ChangeSet.of(stageRows(stager, name, rows));
-    byte[] pack = stager.sealPack(changeSet.toBytes());
+    byte[] pack = stager.sealPack(attempt.signChangeSet(changeSet));
     assertThat(
             context
                 .committer()

@@ -50,7 +50,7 @@ record Dependencies(
     return committer.uploadAndSubmit(
         attempt,
         changeSet,
-        stager.sealPack(changeSet.toBytes()),
+        stager.sealPack(attempt.signChangeSet(changeSet)),
         new ExactConflictChecker(engine, resolver, packedFiles, config.scheduler()),
         recording);
   }

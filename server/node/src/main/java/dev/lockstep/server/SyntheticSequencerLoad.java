@@ -50,7 +50,7 @@ public final class SyntheticSequencerLoad {
           committer.uploadAndSubmit(
               attempt,
               changeSet,
-              pack.finish(changeSet.toBytes()),
+              pack.finish(attempt.signChangeSet(changeSet)),
               ConflictChecker.CONSERVATIVE,
               ConflictRecording.ALL);
       return outcome instanceof Outcome.Committed(long version)

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The durable record of an open attempt. Cleanup keeps every object under its staging prefix.
  *
  * @param ownerName the node that opened or claimed the attempt
- * @param ownerToken identifies the call that did so, which makes its retries idempotent
+ * @param ownerToken identifies the call that did so, which makes its retries idempotent; it also
+ *     signs the data pack, so no client may see it
  * @param fingerprint null while a client stages files and has not sent its commit request
  * @param createdAt in cluster time
  * @param baseVersion the latest version when the attempt opened; it and all later ones are retained

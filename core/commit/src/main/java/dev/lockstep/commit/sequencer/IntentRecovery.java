@@ -1,5 +1,7 @@
 package dev.lockstep.commit.sequencer;
 
+import com.google.protobuf.ByteString;
+import dev.lockstep.commit.intent.ChangeSetSignatures;
 import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.proto.CommitProtos.AttemptReference;
 import dev.lockstep.commit.proto.CommitProtos.SequencerRequest;
@@ -137,8 +139,9 @@ final class IntentRecovery {
 
   private SequencerResponse rollForward(Intent intent, AttemptReference attempt) {
     String packKey = intent.stagingPrefix().getDataPackKey();
-    ChangeSet changeSet =
-        ChangeSet.fromBytes(DataPack.readChangeSet(packKey, context.store().getObject(packKey)));
+    ByteString signed = DataPack.readChangeSet(packKey, context.store().getObject(packKey));
+    ChangeSetSignatures.verifySignature(signed, intent);
+    ChangeSet changeSet = ChangeSet.fromBytes(signed);
     return new ValidationLoop(sequencer, context.nodeCache(), context.scheduler())
         .submitChanges(
             attempt,

@@ -110,7 +110,7 @@ public final class TestCommits {
   public ChangeSet stageChanges(Attempt attempt, Function<DataPack, ChangeSet> changes) {
     DataPack pack = new DataPack(attempt.getStagingPrefix().getDataPackKey());
     ChangeSet changeSet = changes.apply(pack);
-    store.putIfAbsent(pack.getObjectKey(), pack.finish(changeSet.toBytes()));
+    store.putIfAbsent(pack.getObjectKey(), pack.finish(attempt.signChangeSet(changeSet)));
     return changeSet;
   }
 
@@ -136,7 +136,7 @@ public final class TestCommits {
         .uploadAndSubmit(
             attempt,
             changeSet,
-            pack.finish(changeSet.toBytes()),
+            pack.finish(attempt.signChangeSet(changeSet)),
             ConflictChecker.CONSERVATIVE,
             ConflictRecording.ALL);
   }

@@ -51,9 +51,8 @@ class TokenStoreTest {
 
     store.revokeToken(admin, issued.info().id());
 
-    TestCluster.waitUntil(
-        
-        () -> catchThrowable(() -> otherNode.checkNotRevoked(principal)) != null);
+    TestCluster.waitUntil(() -> catchThrowable(() -> otherNode.checkNotRevoked(principal)) != null);
+
     assertFails(() -> otherNode.authenticate(issued.token()), ErrorCode.UNAUTHENTICATED);
     assertFails(() -> otherNode.checkNotRevoked(principal), ErrorCode.UNAUTHENTICATED);
   }

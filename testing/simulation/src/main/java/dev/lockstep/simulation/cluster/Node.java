@@ -66,7 +66,7 @@ public record Node(
   public ChangeSet writeDataPack(Attempt attempt, Function<DataPack, ChangeSet> changes) {
     DataPack pack = new DataPack(attempt.getStagingPrefix().getDataPackKey());
     ChangeSet changeSet = changes.apply(pack);
-    store.putIfAbsent(pack.getObjectKey(), pack.finish(changeSet.toBytes()));
+    store.putIfAbsent(pack.getObjectKey(), pack.finish(attempt.signChangeSet(changeSet)));
     return changeSet;
   }
 }

@@ -99,7 +99,7 @@ public record CommitEndpoint(History history, Node node) {
     if (node.scheduler().getRandom().nextInt(LARGE_PACK_INTERVAL) == 0) {
       pack.addFile(new byte[DataPackUploader.MAX_ATTACHED_PACK_BYTES]);
     }
-    byte[] content = pack.finish(changeSet.toBytes());
+    byte[] content = pack.finish(attempt.signChangeSet(changeSet));
 
     ConflictRecording recording =
         node.scheduler().getRandom().nextBoolean() ? ConflictRecording.ALL : ConflictRecording.NONE;
