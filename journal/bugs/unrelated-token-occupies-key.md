@@ -2,9 +2,8 @@
 
 - Ids: N22b
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the known issues
-- Known issue: All tokens share one space of idempotency keys, so a writer of any dataset can use a predictable key first, and the commit that was meant to have it is refused or delayed.
 
 ## Symptom
 
@@ -12,14 +11,14 @@ A commit gets `IDEMPOTENCY_KEY_REUSED`, or waits for an open intent, because a t
 
 ## Cause
 
-The warehouse has one key space, and neither an intent nor an outcome names a token.
+The warehouse had one key space, and neither an intent nor an outcome named a token.
 
 ## Fix
 
-One key needs one outcome for each set of writers whose rights are disjoint, in the intents and in the outcome index. A token that can write
-several of those sets must then be matched by its request's fingerprint, and a lookup or an intent, which has no request, must be refused.
+An admin names a token's principal, which a rotation keeps. `Committer.withPrincipal` prefixes each key with the principal between two U+0000 characters,
+and refuses that character in keys. Shared keys have no prefix, so stored outcomes keep their hashes. The sequencer, recovery and the renewal of `key#N` refusals are unchanged.
 
-Simpler designs were examined on paper, and each lets a retry commit twice or breaks P6:
+Designs that derive the namespace were examined on paper, and each lets a retry commit twice or breaks P6:
 
 | Design | Flaw |
 |---|---|
@@ -44,8 +43,8 @@ So the lookup would have to name a dataset, which changes the API. Intents were 
 
 ## Cost
 
-None.
+A key can no longer contain U+0000. Tokens without a principal still share their keys, because a retry across the upgrade must replay.
 
 ## Tests
 
-`SharedNamesTest.commitsUnderAKeyThatAWriterOfAnotherDatasetHasUsed` is expected to fail.
+`PrincipalKeysTest`, and `PrincipalRetryTest` for the PostgreSQL port.

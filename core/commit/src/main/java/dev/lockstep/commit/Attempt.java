@@ -2,6 +2,7 @@ package dev.lockstep.commit;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.commit.intent.ChangeSetSignatures;
+import dev.lockstep.commit.intent.ScopedKey;
 import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.commit.proto.CommitProtos.AttemptReference;
 import dev.lockstep.format.change.ChangeSet;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * prefix, writes the data pack last, and calls {@link Committer#submit} at most once.
  */
 public final class Attempt implements AutoCloseable {
-  private final String key;
+  private final ScopedKey key;
   private final StagingPrefix stagingPrefix;
   private final @Nullable Fingerprint fingerprint;
   private final long ownerToken;
@@ -27,7 +28,7 @@ public final class Attempt implements AutoCloseable {
   private volatile boolean isSuperseded;
 
   Attempt(
-      String key,
+      ScopedKey key,
       StagingPrefix stagingPrefix,
       @Nullable Fingerprint fingerprint,
       long ownerToken,
@@ -46,6 +47,10 @@ public final class Attempt implements AutoCloseable {
   }
 
   public String getKey() {
+    return key.key();
+  }
+
+  ScopedKey getScopedKey() {
     return key;
   }
 
@@ -107,6 +112,6 @@ public final class Attempt implements AutoCloseable {
   }
 
   AttemptReference toReference() {
-    return AttemptReference.newBuilder().setKey(key).setAttemptId(getId()).build();
+    return AttemptReference.newBuilder().setKey(key.encode()).setAttemptId(getId()).build();
   }
 }

@@ -3,6 +3,7 @@ package dev.lockstep.commit;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.commit.election.LeaseLocator;
+import dev.lockstep.commit.intent.ScopedKey;
 import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
@@ -41,7 +42,6 @@ import org.slf4j.LoggerFactory;
  * OUTCOME_UNKNOWN}, the client may send the same request with the same key to any node.
  */
 public final class Committer {
-  public static final int MAX_KEY_LENGTH = 512;
 
   private static final Logger LOG = LoggerFactory.getLogger(Committer.class);
 
@@ -58,6 +58,7 @@ public final class Committer {
   private final DataPackUploader uploader;
   private final NodeReader nodeReader;
   private final Scheduler scheduler;
+  private final String principal;
 
   Committer(
       String nodeName,
@@ -74,6 +75,23 @@ public final class Committer {
     this.uploader = new DataPackUploader(store, scheduler);
     this.nodeReader = nodeReader;
     this.scheduler = scheduler;
+    this.principal = ScopedKey.SHARED_PRINCIPAL;
+  }
+
+  private Committer(Committer shared, String principal) {
+    this.nodeName = shared.nodeName;
+    this.client = shared.client;
+    this.locator = shared.locator;
+    this.renewer = shared.renewer;
+    this.uploader = shared.uploader;
+    this.nodeReader = shared.nodeReader;
+    this.scheduler = shared.scheduler;
+    this.principal = principal;
+  }
+
+  /** Returns a committer whose idempotency keys are those of {@code newPrincipal}. */
+  public Committer withPrincipal(String newPrincipal) {
+    return new Committer(this, newPrincipal);
   }
 
   /**
@@ -96,7 +114,7 @@ public final class Committer {
   public OpenResult openAttempt(
       String key, Fingerprint fingerprint, String dataset, ClientConnection connection) {
     return sendOpen(
-        createOpenRequest(key)
+        createOpenRequest(scopeKey(key))
             .setFingerprint(fingerprint.value())
             .setDataset(Identifiers.normalize(dataset)),
         0,
@@ -106,7 +124,8 @@ public final class Committer {
   /** Opens an attempt under a generated key, for work that no client retries. */
   public Attempt openMaintenanceAttempt() {
     String key = "maintenance-" + StagingPrefix.generate(scheduler.getRandom()).attemptId();
-    OpenRequest.Builder open = createOpenRequest(key).setFingerprint(0).setIsMaintenance(true);
+    OpenRequest.Builder open =
+        createOpenRequest(scopeKey(key)).setFingerprint(0).setIsMaintenance(true);
     return switch (sendOpen(open, 0, ClientConnection.ALWAYS_OPEN)) {
       case OpenResult.Opened(Attempt attempt) -> attempt;
       case OpenResult.Finished _ -> throw new IllegalStateException("duplicate random key=" + key);
@@ -120,7 +139,7 @@ public final class Committer {
    * @throws LockstepException with {@code UNAVAILABLE} while another attempt for the key is open
    */
   public OpenResult openClientAttempt(String key) {
-    return sendOpen(createOpenRequest(key), 0, ClientConnection.ALWAYS_OPEN);
+    return sendOpen(createOpenRequest(scopeKey(key)), 0, ClientConnection.ALWAYS_OPEN);
   }
 
   /**
@@ -129,7 +148,10 @@ public final class Committer {
    */
   public OpenResult openInteractiveAttempt(String key) {
     OpenResult result =
-        sendOpen(createOpenRequest(key).setIsInteractive(true), 0, ClientConnection.ALWAYS_OPEN);
+        sendOpen(
+            createOpenRequest(scopeKey(key)).setIsInteractive(true),
+            0,
+            ClientConnection.ALWAYS_OPEN);
     if (result instanceof OpenResult.Opened(Attempt attempt)) {
       renewer.addAttempt(attempt);
     }
@@ -145,7 +167,7 @@ public final class Committer {
     renewer.removeAttempt(attempt);
     OpenResult result =
         sendClaim(
-            createOpenRequest(attempt.getKey())
+            createOpenRequest(attempt.getScopedKey())
                 .setStartTimeNanos(Instant.EPOCH.until(startTime).toNanos()),
             attempt.getId(),
             fingerprint,
@@ -165,8 +187,12 @@ public final class Committer {
    * @return false if the attempt has been committed, refused or discarded
    */
   public boolean renewAttempt(String key, String attemptId) {
+    return sendRenewal(createReference(key, attemptId));
+  }
+
+  private boolean sendRenewal(AttemptReference attempt) {
     RenewRequest.Builder renewal =
-        RenewRequest.newBuilder().addAttempts(createReference(key, attemptId)).setFromClient(true);
+        RenewRequest.newBuilder().addAttempts(attempt).setFromClient(true);
     return sendLinearizably(SequencerRequest.newBuilder().setRenew(renewal)).hasPending();
   }
 
@@ -183,7 +209,7 @@ public final class Committer {
    */
   public OpenResult resumeAttempt(
       String key, String attemptId, Fingerprint fingerprint, ClientConnection connection) {
-    return sendClaim(createOpenRequest(key), attemptId, fingerprint, connection);
+    return sendClaim(createOpenRequest(scopeKey(key)), attemptId, fingerprint, connection);
   }
 
   private OpenResult sendClaim(
@@ -298,9 +324,7 @@ public final class Committer {
       return failure;
     }
     try {
-      return renewAttempt(attempt.getKey(), attempt.getId())
-          ? failure
-          : createDiscardedError(attempt, failure);
+      return sendRenewal(attempt.toReference()) ? failure : createDiscardedError(attempt, failure);
     } catch (LockstepException e) {
       e.addSuppressed(failure);
       return e;
@@ -318,8 +342,8 @@ public final class Committer {
 
   /** Returns the state of {@code key}, linearizably. */
   public KeyState findOutcome(String key) {
-    checkKey(key);
-    SequencerResponse response = sendLinearizably(SequencerRequest.newBuilder().setLookup(key));
+    SequencerResponse response =
+        sendLinearizably(SequencerRequest.newBuilder().setLookup(scopeKey(key).encode()));
     return switch (response.getResultCase()) {
       case FINISHED -> new KeyState.Finished(readOutcome(response, key, null));
       case PENDING -> new KeyState.Pending();
@@ -330,8 +354,8 @@ public final class Committer {
 
   /** Returns the outcome of {@code key} with its fingerprint, if the key has finished. */
   public Optional<KeyOutcome> findRecordedOutcome(String key) {
-    checkKey(key);
-    SequencerResponse response = sendLinearizably(SequencerRequest.newBuilder().setLookup(key));
+    SequencerResponse response =
+        sendLinearizably(SequencerRequest.newBuilder().setLookup(scopeKey(key).encode()));
     return switch (response.getResultCase()) {
       case FINISHED -> Optional.of(KeyOutcome.fromProto(response.getFinished()));
       case PENDING, ABSENT -> Optional.empty();
@@ -351,7 +375,7 @@ public final class Committer {
     do {
       response = client.sendRequest(request, deadline, connection::isOpen);
     } while (response.hasPending() && waitsForOpenAttempt && !deadline.hasPassed());
-    String key = open.getKey();
+    String key = ScopedKey.decode(open.getKey()).key();
     Fingerprint fingerprint = open.hasFingerprint() ? new Fingerprint(open.getFingerprint()) : null;
     return switch (response.getResultCase()) {
       case OPENED -> new OpenResult.Opened(createAttempt(open, fingerprint, response, connection));
@@ -377,7 +401,7 @@ public final class Committer {
     StagingPrefix prefix = new StagingPrefix(response.getOpened());
     Attempt attempt =
         new Attempt(
-            open.getKey(),
+            ScopedKey.decode(open.getKey()),
             prefix,
             fingerprint,
             open.getOwnerToken(),
@@ -414,26 +438,22 @@ public final class Committer {
         Deadline.createAfter(scheduler, SHORT_TIMEOUT));
   }
 
-  private OpenRequest.Builder createOpenRequest(String key) {
-    checkKey(key);
+  private OpenRequest.Builder createOpenRequest(ScopedKey key) {
     return OpenRequest.newBuilder()
-        .setKey(key)
+        .setKey(key.encode())
         .setOwnerName(nodeName)
         .setOwnerToken(scheduler.getRandom().nextLong());
   }
 
-  private static AttemptReference createReference(String key, String attemptId) {
-    checkKey(key);
-    return AttemptReference.newBuilder().setKey(key).setAttemptId(attemptId).build();
+  private AttemptReference createReference(String key, String attemptId) {
+    return AttemptReference.newBuilder()
+        .setKey(scopeKey(key).encode())
+        .setAttemptId(attemptId)
+        .build();
   }
 
-  private static void checkKey(String key) {
-    if (key.isEmpty() || key.length() > MAX_KEY_LENGTH) {
-      throw new LockstepException(
-          ErrorCode.INVALID_REQUEST,
-          "the idempotency key has length=%d, but must have 1 to %d characters"
-              .formatted(key.length(), MAX_KEY_LENGTH));
-    }
+  private ScopedKey scopeKey(String key) {
+    return new ScopedKey(principal, key);
   }
 
   private static Outcome readOutcome(

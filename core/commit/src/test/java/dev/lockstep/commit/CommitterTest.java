@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.commit.intent.Intent;
+import dev.lockstep.commit.intent.ScopedKey;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.outcome.Outcome.Committed;
 import dev.lockstep.commit.outcome.Outcome.Refused;
@@ -134,7 +135,7 @@ class CommitterTest {
   void refusesKeyOfInvalidLength() {
     assertErrorCode(() -> openAttempt(first, ""), ErrorCode.INVALID_REQUEST);
     assertErrorCode(
-        () -> openAttempt(first, "k".repeat(Committer.MAX_KEY_LENGTH + 1)),
+        () -> openAttempt(first, "k".repeat(ScopedKey.MAX_KEY_LENGTH + 1)),
         ErrorCode.INVALID_REQUEST);
   }
 

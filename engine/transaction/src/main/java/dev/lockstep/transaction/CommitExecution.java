@@ -161,10 +161,12 @@ final class CommitExecution {
       return clientAttemptId == null
           ? dependencies
               .committer()
+              .withPrincipal(request.rights().principal())
               .openAttempt(
                   request.key(), fingerprint, request.findMainDataset().orElse(""), connection)
           : dependencies
               .committer()
+              .withPrincipal(request.rights().principal())
               .resumeAttempt(request.key(), clientAttemptId, fingerprint, connection);
     } catch (KeyReusedException e) {
       if (ReplayMatcher.matchesOutcome(request, e, dependencies.config().scheduler())) {

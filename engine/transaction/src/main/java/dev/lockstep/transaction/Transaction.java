@@ -3,6 +3,7 @@ package dev.lockstep.transaction;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.commit.Attempt;
+import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.KeyReusedException;
 import dev.lockstep.commit.OpenResult;
 import dev.lockstep.commit.outcome.Fingerprint;
@@ -91,7 +92,7 @@ public final class Transaction implements AutoCloseable {
    */
   public Optional<KeyOutcome> claimKey(String callerKey) {
     checkState(!ended && attempt == null, "transaction %s has ended or staged files", key);
-    if (dependencies.committer().openInteractiveAttempt(callerKey)
+    if (getCommitter().openInteractiveAttempt(callerKey)
         instanceof OpenResult.Opened(Attempt opened)) {
       key = callerKey;
       hasCallerKey = true;
@@ -99,8 +100,7 @@ public final class Transaction implements AutoCloseable {
       return Optional.empty();
     }
     KeyOutcome recorded =
-        dependencies
-            .committer()
+        getCommitter()
             .findRecordedOutcome(callerKey)
             .orElseThrow(
                 () ->
@@ -131,6 +131,10 @@ public final class Transaction implements AutoCloseable {
   /** Sets the {@code now()} of all later statements. Call it before the first operation. */
   public void setNow(Instant now) {
     workspace.setNow(now);
+  }
+
+  private Committer getCommitter() {
+    return dependencies.committer().withPrincipal(workspace.getRights().principal());
   }
 
   /** Returns the idempotency key, which resolves an {@code OUTCOME_UNKNOWN} commit. */
@@ -287,7 +291,7 @@ public final class Transaction implements AutoCloseable {
   private Attempt getAttempt() {
     if (attempt == null) {
       attempt =
-          switch (dependencies.committer().openAttempt(key, NO_FINGERPRINT)) {
+          switch (getCommitter().openAttempt(key, NO_FINGERPRINT)) {
             case OpenResult.Opened(Attempt opened) -> opened;
             case OpenResult.Finished(Outcome.Committed(long version)) ->
                 throw new AlreadyCommittedException(key, version);

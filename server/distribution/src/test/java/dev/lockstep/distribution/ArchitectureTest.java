@@ -15,6 +15,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.lockstep.commit.CommitService;
 import dev.lockstep.common.MonotonicClock;
 import java.time.Clock;
 import java.time.Instant;
@@ -112,6 +113,20 @@ final class ArchitectureTest {
         .callMethod(System.class, "currentTimeMillis")
         .orShould()
         .callMethod(System.class, "nanoTime")
+        .check(CLASSES);
+  }
+
+  /** The committer of {@code CommitService} would give a principal's token the shared keys. */
+  @Test
+  void endpointsUseTheCommitterOfTheirCaller() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            toPackagePattern("server.api"),
+            toPackagePattern("postgres"),
+            toPackagePattern("iceberg"))
+        .should()
+        .callMethod(CommitService.class, "getCommitter")
         .check(CLASSES);
   }
 

@@ -2,10 +2,12 @@ package dev.lockstep.server;
 
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.commit.CommitService;
+import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.maintenance.Maintenance;
 import dev.lockstep.query.QueryEngine;
+import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.metrics.NodeMetrics;
 import dev.lockstep.server.query.ClusterStatements;
@@ -47,4 +49,9 @@ public record NodeServices(
     Membership membership,
     Backends backends,
     NodeMetrics metrics,
-    Path uploadDirectory) {}
+    Path uploadDirectory) {
+  /** Returns the committer for the idempotency keys of {@code caller}. */
+  public Committer getCommitter(Principal caller) {
+    return commits.getCommitter().withPrincipal(caller.grants().principal());
+  }
+}

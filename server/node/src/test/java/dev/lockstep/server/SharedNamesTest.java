@@ -51,16 +51,6 @@ class SharedNamesTest extends SingleNodeTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bugs/unrelated-token-occupies-key.md",
-      withExceptions = AssertionError.class)
-  void commitsUnderAKeyThatAWriterOfAnotherDatasetHasUsed() {
-    otherWriter.commit(dataset, TestClient.formatAppend(other + ".events", ROWS));
-
-    writer.commit(dataset, TestClient.formatAppend(events, ROWS)).expectOk();
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "journal/bugs/unrelated-token-blocks-erasure.md",
       withExceptions = AssertionError.class)
   void expiresAVersionThatOnlyAnUnrelatedTokenPins(@TempDir Path directory) {

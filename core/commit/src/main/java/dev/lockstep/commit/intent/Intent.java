@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The durable record of an open attempt. Cleanup keeps every object under its staging prefix.
  *
+ * @param key an encoded {@link ScopedKey}
  * @param ownerName the node that opened or claimed the attempt
  * @param ownerToken identifies the call that did so, which makes its retries idempotent; it also
  *     signs the data pack, so no client may see it

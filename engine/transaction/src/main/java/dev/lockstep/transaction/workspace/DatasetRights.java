@@ -2,6 +2,7 @@ package dev.lockstep.transaction.workspace;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.commit.intent.ScopedKey;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.Identifiers;
@@ -10,12 +11,22 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The datasets that a writer may read and change. Both are asked with normalized names. */
-public record DatasetRights(AccessPolicy readPolicy, Predicate<String> writePolicy) {
+/**
+ * The datasets that a writer may read and change. Both are asked with normalized names.
+ *
+ * @param principal whose idempotency keys the writer uses
+ */
+public record DatasetRights(
+    AccessPolicy readPolicy, Predicate<String> writePolicy, String principal) {
   public static final DatasetRights ALL = new DatasetRights(AccessPolicy.ALLOW_ALL, _ -> true);
 
   private static final Pattern REFUSAL_SUBJECT =
       Pattern.compile("(?:table |view |dataset )?(['\"]?)(\\w+)\\1[. ]");
+
+  /** Creates the rights of a writer that uses the shared keys. */
+  public DatasetRights(AccessPolicy readPolicy, Predicate<String> writePolicy) {
+    this(readPolicy, writePolicy, ScopedKey.SHARED_PRINCIPAL);
+  }
 
   public static DatasetRights ofReader(AccessPolicy readPolicy) {
     return new DatasetRights(readPolicy, _ -> false);

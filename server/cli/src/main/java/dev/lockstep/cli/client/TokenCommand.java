@@ -3,6 +3,7 @@ package dev.lockstep.cli.client;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -36,10 +37,21 @@ public final class TokenCommand {
     @Option(names = "--admin", description = "Grant every right.")
     private boolean isAdmin;
 
+    @Option(
+        names = "--principal",
+        paramLabel = "PRINCIPAL",
+        description =
+            "Use this principal's own idempotency keys. Keep it when you rotate the token.")
+    private @Nullable String principal;
+
     @Override
     void runCommand(ApiClient client) {
       ObjectNode request =
-          ApiClient.JSON.createObjectNode().put("name", name).put("admin", isAdmin);
+          ApiClient.JSON
+              .createObjectNode()
+              .put("name", name)
+              .put("admin", isAdmin)
+              .put("principal", principal);
       readDatasets.forEach(request.putArray("read")::add);
       writeDatasets.forEach(request.putArray("write")::add);
       printObject(client.sendOnce("POST", PATH, request, "token list"));

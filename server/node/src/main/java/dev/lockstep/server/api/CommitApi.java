@@ -132,7 +132,7 @@ final class CommitApi {
 
   private void getOutcome(Exchange exchange) throws IOException {
     String key = exchange.getPathParameter("key");
-    KeyState state = services.commits().getCommitter().findOutcome(key);
+    KeyState state = services.getCommitter(exchange.getPrincipal()).findOutcome(key);
     // A writer takes "committed" for its own success. A token that cannot write has sent no commit.
     if ((RunKeys.isRunKey(key) || exchange.getPrincipal().grants().canWriteAny())
         && state instanceof KeyState.Finished(Outcome.Committed(long version))) {

@@ -66,11 +66,12 @@ final class HistoryApi {
     ObjectNode body = Json.createObject();
     ArrayNode commits = body.putArray("commits");
     for (CommitInfo commit : page.commits()) {
-      commits
-          .addObject()
-          .put("version", commit.version())
-          .put("timestamp", commit.timestamp().toString())
-          .put("key", commit.key())
+      ObjectNode entry =
+          commits
+              .addObject()
+              .put("version", commit.version())
+              .put("timestamp", commit.timestamp().toString());
+      OutcomeJson.putKey(entry, commit.key())
           .put("message", commit.message())
           .putPOJO("tables", Lists.transform(commit.changedTables(), TableName::toString));
     }

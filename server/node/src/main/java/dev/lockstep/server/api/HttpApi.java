@@ -13,8 +13,7 @@ public final class HttpApi {
     return Stream.of(
             new QueryApi(services).getRoutes(),
             new CommitApi(services).getRoutes(),
-            new IntentApi(services.commits(), services.transactions(), services.backends())
-                .getRoutes(),
+            new IntentApi(services).getRoutes(),
             new RetentionApi(services).getRoutes(),
             new HistoryApi(services).getRoutes(),
             new UsageApi(services).getRoutes(),

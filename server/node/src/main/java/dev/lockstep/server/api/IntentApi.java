@@ -3,15 +3,13 @@ package dev.lockstep.server.api;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.Attempt;
-import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.OpenResult;
 import dev.lockstep.commit.outcome.Outcome;
-import dev.lockstep.server.Backends;
+import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.http.Route;
 import dev.lockstep.server.json.Json;
-import dev.lockstep.transaction.TransactionManager;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -21,14 +19,10 @@ import java.util.List;
 final class IntentApi {
   private static final Duration RENEW_INTERVAL = Duration.ofSeconds(2);
 
-  private final CommitService commits;
-  private final TransactionManager transactions;
-  private final Backends backends;
+  private final NodeServices services;
 
-  IntentApi(CommitService commits, TransactionManager transactions, Backends backends) {
-    this.transactions = transactions;
-    this.commits = commits;
-    this.backends = backends;
+  IntentApi(NodeServices services) {
+    this.services = services;
   }
 
   List<Route> getRoutes() {
@@ -43,10 +37,9 @@ final class IntentApi {
     exchange.getPrincipal().grants().checkAdmin();
     exchange.sendList(
         "intents",
-        commits.listIntents(),
+        services.commits().listIntents(),
         intent ->
-            Json.createObject()
-                .put("key", intent.key())
+            OutcomeJson.putKey(Json.createObject(), intent.key())
                 .put("attempt", intent.getAttemptId())
                 .put("node", intent.ownerName())
                 .put("created_at", intent.createdAt().toString()));
@@ -55,9 +48,11 @@ final class IntentApi {
   private void openAttempt(Exchange exchange) throws IOException {
     exchange.getPrincipal().grants().checkWriteAny();
     String key = OutcomeJson.getKey(exchange);
-    OpenResult result = commits.getCommitter().openClientAttempt(key);
+    OpenResult result = services.getCommitter(exchange.getPrincipal()).openClientAttempt(key);
     if (result instanceof OpenResult.Finished(Outcome.Committed(long version))) {
-      transactions.checkReplayRights(key, version, exchange.getPrincipal().getDatasetRights());
+      services
+          .transactions()
+          .checkReplayRights(key, version, exchange.getPrincipal().getDatasetRights());
       OutdatedClients.checkIntentLookup(exchange, key, version);
     }
     exchange.sendJson(
@@ -71,23 +66,25 @@ final class IntentApi {
   private void renewAttempt(Exchange exchange) throws IOException {
     exchange.getPrincipal().grants().checkWriteAny();
     boolean isOpen =
-        commits
-            .getCommitter()
+        services
+            .getCommitter(exchange.getPrincipal())
             .renewAttempt(OutcomeJson.getKey(exchange), exchange.getPathParameter("attempt"));
     exchange.sendJson(isOpen ? OutcomeJson.formatState("open") : readClosedState(exchange));
   }
 
   private void abandonAttempt(Exchange exchange) throws IOException {
     exchange.getPrincipal().grants().checkWriteAny();
-    commits
-        .getCommitter()
+    services
+        .getCommitter(exchange.getPrincipal())
         .abandonAttempt(OutcomeJson.getKey(exchange), exchange.getPathParameter("attempt"));
     // An attempt whose commit was already submitted stays open until its outcome is published.
     renewAttempt(exchange);
   }
 
   private ObjectNode readClosedState(Exchange exchange) {
-    return switch (commits.getCommitter().findOutcome(OutcomeJson.getKey(exchange))) {
+    return switch (services
+        .getCommitter(exchange.getPrincipal())
+        .findOutcome(OutcomeJson.getKey(exchange))) {
       case KeyState.Finished(Outcome outcome) ->
           OutcomeJson.formatOutcome(outcome, exchange.getPrincipal());
       case KeyState.Pending _, KeyState.Absent _ -> OutcomeJson.formatState("discarded");
@@ -99,13 +96,13 @@ final class IntentApi {
         OutcomeJson.formatState("open")
             .put("attempt", attempt.getId())
             .put("staging_prefix", attempt.getStagingPrefix().getPrefix())
-            .put("version", commits.getHeadTracker().readLatest().version())
+            .put("version", services.commits().getHeadTracker().readLatest().version())
             .put("renew_interval_ms", RENEW_INTERVAL.toMillis());
     body.putObject("store")
-        .put("location", backends.store().getLocation().toString())
-        .putPOJO("endpoints", Lists.transform(backends.storeEndpoints(), URI::toString))
-        .put("region", backends.storeRegion())
-        .put("kms_key_id", backends.storeKmsKeyId());
+        .put("location", services.backends().store().getLocation().toString())
+        .putPOJO("endpoints", Lists.transform(services.backends().storeEndpoints(), URI::toString))
+        .put("region", services.backends().storeRegion())
+        .put("kms_key_id", services.backends().storeKmsKeyId());
     return body;
   }
 }

@@ -2,6 +2,7 @@ package dev.lockstep.server.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.CharMatcher;
+import dev.lockstep.commit.intent.ScopedKey;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -30,11 +31,18 @@ final class OutcomeJson {
     return key;
   }
 
+  /** Adds the fields of an encoded {@link ScopedKey} to {@code object}, and returns that. */
+  static ObjectNode putKey(ObjectNode object, String encodedKey) {
+    ScopedKey scoped = ScopedKey.decode(encodedKey);
+    object.put("key", scoped.key());
+    return scoped.principal().isEmpty() ? object : object.put("principal", scoped.principal());
+  }
+
   static ObjectNode formatState(String state) {
     return Json.createObject().put("state", state);
   }
 
-  /** Keys are shared by all tokens, so the reason of a refusal is only for those who read all. */
+  /** Tokens can share keys, so the reason of a refusal is only for those who read all. */
   static ObjectNode formatOutcome(Outcome outcome, Principal principal) {
     return switch (outcome) {
       case Outcome.Committed(long version) -> formatState("committed").put("version", version);

@@ -109,7 +109,9 @@ final class QueryApi {
   }
 
   private void renewAttempt(Exchange exchange, String attemptId) {
-    if (!services.commits().getCommitter().renewAttempt(OutcomeJson.getKey(exchange), attemptId)) {
+    if (!services
+        .getCommitter(exchange.getPrincipal())
+        .renewAttempt(OutcomeJson.getKey(exchange), attemptId)) {
       throw new LockstepException(
           ErrorCode.ATTEMPT_DISCARDED,
           "attempt=%s is not open under the request's Idempotency-Key".formatted(attemptId));

@@ -11,6 +11,7 @@ import dev.lockstep.server.json.JsonReader;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Token management. */
 final class TokenApi {
@@ -34,11 +35,12 @@ final class TokenApi {
 
   private void createToken(Exchange exchange) throws IOException {
     TokenFields fields = exchange.parseBody(new TokenFields()::readFields);
+    Grants grants = new Grants(fields.admin, Set.copyOf(fields.read), Set.copyOf(fields.write));
     TokenStore.IssuedToken issued =
         tokens.createToken(
             exchange.getPrincipal(),
             fields.name,
-            new Grants(fields.admin, Set.copyOf(fields.read), Set.copyOf(fields.write)));
+            fields.principal == null ? grants : grants.withPrincipal(fields.principal));
     exchange.sendJson(formatToken(issued.info()).put("token", issued.token()));
   }
 
@@ -53,18 +55,23 @@ final class TokenApi {
   }
 
   private static ObjectNode formatToken(TokenInfo info) {
-    return Json.createObject()
-        .put("id", info.id())
-        .put("name", info.name())
-        .put("admin", info.grants().admin())
-        .putPOJO("read", info.grants().read())
-        .putPOJO("write", info.grants().write())
-        .put("disabled", info.disabled())
-        .put("created_at", info.createdAt().toString());
+    ObjectNode token =
+        Json.createObject()
+            .put("id", info.id())
+            .put("name", info.name())
+            .put("admin", info.grants().admin())
+            .putPOJO("read", info.grants().read())
+            .putPOJO("write", info.grants().write())
+            .put("created_at", info.createdAt().toString());
+    if (!info.grants().principal().isEmpty()) {
+      token.put("principal", info.grants().principal());
+    }
+    return info.disabled() ? token.put("disabled", true) : token;
   }
 
   private static final class TokenFields {
     private String name = "";
+    private @Nullable String principal;
     private boolean admin;
     private List<String> read = List.of();
     private List<String> write = List.of();
@@ -74,6 +81,7 @@ final class TokenApi {
           field -> {
             switch (field) {
               case "name" -> name = reader.readString();
+              case "principal" -> principal = reader.readString();
               case "admin" -> admin = reader.readBoolean();
               case "read" -> read = reader.readStrings();
               case "write" -> write = reader.readStrings();

@@ -1,12 +1,14 @@
 package dev.lockstep.server.auth;
 
 import com.google.common.base.Ascii;
+import dev.lockstep.commit.intent.ScopedKey;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.server.proto.GrantsMessage;
 import java.util.Collections;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -17,8 +19,11 @@ import java.util.stream.Collectors;
  * @param admin may manage tokens and maintenance, and read and write every dataset
  * @param read readable datasets, or {@link #ALL_DATASETS}
  * @param write writable datasets, or {@link #ALL_DATASETS}
+ * @param principal whose idempotency keys the token uses; empty for the shared ones
  */
-public record Grants(boolean admin, Set<String> read, Set<String> write) {
+public record Grants(boolean admin, Set<String> read, Set<String> write, String principal) {
+  private static final Pattern PRINCIPAL_PATTERN = Pattern.compile("[a-z0-9_.-]{1,64}");
+
   public static final String ALL_DATASETS = "*";
   public static final Grants ADMIN = new Grants(true, Set.of(), Set.of());
 
@@ -27,13 +32,39 @@ public record Grants(boolean admin, Set<String> read, Set<String> write) {
     write = normalizeNames(write);
   }
 
+  /** Creates grants for the shared idempotency keys. */
+  public Grants(boolean admin, Set<String> read, Set<String> write) {
+    this(admin, read, write, ScopedKey.SHARED_PRINCIPAL);
+  }
+
+  /**
+   * An empty {@code name} is refused: it may be an unset variable, and retries would commit again.
+   */
+  public Grants withPrincipal(String name) {
+    String normalized = Ascii.toLowerCase(name);
+    if (!PRINCIPAL_PATTERN.matcher(normalized).matches()) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "principal must have 1 to 64 ASCII letters, digits, '_', '.' or '-'");
+    }
+    return new Grants(admin, read, write, normalized);
+  }
+
   public static Grants fromMessage(GrantsMessage message) {
     return new Grants(
-        message.getAdmin(), Set.copyOf(message.getReadList()), Set.copyOf(message.getWriteList()));
+        message.getAdmin(),
+        Set.copyOf(message.getReadList()),
+        Set.copyOf(message.getWriteList()),
+        message.getPrincipal());
   }
 
   public GrantsMessage toMessage() {
-    return GrantsMessage.newBuilder().setAdmin(admin).addAllRead(read).addAllWrite(write).build();
+    return GrantsMessage.newBuilder()
+        .setAdmin(admin)
+        .addAllRead(read)
+        .addAllWrite(write)
+        .setPrincipal(principal)
+        .build();
   }
 
   public boolean canRead(String dataset) {

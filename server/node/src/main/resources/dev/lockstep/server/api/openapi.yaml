@@ -125,6 +125,7 @@ paths:
                       additionalProperties: false
                       properties:
                         key: {type: string}
+                        principal: {type: string, description: Absent for a shared key.}
                         attempt: {type: string}
                         node: {type: string}
                         created_at: {type: string, format: date-time}
@@ -279,6 +280,7 @@ paths:
                         version: {type: integer}
                         timestamp: {type: string, format: date-time}
                         key: {type: string}
+                        principal: {type: string, description: Absent for a shared key.}
                         message: {type: string}
                         tables: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
@@ -559,6 +561,7 @@ components:
   parameters:
     IdempotencyKey:
       name: Idempotency-Key
+      description: Identifies a commit among those of the token's principal.
       in: header
       required: true
       schema: {type: string, minLength: 1, maxLength: 512}
@@ -771,6 +774,10 @@ components:
         read: {type: array, items: {type: string}, description: "Datasets, or `*`."}
         write: {type: array, items: {type: string}, description: "Datasets, or `*`."}
         created_at: {type: string, format: date-time, readOnly: true}
+        principal:
+          type: string
+          pattern: "^[A-Za-z0-9_.-]{1,64}$"
+          description: The owner of the token's idempotency keys. Tokens without one share their keys.
         disabled: {type: boolean, readOnly: true, description: True for a token from a backup until it is enabled.}
         token: {type: string, readOnly: true}
     Error:

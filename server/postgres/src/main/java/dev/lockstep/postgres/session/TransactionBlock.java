@@ -89,7 +89,7 @@ final class TransactionBlock {
       Settings settings,
       NamedObjects objects,
       MessageWriter writer) {
-    this.version = new TransactionVersion(services, settings, writer);
+    this.version = new TransactionVersion(services, principal, settings, writer);
     this.objects = objects;
     this.services = services;
     this.principal = principal;

@@ -8,6 +8,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.postgres.wire.MessageWriter;
 import dev.lockstep.server.NodeServices;
+import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.query.Page;
 import dev.lockstep.server.query.ReadSource;
 import dev.lockstep.server.query.SelectorComments;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransactionVersion {
   private final NodeServices services;
+  private final Principal principal;
   private final Settings settings;
   private final MessageWriter writer;
 
@@ -37,7 +39,9 @@ final class TransactionVersion {
   private @Nullable String replayedKey;
   private boolean hasLookedUpKey;
 
-  TransactionVersion(NodeServices services, Settings settings, MessageWriter writer) {
+  TransactionVersion(
+      NodeServices services, Principal principal, Settings settings, MessageWriter writer) {
+    this.principal = principal;
     this.services = services;
     this.settings = settings;
     this.writer = writer;
@@ -77,7 +81,7 @@ final class TransactionVersion {
   Optional<VersionSelector> findReplayVersion(VersionSelector selector) {
     Optional<String> key = settings.findValue(Setting.IDEMPOTENCY_KEY);
     if (key.isEmpty()
-        || !(services.commits().getCommitter().findOutcome(key.get())
+        || !(services.getCommitter(principal).findOutcome(key.get())
             instanceof KeyState.Finished(Outcome.Committed(long version)))) {
       return Optional.empty();
     }

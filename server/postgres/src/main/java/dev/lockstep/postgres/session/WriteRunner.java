@@ -185,7 +185,7 @@ record WriteRunner(
       }
     } catch (LockstepException e) {
       if (e.getCode().isRetryable()
-          || !(services.commits().getCommitter().findOutcome(key) instanceof KeyState.Finished)) {
+          || !(services.getCommitter(principal).findOutcome(key) instanceof KeyState.Finished)) {
         throw e;
       }
       // A tag can be deleted before a retry. A request without operations can only replay.
