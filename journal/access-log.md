@@ -30,7 +30,7 @@ A node combines its concurrent changes into one entry.
 | The writer dies between the PUT and the pointer | A listing, a later change and a starting node each advance the pointer before they reveal the entry. |
 | A paused writer reuses a deleted number | Entries are never deleted. One costs about 200 bytes. Snapshots bound a start to 128 GETs. |
 | The store loses an entry | A gap, or a pointer beyond the log, refuses all issued tokens. The admin token still works. |
-| A crash during the upgrade | Entry 1 imports the catalog's tokens and exists even without any, so the import happens once. The catalog's entries are deleted afterwards. |
+| A crash during the upgrade | Entry 1 imports the catalog's tokens and exists even without any, so the import happens once. It waits for the first root of format 3, which locks out earlier releases. The catalog's entries are deleted afterwards. |
 | A node is configured with a copy of the store | It appends only if the catalog or the sequencer confirms its endpoints. |
 
 ## A regression that the first design had

@@ -2,6 +2,7 @@ package dev.lockstep.server;
 
 import dev.lockstep.cluster.SharedStoreCheck;
 import dev.lockstep.cluster.membership.Membership;
+import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.server.auth.StoreIdentity;
@@ -21,9 +22,14 @@ record RecordedStoreIdentity(Backends backends, SharedStoreCheck sequencerCheck)
         .collect(Collectors.toSet());
   }
 
-  /** A node without the sequencer duty starts without a {@link StoreEndpointCheck}. */
   @Override
   public void checkWritable() {
+    // An earlier release would neither find the imported tokens nor record a revocation in the log.
+    if (!RootEntry.hasCurrentFormat(backends.catalog())) {
+      throw new LockstepException(
+          ErrorCode.UNAVAILABLE, "no sequencer has upgraded the warehouse yet; retry");
+    }
+    // A node without the sequencer duty starts without a StoreEndpointCheck.
     List<URI> own = StoreEndpoints.listVerified(backends.store(), backends.storeEndpoints());
     if (Collections.disjoint(own, StoreEndpoints.read(backends.catalog()).getEndpoints())
         && Membership.readCoordinatorAddress(backends.catalog())

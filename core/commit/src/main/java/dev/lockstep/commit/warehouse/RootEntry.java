@@ -1,5 +1,6 @@
 package dev.lockstep.commit.warehouse;
 
+import com.google.protobuf.ByteString;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
@@ -7,7 +8,9 @@ import dev.lockstep.catalog.Revision;
 import dev.lockstep.commit.proto.WitnessSetRecord;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.FormatVersion;
 import dev.lockstep.format.Messages;
+import dev.lockstep.format.proto.RootProtos;
 import dev.lockstep.format.root.RootPointer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,13 @@ public record RootEntry(RootPointer pointer, @Nullable WitnessSet witnesses, Rev
             ? null
             : new WitnessSet(record.getIncarnation(), record.getWitnessCount()),
         entry.revision());
+  }
+
+  /** Returns false while an earlier release can still open the warehouse. */
+  public static boolean hasCurrentFormat(Catalog catalog) {
+    ByteString value = catalog.read(PATH).orElseThrow().value();
+    return Messages.parse(RootProtos.RootPointer.parser(), value).getFormatVersion()
+        == FormatVersion.CURRENT;
   }
 
   /** Returns the compare-and-swap from this entry to {@code next}. */

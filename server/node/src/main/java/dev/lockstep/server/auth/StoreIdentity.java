@@ -7,6 +7,6 @@ public interface StoreIdentity {
   /** Returns the bucket and prefix at each endpoint that the catalog has recorded. */
   Set<String> listAddresses();
 
-  /** Throws {@code UNAVAILABLE} unless this node is known to write to that store. */
+  /** Throws {@code UNAVAILABLE} unless this node is known to write to that store, in its format. */
   void checkWritable();
 }
