@@ -170,7 +170,11 @@ public final class HeadTracker {
   }
 
   private RootPointer updateCache(CachedHead offered) {
-    return requireNonNull(cachedHead.updateAndGet(cached -> mergeHeads(cached, offered))).pointer();
+    RootPointer pointer =
+        requireNonNull(cachedHead.updateAndGet(cached -> mergeHeads(cached, offered))).pointer();
+    // Cached first, so that the node never returns to an earlier pointer.
+    pointer.checkFeatures();
+    return pointer;
   }
 
   private static CachedHead mergeHeads(@Nullable CachedHead cached, CachedHead offered) {
