@@ -15,11 +15,11 @@ In `a LEFT JOIN (b JOIN c USING (k)) j`, `row_to_json(j)` is NULL and `count(j)`
 
 ## Fix
 
-An aliased join is never null-extended.
+The row is refused. For one matched and one unmatched row, `count(j)` is 2 in PostgreSQL 15 and 1 in PostgreSQL 18.6, so either result is wrong for some users.
 
 ## Failed attempts
 
-None.
+The first fix followed PostgreSQL 15.
 
 ## Cost
 
@@ -27,4 +27,4 @@ None.
 
 ## Tests
 
-Both cases of `NameResolutionTest.keepsTheRowOfAnAliasedJoinThatHasNoMatch` failed without the fix.
+`NameResolutionTest.refusesTheRowOfAnAliasedJoinInAnOuterJoin`.

@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of SQL answers
-- Known issue: On the PostgreSQL port, `regclass` and `regtype` values sort by name instead of by OID, and a `CASE` that mixes them with an `oid` can print the other form; cast them to `oid`, with a column alias.
 
 ## Symptom
 
@@ -17,11 +16,13 @@
 
 ## Fix
 
-Sort keys and aggregates need the OID, also after `DISTINCT` and `UNION`. Not attempted.
+Sort keys, `min`, `max`, `greatest` and `least` look the OID up. Where no expression can do so, the statement is refused: the order of a
+set operation, an array, a `DISTINCT` aggregate, `< ANY`. So is a common type of a number and an alias, unless the alias decides it in any case.
+A cast to `oid` keeps its label.
 
 ## Failed attempts
 
-None.
+Not built: holding a value as its padded OID followed by its name. That sorts right everywhere, but any DuckDB function that loses the type would print the prefix.
 
 ## Cost
 
@@ -29,4 +30,4 @@ None.
 
 ## Tests
 
-`KnownDifferenceTest.sortsRegtypesByOid` is expected to fail.
+`OidAliasTest.ordersByOid`, `refusesWhatANameCannotAnswer` and `labelsACastToOid`.

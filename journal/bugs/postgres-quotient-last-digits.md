@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the PostgreSQL port; this is what remains after [the scale fix](postgres-quotient-scale.md)
-- Known issue: On the PostgreSQL port, a `numeric` quotient that a view or table stores is rounded to 22 decimals, and dividing one that is stored or has passed `DISTINCT`, `UNION`, `GROUP BY`, `VALUES`, an array or `WITH RECURSIVE` can differ from PostgreSQL after the 16th digit.
 
 ## Symptom
 
@@ -16,8 +15,11 @@ These values have no scale of their own. Nor has a subquery's column whose value
 
 ## Fix
 
-A stored column is a `DECIMAL`, which has one scale, so it needs a new column type. Equal values of a `DISTINCT` or a group can differ
-in scale, and PostgreSQL keeps whichever its plan reads first. An error would refuse common views, such as a rate of 1 in 30,000, which has 24 decimals.
+- A view keeps all digits and the scale in its [template](../postgres-view-templates.md).
+- `CREATE TABLE AS` refuses a numeric without a fixed scale, as `CREATE TABLE` does. Its author can add `round`, whereas a later reader could not repair it.
+  An existing `numeric(38,22)` column has the scale that its type states.
+- A quotient, root, logarithm or power of a value whose scale is lost is computed at the least and at the greatest possible scale. PostgreSQL's
+  result lies between them, so it is returned if both are equal, and otherwise the statement fails with `0A000`.
 
 ## Failed attempts
 
@@ -25,8 +27,10 @@ None.
 
 ## Cost
 
-None.
+Such a function is computed twice, and nested ones double the SQL at each level. Not measured. An inexact quotient of a quotient that has passed
+`DISTINCT`, `UNION` or a group key is now refused, even where its 16 digits were right.
 
 ## Tests
 
-`KnownDifferenceTest.keepsTheScaleOfADistinctQuotient` and `keepsTheDigitsOfAProductInAView` are expected to fail.
+`ValueSemanticsTest.refusesOnlyAResultThatDependsOnALostScale` and `storesAQuotientOnlyAtAChosenScale`, `ViewTemplateTest.keepsTheDigitsAndTheScaleOfAQuotient`,
+and the last cases of `quotients.sql`. The two expected failures that they replace failed without the fix.

@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the clients and connectors
-- Known issue: On the PostgreSQL port, if the retry of a committed transaction queries a table that it has written with a random value, `statement_timestamp()` or `lockstep.snapshot_reads`, it also sees the transaction's later writes to that table; nothing is written twice.
 
 ## Symptom
 A job inserts a random value, counts the table's rows, and inserts another row. Its first run counts 1. Its retry counts 2, and `COMMIT` succeeds.
@@ -15,14 +14,19 @@ A job inserts a random value, counts the table's rows, and inserts another row. 
 Such a query [reads the committed version](postgres-retry-reads-uncommitted-values.md), the only place that has the first run's values. The state between two statements is not stored.
 
 ## Fix
-The outcome would have to store a seed for the random functions, as it [stores `now()`](postgres-retry-sees-later-writes.md), and their values must not depend on the order of rows.
-Failing the `COMMIT` with `22L01` instead would break the promise that equal writes replay, also where the query's result is right.
+
+The query reads the committed version only if the retry has already sent all committed writes, which their fingerprint shows.
+Otherwise it fails with `22L01`, which names the commit. The check for columns that later statements had altered became unnecessary.
 
 ## Failed attempts
-None.
+
+Not built: failing at the later write. The client would already have the wrong count.
 
 ## Cost
-Not fixed.
+
+A retry that reads a random value back and then writes only other tables also gets `22L01`; it used to replay. Telling the two apart needs
+the last write of each table in the outcome. So does a retry whose outcome has the fingerprint of `989b95bc`.
 
 ## Tests
-`RetryTest.readsNoLaterWriteOfATableWithARandomValue` is expected to fail.
+
+`RetryTest.readsNoLaterWriteOfATableWithARandomValue` failed without the fix.

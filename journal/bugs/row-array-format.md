@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the clients and connectors
-- Known issue: On the PostgreSQL port, an array of rows that is cast to `text` or `text[]` has DuckDB's format, and `to_jsonb` of an array of anonymous rows, such as `array_agg((a, b))`, gives arrays instead of objects; use `jsonb_agg` of a subquery's row.
 
 ## Symptom
 
@@ -17,7 +16,8 @@
 
 ## Fix
 
-Both could refuse the values that the select list refuses as "a row as a column".
+`RowValues` recognizes any struct or opaque value that is computed from a row constructor or a whole row. Text conversions, the select list
+and JSON constructors that do not know its fields refuse it. That also covers `coalesce` of rows, an element of such an array, `||` and `array_to_string`.
 
 ## Failed attempts
 
@@ -29,4 +29,4 @@ None.
 
 ## Tests
 
-Both tests of `RowArrayTest` are expected to fail.
+`RowArrayTest`. Its two earlier tests failed without the fix.

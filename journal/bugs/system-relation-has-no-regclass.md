@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of the PostgreSQL port
-- Known issue: On the PostgreSQL port, the name of an index, of a system relation other than `pg_class`, or of a type with a modifier, `[]` or a spelling such as `int` can cast to a NULL `regclass` or `regtype`, as does a name that does not exist, and the `regclass` of an index prints as its number.
 
 ## Symptom
 
@@ -17,8 +16,9 @@ The macros of `pg_catalog.sql` know only tables, views, `pg_class` and the exact
 
 ## Fix
 
-They need the OIDs of all system relations, including those that the catalog lacks: psql casts such names, so an error would break `\d`.
-The names of indexes need the primary key of every table, which would make `to_regclass` read all table schemas.
+The catalog has the 330 relations and 107 types of a new PostgreSQL 15 database, and the index of each primary key. It normalizes a type's spelling.
+The translator resolves a constant name at once, so the statement has a plain number, and an unknown name fails even if no row evaluates it.
+A computed name fails when it is evaluated. The `regtype` of a row type is refused.
 
 ## Failed attempts
 
@@ -27,8 +27,8 @@ SQLAlchemy's reflection, which casts to `regclass` in the `ON` of a `LEFT JOIN`,
 
 ## Cost
 
-None.
+One more DuckDB query for each constant, and a lookup reads the schemas of all readable tables, as `pg_class` does. Not measured.
 
 ## Tests
 
-`KnownDifferenceTest.findsTheRegclassOfASystemViewAndAnIndex`, `OidAliasTest.resolvesNamesAsPostgresqlDoes` and `refusesTheCastOfAMissingName` are expected to fail.
+`OidAliasTest.findsASystemViewAndAnIndex`, `resolvesNamesAsPostgresqlDoes` and `refusesTheCastOfAMissingName` failed without the fix. `bin/test-tools` covers SQLAlchemy.

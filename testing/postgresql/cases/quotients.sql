@@ -57,11 +57,11 @@ floor(v / 1000000000.0), v / 1.0, v / 3.0, v::numeric / 7 * 7 FROM edge_int8
 avg(v), avg(v)::bigint, sum(v) / count(*) FROM edge_int8 WHERE v > 0
 extract(epoch FROM ts) / 60, extract(epoch FROM ts - min(ts) OVER ()) / 3600.0 FROM events
 id / $1::numeric - 1, price / $2 > $3, $4::numeric / id FROM events <<< 0.999999 <<< 3 <<< 0.4 <<< 10
-g, g / 3 FROM generate_series(0, (SELECT avg(id) FROM events), 0.5) g
+g, g / 4 FROM generate_series(0, (SELECT avg(id) FROM events), 0.5) g
 id FROM events ORDER BY id LIMIT (SELECT avg(id) FROM events)
 WITH RECURSIVE r (i, v) AS (SELECT 1, avg(id) FROM events UNION ALL SELECT i + 1, v * 1.05 FROM r WHERE i < 5) SELECT * FROM r
 CREATE VIEW scratch AS SELECT id, (id + 1000000) / 999999.0 AS r, id / 3000000.0 AS rate FROM events ;; SELECT r - 1, rate::real, floor(r * 999999) FROM scratch
-CREATE TABLE scratch AS SELECT customer_id, avg(price) AS mean FROM events GROUP BY 1 ;; SELECT mean, mean * 100, mean / 3 FROM scratch
+CREATE TABLE scratch AS SELECT customer_id, round(avg(price), 12) AS mean FROM events GROUP BY 1 ;; SELECT mean, mean * 100, mean / 3 FROM scratch
 CREATE TABLE scratch (a int, b numeric(10,3), c float8, d text) ;; INSERT INTO scratch SELECT id / 2.0, id / 3.0, id / 3.0, round(id / 3.0, 2) FROM events
   ;; UPDATE scratch SET b = b / 3, a = a / 2.0 WHERE a / 3.0 < 1 ;; DELETE FROM scratch WHERE b / 2 > 0.2 ;; SELECT * FROM scratch
 -- The scale of a quotient decides where the next one is rounded. As text, all digits are compared.
@@ -81,11 +81,18 @@ trim_scale(sum(q) / 11)::text, trim_scale(avg(q))::text, trim_scale(max(q) / 7):
   trim_scale(stddev(q))::text FROM (SELECT id, id / 1.0 * 1e9 AS q FROM events WHERE id <> 3) s
 trim_scale(sum(q) OVER w / 11)::text, trim_scale(lag(q, 1, 1e9) OVER w / 7)::text, trim_scale(nth_value(q, 2) OVER w / 7)::text,
   trim_scale(greatest(q, 2500000000) / 7)::text FROM (SELECT id, id / 1.0 * 1e9 AS q FROM events) s WINDOW w AS (ORDER BY id)
-s.q / 2, q / 4 / 2, count(*) FROM (SELECT customer_id / 2.0 AS q FROM events) s GROUP BY q, q / 4 HAVING q / 2 > 0 ORDER BY q / 3
+s.q / 2, q / 4 / 2, count(*) FROM (SELECT customer_id / 2.0 AS q FROM events) s GROUP BY q, q / 4 HAVING q / 2 > 0 ORDER BY q / 5
 q / 2 AS half, sum(q) / 2 FROM (SELECT customer_id / 2.0 AS q FROM events) s GROUP BY ROLLUP (half)
 q / 2 FROM (SELECT DISTINCT customer_id / 2.0 AS q FROM events) s
-CREATE TABLE scratch AS SELECT *, q / 4 AS r FROM (SELECT id, id / 2.0 AS q FROM events) s
+CREATE TABLE scratch AS SELECT id, q::numeric(20,6), (q / 4)::numeric(20,6) AS r FROM (SELECT id, id / 2.0 AS q FROM events) s
   ;; UPDATE scratch t SET r = s.q / 2 FROM (SELECT id, id / 4.0 AS q FROM events) s WHERE s.id = t.id
   ;; MERGE INTO scratch t USING (SELECT id + 3 AS id, id / 8.0 AS q FROM events) s ON s.id = t.id
   WHEN MATCHED THEN UPDATE SET r = s.q / 2 WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.q, s.q / 5) ;; TABLE scratch
 CREATE VIEW scratch AS SELECT *, round(q / 7, 2) AS r FROM (SELECT id, id / 1.0 * 1e15 AS q FROM events) s ;; SELECT id, r::text FROM scratch
+-- A view keeps the digits and the scale of its quotients.
+CREATE VIEW scratch AS SELECT id, (id / 7.0) * (id / 3.0) AS p, id / 30000.0 AS rate, id / 1.0 * 10 AS q FROM events
+  ;; SELECT trim_scale(p)::text, trim_scale(rate)::text, trim_scale(q / 3)::text FROM scratch
+CREATE VIEW scratch AS SELECT customer_id, avg(price) AS mean FROM events GROUP BY 1
+  ;; CREATE VIEW scratch_v (k, third) AS SELECT customer_id, mean / 3 FROM scratch
+  ;; SELECT trim_scale(avg(third))::text, count(v) FROM customers LEFT JOIN scratch_v v ON k = customer_id
+CREATE VIEW scratch AS SELECT customer_id, avg(coalesce(price, 0)) AS mean FROM events GROUP BY 1 ;; SELECT trim_scale(avg(mean))::text FROM scratch

@@ -158,7 +158,7 @@ final class PendingResults {
           case Change.CreateDataset(String name) -> List.of(name);
           case Change.DropDataset(String name) -> List.of(name);
           case Change.CreateTable(var name, _, _) -> List.of(name.dataset());
-          case Change.PutView(var name, _, _, _) -> List.of(name.dataset());
+          case Change.PutView view -> List.of(view.name().dataset());
           case Change.DropView(var name) -> List.of(name.dataset());
           case Change.RenameTable(var target, var newName) ->
               List.of(target.name().dataset(), newName.dataset());

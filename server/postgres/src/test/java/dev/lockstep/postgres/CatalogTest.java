@@ -163,7 +163,7 @@ class CatalogTest extends EndpointTestBase {
 
   @Test
   void listsOtherColumnsWhenAViewIsBroken() throws SQLException {
-    execute("DROP TABLE totals");
+    executeInEngine("DROP TABLE totals");
 
     assertThat(readRows(metadata.getColumns(null, dataset, "%", "%"), "COLUMN_NAME"))
         .containsExactly("ts");

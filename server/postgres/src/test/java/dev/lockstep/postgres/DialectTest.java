@@ -124,14 +124,14 @@ class DialectTest extends EndpointTestBase {
   }
 
   @Test
-  void storesViewsWithTheirMeaningAtCreation() throws SQLException {
+  void storesViewsWithTheMeaningOfPostgresql() throws SQLException {
     execute(
         "CREATE TABLE t (n int, ts timestamptz); INSERT INTO t VALUES (7, '2026-07-01 23:00Z')");
     execute("SET TimeZone = 'Europe/Berlin'");
     execute("CREATE VIEW v AS SELECT n / 2 AS half, ts::date FROM t");
     execute("SET TimeZone = 'UTC'");
 
-    assertThat(query("SELECT half, half / 2, ts FROM v")).containsExactly("3|1|2026-07-02");
+    assertThat(query("SELECT half, half / 2, ts FROM v")).containsExactly("3|1|2026-07-01");
   }
 
   @Test

@@ -3,6 +3,10 @@ package dev.lockstep.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.transaction.BaseVersion;
+import dev.lockstep.transaction.CommitRequest;
+import dev.lockstep.transaction.Operation;
+import dev.lockstep.transaction.workspace.DatasetRights;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -11,6 +15,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -68,6 +73,26 @@ abstract class EndpointTestBase {
       statement.execute(sql);
       return statement.getUpdateCount();
     }
+  }
+
+  /** Commits {@code sql} as the HTTP API does, without the checks of the PostgreSQL dialect. */
+  void executeInEngine(String sql) {
+    Operation operation =
+        new Operation.Sql(sql, List.of(), new Operation.SqlOptions(dataset, true, null));
+    var _ =
+        endpoint
+            .node()
+            .getServices()
+            .transactions()
+            .commit(
+                new CommitRequest(
+                    UUID.randomUUID().toString(),
+                    BaseVersion.LATEST,
+                    "",
+                    List.of(operation),
+                    List.of(),
+                    DatasetRights.ALL,
+                    null));
   }
 
   List<String> query(String sql, Object... parameters) throws SQLException {

@@ -85,7 +85,8 @@ class NameResolutionTest extends EndpointTestBase {
     execute("CREATE VIEW only_y AS SELECT y FROM wide w(x, y); ALTER TABLE wide DROP COLUMN a");
     assertThat(query("TABLE only_y")).containsExactly("2");
 
-    execute("ALTER TABLE wide DROP COLUMN b");
+    assertSqlState("2BP01", () -> execute("ALTER TABLE wide DROP COLUMN b"));
+    executeInEngine("ALTER TABLE wide DROP COLUMN b");
     assertSqlState("42703", () -> query("TABLE only_y"));
   }
 
@@ -108,11 +109,10 @@ class NameResolutionTest extends EndpointTestBase {
 
   @ParameterizedTest
   @ValueSource(strings = {"JOIN (SELECT 2 AS k) b USING (k)", "CROSS JOIN (SELECT 2 AS v) b"})
-  void keepsTheRowOfAnAliasedJoinThatHasNoMatch(String join) throws SQLException {
+  void refusesTheRowOfAnAliasedJoinInAnOuterJoin(String join) {
     String from = " FROM (VALUES (10), (11)) v(x) LEFT JOIN (t " + join + ") j ON x = n";
 
-    assertThat(query("SELECT count(j), count(row_to_json(j) ->> 'n')" + from))
-        .containsExactly("2|1");
+    assertSqlState("0A000", () -> query("SELECT count(j)" + from));
   }
 
   @Test

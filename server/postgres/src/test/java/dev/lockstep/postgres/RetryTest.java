@@ -102,7 +102,7 @@ class RetryTest extends EndpointTestBase {
         "DROP TABLE names; CREATE TABLE names AS SELECT random()::text AS name"
       })
   void readsTheCommittedValueOfAVolatileWrite(String write) throws Exception {
-    execute("CREATE TABLE names (name text); CREATE TABLE copies (name text)");
+    execute("CREATE TABLE names (name text)");
     execute("CREATE VIEW clock AS SELECT now()::text");
     execute("CREATE VIEW random_names AS SELECT random()::text");
     List<String> names = new ArrayList<>();
@@ -111,7 +111,7 @@ class RetryTest extends EndpointTestBase {
         client -> {
           createJob("BEGIN; " + write).runJob(client);
           names.add(query(client, "TABLE names").getFirst());
-          execute(client, "INSERT INTO copies VALUES ('" + names.getLast() + "'); COMMIT");
+          execute(client, "COMMIT");
         });
 
     assertThat(names).containsOnly(query("TABLE names").getFirst());
@@ -171,9 +171,6 @@ class RetryTest extends EndpointTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/postgres-retry-sees-writes-after-random-value.md",
-      withExceptions = AssertionError.class)
   void readsNoLaterWriteOfATableWithARandomValue() throws Exception {
     List<String> rowCounts = new ArrayList<>();
     Job job =
@@ -182,10 +179,13 @@ class RetryTest extends EndpointTestBase {
           rowCounts.addAll(query(client, "SELECT count(*) FROM times"));
           execute(client, "INSERT INTO times VALUES (NULL); COMMIT");
         };
+    String version = runWithKey(job);
 
-    assertReplays(job);
-
-    assertThat(rowCounts).containsExactly("1", "1");
+    assertThatThrownBy(() -> runWithKey(job))
+        .hasFieldOrPropertyWithValue("SQLState", "22L01")
+        .hasMessageContaining("has already committed as version " + version);
+    assertThat(rowCounts).containsExactly("1");
+    assertThat(query("SELECT count(*) FROM times")).containsExactly("2");
   }
 
   @ParameterizedTest
@@ -562,17 +562,11 @@ class RetryTest extends EndpointTestBase {
         "INSERT INTO times SELECT * FROM clock",
         "CREATE TABLE staged AS SELECT now() AS ts; INSERT INTO times SELECT ts FROM staged"
       })
-  void readsTheCommittedTimeIfTheOutcomeHasNoStartTime(String writes) throws Exception {
+  void refusesToReadAWrittenTimeIfTheOutcomeHasNoStartTime(String writes) throws Exception {
     execute("CREATE VIEW clock AS SELECT now()");
     commitWithoutStartTime(writes.split("; ", -1));
-    List<String> committedTimes = query("TABLE times");
 
-    runWithKey(
-        client -> {
-          createJob("BEGIN; " + writes).runJob(client);
-          assertThat(query(client, "TABLE times")).hasSize(1).isEqualTo(committedTimes);
-          execute(client, "COMMIT");
-        });
+    assertSqlState("22L01", () -> runWithKey(createJob("BEGIN; " + writes + "; TABLE times")));
   }
 
   @Test

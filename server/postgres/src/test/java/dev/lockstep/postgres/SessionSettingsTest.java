@@ -20,7 +20,7 @@ class SessionSettingsTest extends EndpointTestBase {
     assertThat(query("TABLE v")).containsExactly("1|4");
     assertThat(query("SELECT relname FROM pg_class WHERE pg_table_is_visible(oid) ORDER BY 1"))
         .containsExactly("t", "u", "v");
-    execute("DROP TABLE t, u");
+    execute("DROP VIEW v; DROP TABLE t, u");
     assertThat(query("TABLE t")).containsExactly("2");
   }
 

@@ -172,4 +172,31 @@ class ValueSemanticsTest extends EndpointTestBase {
     assertThat(query("TABLE copied")).containsExactly("a |long text|c  ");
     assertSqlState("22001", () -> execute("INSERT INTO copied (a) VALUES ('abc')"));
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT n / 1.0 * 10 FROM v",
+        "SELECT n / 1.0 * 10 FROM v UNION SELECT n / 1.0 * 10 FROM v",
+        "SELECT n / 1.0 * 10 FROM v GROUP BY 1",
+        "SELECT unnest(ARRAY[n / 1.0 * 10]) FROM v",
+        "VALUES (10.00000000000000000000), (10)"
+      })
+  void refusesOnlyAResultThatDependsOnALostScale(String source) throws SQLException {
+    String sql = "WITH v (n) AS (VALUES (1)) SELECT %s FROM (" + source + ") s (q)";
+
+    assertSqlState("0A000", () -> query(sql.formatted("q / 3")));
+    assertSqlState("0A000", () -> query(sql.formatted("sqrt(q)")));
+    assertThat(query(sql.formatted("q / 4, trim_scale(q) / 3, round(q, 2) / 3")))
+        .containsOnly("2.5|3.3333333333333333|3.3333333333333333");
+  }
+
+  @Test
+  void storesAQuotientOnlyAtAChosenScale() throws SQLException {
+    String sql = "CREATE TABLE thirds AS SELECT %s AS q FROM (VALUES (1)) v (n)";
+
+    assertSqlState("0A000", () -> execute(sql.formatted("n / 3.0")));
+    execute(sql.formatted("round(n / 3.0, 4)"));
+    assertThat(query("SELECT q / 7 FROM thirds")).containsExactly("0.04761428571428571429");
+  }
 }

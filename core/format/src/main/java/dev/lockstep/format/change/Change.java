@@ -50,10 +50,15 @@ public sealed interface Change {
   record DropTable(TableTarget target) implements OnTable {}
 
   /** Creates a view, or replaces one if {@code replace} is set. */
-  record PutView(TableName name, String sql, List<Integer> maxLengths, boolean replace)
+  record PutView(
+      TableName name,
+      String sql,
+      List<Integer> maxLengths,
+      String postgresTemplate,
+      boolean replace)
       implements Change {
     public PutView(TableName name, String sql, boolean replace) {
-      this(name, sql, List.of(), replace);
+      this(name, sql, List.of(), "", replace);
     }
 
     @Override

@@ -32,12 +32,13 @@ final class ChangeCodec {
       case Change.RenameTable(var target, var newName) ->
           proto.getRenameTableBuilder().setTarget(target.toProto()).setNewName(newName.toProto());
       case Change.DropTable(var target) -> proto.setDropTable(target.toProto());
-      case Change.PutView(var name, String sql, var maxLengths, boolean replace) ->
+      case Change.PutView(var name, String sql, var maxLengths, String template, boolean replace) ->
           proto
               .getPutViewBuilder()
               .setName(name.toProto())
               .setSql(sql)
               .addAllMaxLengths(maxLengths)
+              .setPostgresTemplate(template)
               .setReplace(replace);
       case Change.DropView(var name) -> proto.setDropView(name.toProto());
       case Change.WriteRows(var target, var contents, var keyHashes) -> {
@@ -109,6 +110,7 @@ final class ChangeCodec {
             TableName.fromProto(view.getName()),
             view.getSql(),
             view.getMaxLengthsList(),
+            view.getPostgresTemplate(),
             view.getReplace());
       }
       case DROP_VIEW -> new Change.DropView(TableName.fromProto(proto.getDropView()));

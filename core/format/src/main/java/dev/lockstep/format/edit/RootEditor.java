@@ -220,7 +220,9 @@ final class RootEditor {
     }
     changedTables.add(claimName(view.name()));
     namespace.putRelation(
-        view.name(), new Relation.View(view.name().name(), view.sql(), view.maxLengths()));
+        view.name(),
+        new Relation.View(
+            view.name().name(), view.sql(), view.maxLengths(), view.postgresTemplate()));
   }
 
   private void dropView(TableName name) {

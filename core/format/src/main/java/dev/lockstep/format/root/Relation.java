@@ -19,8 +19,10 @@ public sealed interface Relation {
    * A view: a SELECT statement that is bound at the version being read.
    *
    * @param maxLengths for each of the first columns, the n of PostgreSQL's {@code varchar(n)}, or 0
+   * @param postgresTemplate what the PostgreSQL port reads in place of {@code sql}, or ""
    */
-  record View(String name, String sql, List<Integer> maxLengths) implements Relation {
+  record View(String name, String sql, List<Integer> maxLengths, String postgresTemplate)
+      implements Relation {
     public int getMaxLength(int columnIndex) {
       return columnIndex < maxLengths.size() ? maxLengths.get(columnIndex) : 0;
     }

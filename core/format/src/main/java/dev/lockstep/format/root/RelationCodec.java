@@ -16,7 +16,10 @@ final class RelationCodec implements NodeCodec<Relation> {
     switch (relation) {
       case Relation.TableLink table -> children.add(table.manifest());
       case Relation.View view ->
-          proto.setViewSql(view.sql()).addAllViewMaxLengths(view.maxLengths());
+          proto
+              .setViewSql(view.sql())
+              .addAllViewMaxLengths(view.maxLengths())
+              .setViewPostgresTemplate(view.postgresTemplate());
     }
     return proto.build().toByteString();
   }
@@ -25,7 +28,11 @@ final class RelationCodec implements NodeCodec<Relation> {
   public Relation decode(ByteString payload, Iterator<NodeRef> children) {
     var proto = Messages.parse(RootProtos.Relation.parser(), payload);
     return proto.hasViewSql()
-        ? new Relation.View(proto.getName(), proto.getViewSql(), proto.getViewMaxLengthsList())
+        ? new Relation.View(
+            proto.getName(),
+            proto.getViewSql(),
+            proto.getViewMaxLengthsList(),
+            proto.getViewPostgresTemplate())
         : new Relation.TableLink(proto.getName(), children.next());
   }
 }

@@ -15,6 +15,12 @@ public enum NumericFunction implements TextFunction {
   TO_KEY(1),
   /** Moves the point to the left by a number of digits, and removes trailing zeros. */
   RESCALE(2),
+  /** Like {@link #RESCALE}, and keeps the trailing zeros. */
+  SHIFT(2),
+  /** Returns the first argument, and fails unless the second is an equal number. */
+  REQUIRE_SAME_VALUE(2),
+  /** Like {@link #REQUIRE_SAME_VALUE}, and also compares the scales. */
+  REQUIRE_SAME_SCALE(2),
   CHECK_DOUBLE(1),
   CHECK_REAL(1),
   ADD(2),
@@ -88,6 +94,16 @@ public enum NumericFunction implements TextFunction {
       case PARSE -> first;
       case TO_KEY -> NumericMath.toKey(first);
       case RESCALE -> NumericMath.trimScale(first.scaleByPowerOfTen(-last.intValueExact()));
+      case SHIFT -> NumericMath.checkRange(first).scaleByPowerOfTen(-last.intValueExact());
+      case REQUIRE_SAME_VALUE, REQUIRE_SAME_SCALE -> {
+        if (first.compareTo(last) != 0
+            || (this == REQUIRE_SAME_SCALE && first.scale() != last.scale())) {
+          throw new ArithmeticException(
+              "0A000: the last digits of this result depend on the scale of a numeric, which is not known"
+                  + " after DISTINCT, UNION, GROUP BY, VALUES, an array or WITH RECURSIVE; apply round(x, 12) or trim_scale(x) to that numeric");
+        }
+        yield first;
+      }
       case CHECK_DOUBLE -> NumericMath.checkFloatRange(first, first.doubleValue());
       case CHECK_REAL -> NumericMath.checkFloatRange(first, first.floatValue());
       case ADD -> first.add(last);

@@ -21,14 +21,7 @@ final class Calls {
     return switch (call.name()) {
       case "coalesce" ->
           context.selectValue(call.arguments(), values -> call.render("coalesce", values));
-      case "greatest", "least" -> {
-        List<Expression> values = context.unifyTypes(call.arguments());
-        SqlType type = Coercions.findCommonType(values);
-        Comparisons.checkComparable(type);
-        yield type.equals(SqlType.INTERVAL)
-            ? selectInterval(call.name(), values)
-            : selectExtreme(call, values, type);
-      }
+      case "greatest", "least" -> translateExtreme(call);
       case "grouping" -> call.render().withType(SqlType.INTEGER);
       case "num_nulls", "num_nonnulls" ->
           Expression.of(
@@ -86,6 +79,8 @@ final class Calls {
         }
         yield TypeName.fromInternalName(call.name()).castValue(context, call.getArgument(0));
       }
+      case OidAliases.MACRO_PREFIX + "pg_partition_ancestors" ->
+          TypeName.fromInternalName("regclass").castValue(context, call.render());
       case "generate_series" -> SetFunctions.translateSeries(call);
       default ->
           FunctionRules.findRule(call.name())
@@ -103,6 +98,21 @@ final class Calls {
             OidAliases.convertToOids(call.context(), call.arguments()),
             call.clauses())
         : call;
+  }
+
+  private static Expression translateExtreme(Call call) {
+    Context context = call.context();
+    List<Expression> values = context.unifyTypes(call.arguments());
+    SqlType type = Coercions.findCommonType(values);
+    Comparisons.checkComparable(type);
+    if (OidAliases.isAlias(type)) {
+      Expression oid = call.render(call.name(), OidAliases.convertToOids(context, values));
+      return context.cast(oid.withType(SqlType.BIGINT), type);
+    }
+    OidAliases.checkSortable(type);
+    return type.equals(SqlType.INTERVAL)
+        ? selectInterval(call.name(), values)
+        : selectExtreme(call, values, type);
   }
 
   private static Expression selectExtreme(Call call, List<Expression> values, SqlType type) {

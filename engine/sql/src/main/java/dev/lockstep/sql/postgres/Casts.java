@@ -65,10 +65,10 @@ final class Casts {
     if (value.isNull()) {
       return renderCast(Expression.NULL, target);
     }
+    if (target.kind() == Kind.TEXT || target.getElementType().kind() == Kind.TEXT) {
+      RowValues.checkPrintable(context, value);
+    }
     if (source.kind() == Kind.OTHER || target.kind() == Kind.OTHER) {
-      if ((value.isRow() || value.isWholeRow()) && target.kind() == Kind.TEXT) {
-        throw DialectException.createUnsupported("a row as text", "concatenate its fields");
-      }
       return renderCast(Numerics.replaceKeys(context, value), target);
     }
     if (OidAliases.isAlias(target)) {

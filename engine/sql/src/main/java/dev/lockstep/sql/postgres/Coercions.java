@@ -21,7 +21,12 @@ final class Coercions {
       return left;
     }
     if (OidAliases.isAlias(left) || OidAliases.isAlias(right)) {
-      return left.isInteger() || right.isInteger() ? left : SqlType.TEXT;
+      // PostgreSQL would choose a first oid, but not a first integer. Both have one type here.
+      if (left.isInteger()) {
+        throw DialectException.createUnsupported(
+            "a common type of a number and a " + right.getDisplayName(), "cast one to the other");
+      }
+      return right.isInteger() ? left : SqlType.TEXT;
     }
     SqlType wider = left.kind().compareTo(right.kind()) >= 0 ? left : right;
     if (left.isNumber() && right.isNumber()) {

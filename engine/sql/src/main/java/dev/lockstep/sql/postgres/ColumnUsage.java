@@ -16,9 +16,11 @@ final class ColumnUsage {
   private final Set<List<String>> assumedUnusedColumns = new HashSet<>();
   private final Set<String> requestedMarkers = new HashSet<>();
   private final Set<Relation> renamedTables = new HashSet<>();
+  private final Set<String> wholeRows = new HashSet<>();
   private Set<String> markedRelations = Set.of();
   private boolean isScaleRequested;
   private boolean tracksScales;
+  private boolean omitsScales;
   private boolean hasImplicitColumns;
 
   /** Records syntax that reads columns without naming them, and so would read the hidden ones. */
@@ -26,9 +28,12 @@ final class ColumnUsage {
     hasImplicitColumns = true;
   }
 
-  /** Asks for the {@link Scales} of all keys of the statement. */
-  void requestScales() {
+  /**
+   * Asks for the {@link Scales} of all keys of the statement. Returns false if it can have none.
+   */
+  boolean requestScales() {
     isScaleRequested = true;
+    return !omitsScales;
   }
 
   boolean tracksScales() {
@@ -51,6 +56,14 @@ final class ColumnUsage {
 
   boolean isRenamedTable(Relation relation) {
     return renamedTables.contains(relation);
+  }
+
+  void addWholeRow(String sql) {
+    wholeRows.add(sql);
+  }
+
+  boolean mayHaveWholeRow(String sql) {
+    return wholeRows.stream().anyMatch(sql::contains);
   }
 
   /** Records a use of a column or a whole row. {@code sql} is its quoted name or path. */
@@ -82,6 +95,9 @@ final class ColumnUsage {
       hasChange |= tracksScales != isScaleRequested || !markedRelations.equals(requestedMarkers);
       tracksScales = isScaleRequested;
       markedRelations = Set.copyOf(requestedMarkers);
+    } else {
+      hasChange |= omitsScales != isScaleRequested;
+      omitsScales = isScaleRequested;
     }
     return hasChange;
   }

@@ -75,16 +75,15 @@ final class Comparisons {
       throw createRowQueryError(operator);
     }
     if ((operator.equals("=") || operator.equals("<>"))
+        && !left.getType().isInteger()
         && Coercions.findCommonType(List.of(left, right)).equals(SqlType.JSONB)) {
       Expression isEqual = context.callFunction("jsonb_eq", left, right);
       return operator.equals("=") ? isEqual : negateCondition(isEqual);
     }
-    List<Expression> operands = List.of(left, right);
-    if (ORDER_OPERATORS.contains(operator)
-        && operands.stream().allMatch(value -> OidAliases.isAlias(value.getType()))) {
-      operands = OidAliases.convertToOids(context, operands);
+    List<Expression> operands = coerceOperands(context, List.of(left, right));
+    if (ORDER_OPERATORS.contains(operator)) {
+      operands = Lists.transform(operands, value -> OidAliases.convertSortKey(context, value));
     }
-    operands = coerceOperands(context, operands);
     return Expression.ofPredicate(operands.getFirst() + " " + operator + " " + operands.getLast());
   }
 
@@ -205,6 +204,9 @@ final class Comparisons {
                 index ->
                     coerceWithColumn(context, fields.get(index), columns.get(index)).getFirst())
             .toList();
+    if (ORDER_OPERATORS.contains(operator.replaceFirst(" .*", ""))) {
+      OidAliases.checkSortable(operands.getFirst().getType());
+    }
     String sql =
         query.render(
             (index, output) -> coerceWithColumn(context, fields.get(index), output).getLast());

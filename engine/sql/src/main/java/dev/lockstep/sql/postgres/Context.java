@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one translation, and the operations from which rules build expressions. */
 public final class Context {
@@ -36,6 +37,8 @@ public final class Context {
   private final Map<Integer, Set<String>> qualifiedNames;
   private final TextBudget textBudget;
   private final Set<SessionInput> sessionInputs = EnumSet.noneOf(SessionInput.class);
+  private final @Nullable ViewDraft viewDraft;
+  private @Nullable ViewExpander viewExpander;
   private int recursiveTableCount;
   private boolean isInView;
   private boolean isInNewTable;
@@ -48,7 +51,9 @@ public final class Context {
       ParameterUsage parameterUsage,
       ColumnUsage columnUsage,
       Map<Integer, Set<String>> qualifiedNames,
-      TextBudget textBudget) {
+      TextBudget textBudget,
+      @Nullable ViewDraft viewDraft) {
+    this.viewDraft = viewDraft;
     this.qualifiedNames = qualifiedNames;
     this.textBudget = textBudget;
     this.numericUsage = numericUsage;
@@ -61,7 +66,7 @@ public final class Context {
 
   public ZoneId getTimeZone() {
     sessionInputs.add(SessionInput.TIME_ZONE);
-    return environment.getTimeZone();
+    return viewDraft == null ? environment.getTimeZone() : viewDraft.getZone();
   }
 
   /** Returns {@code statement_timestamp()}. The engine's {@code now()} is the transaction's. */
@@ -305,9 +310,26 @@ public final class Context {
         .findFirst();
   }
 
+  Optional<ViewDraft> findViewDraft() {
+    return Optional.ofNullable(viewDraft);
+  }
+
+  ViewExpander getViewExpander() {
+    if (viewExpander == null) {
+      viewExpander = new ViewExpander(this, environment, viewDraft);
+    }
+    return viewExpander;
+  }
+
+  /** Qualifies a bare {@code name} in a view with the dataset of that view. */
+  List<String> addViewDataset(List<String> name) {
+    return name.size() > 1
+        ? name
+        : Stream.concat(defaultQualifier.stream(), name.stream()).toList();
+  }
+
   Relation createRelation(List<String> name) {
-    List<String> path =
-        name.size() > 1 ? name : Stream.concat(defaultQualifier.stream(), name.stream()).toList();
+    List<String> path = addViewDataset(name);
     return new Relation(
         name.getLast(),
         () -> {
@@ -408,7 +430,7 @@ public final class Context {
 
   /** Refuses to rename a table, or its {@code column}, that a view may read by its old name. */
   void checkRename(List<String> name, Optional<String> column) {
-    Optional<String> view = environment.findDependentView(name, column);
+    Optional<String> view = environment.findDependentView(name, column, List.of());
     if (view.isPresent()) {
       throw DialectException.createUnsupported(
           "renaming "
@@ -420,16 +442,26 @@ public final class Context {
     }
   }
 
-  /** CASCADE and RESTRICT mean a plain DROP if no view names the relation {@code name}. */
-  void checkNoDependentView(List<String> name) {
+  /**
+   * Refuses to drop or retype the relation {@code name}, or its {@code column}, under a view.
+   *
+   * @param droppedNames the relations that the statement drops, which are no obstacle
+   */
+  void checkNoDependentView(
+      List<String> name, Optional<String> column, List<List<String>> droppedNames) {
     Optional<String> view =
-        findStoredName(name).flatMap(_ -> environment.findDependentView(name, Optional.empty()));
+        findStoredName(name)
+            .flatMap(_ -> environment.findDependentView(name, column, droppedNames));
     if (view.isPresent()) {
-      throw DialectException.createUnsupported(
-          "CASCADE or RESTRICT on %s, which the view %s names,"
-              .formatted(name.getLast(), view.get()),
-          "drop the view first");
+      throw new DialectException(
+          "2BP01",
+          "the view %s depends on %s; drop the view first, which CASCADE does not do here"
+              .formatted(view.get(), column.orElse(name.getLast())));
     }
+  }
+
+  int evaluateOid(String lookup) {
+    return environment.evaluateOid(lookup);
   }
 
   void countRecursiveTable() {

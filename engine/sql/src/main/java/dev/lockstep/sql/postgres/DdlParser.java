@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Translates the column types and the queries in DDL. The engine validates the rest. */
 final class DdlParser {
@@ -15,8 +16,10 @@ final class DdlParser {
 
   private final Cursor cursor;
   private final Context context;
+  private final Supplier<Optional<String>> viewTemplate;
 
-  DdlParser(Cursor cursor, Context context) {
+  DdlParser(Cursor cursor, Context context, Supplier<Optional<String>> viewTemplate) {
+    this.viewTemplate = viewTemplate;
     this.cursor = cursor;
     this.context = context;
   }
@@ -40,8 +43,11 @@ final class DdlParser {
     String header = cursor.copyFrom(start) + " ";
     if (keyword.equals("drop") || keyword.equals("truncate")) {
       List<List<String>> names = cursor.readList(() -> readExistingName(isConditional));
-      if (keyword.equals("drop") && (cursor.accept("cascade") || cursor.accept("restrict"))) {
-        names.forEach(context::checkNoDependentView);
+      if (keyword.equals("drop")) {
+        if (!cursor.accept("cascade")) {
+          cursor.accept("restrict");
+        }
+        names.forEach(name -> context.checkNoDependentView(name, Optional.empty(), names));
       }
       return header
           + names.stream().map(Cursor::quotePath).collect(Collectors.joining(", "))
@@ -117,9 +123,43 @@ final class DdlParser {
       query = new Query(_ -> sql, query.outputs(), false);
     }
     Supplier<List<Expression>> outputs = query.outputs();
+    if (context.findViewDraft().isPresent()) {
+      fillDraft(context.findViewDraft().orElseThrow(), query);
+      return "";
+    }
+    String sql =
+        query.render((index, value) -> convertStoredValue(value, outputs.get().get(index)));
+    Optional<String> template = context.isInView() ? viewTemplate.get() : Optional.empty();
     return renderMaxLengths(outputs.get())
+        + template.map(value -> " POSTGRESQL TEMPLATE " + Cursor.quoteName(value)).orElse("")
         + " AS "
-        + query.render((index, value) -> convertStoredValue(value, outputs.get().get(index)));
+        + sql;
+  }
+
+  /** Unlike the stored SQL of a view, its template keeps numeric keys, and adds their scales. */
+  private void fillDraft(ViewDraft draft, Query query) {
+    List<Expression> outputs = query.outputs().get();
+    if (outputs.contains(Scope.OPAQUE_COLUMNS)) {
+      return;
+    }
+    List<Integer> keyIndexes =
+        IntStream.range(0, outputs.size())
+            .filter(index -> outputs.get(index).getType().holdsNumericKeys())
+            .boxed()
+            .toList();
+    List<Integer> scaledIndexes =
+        !keyIndexes.isEmpty() && context.getColumnUsage().requestScales()
+            ? query.listScaledOutputs(context)
+            : List.of();
+    String sql =
+        query
+            .appendScales(scaledIndexes)
+            .render(
+                (index, value) ->
+                    index >= outputs.size() || keyIndexes.contains(index)
+                        ? value
+                        : convertStoredValue(value, outputs.get(index)));
+    draft.setQuery(sql, keyIndexes, scaledIndexes);
   }
 
   /**
@@ -137,6 +177,12 @@ final class DdlParser {
   private Expression convertStoredValue(Expression value, Expression source) {
     SqlType type = value.getType();
     if (type.holdsNumericKeys()) {
+      if (!context.isInView()) {
+        throw DialectException.createUnsupported(
+            "storing the column %s, a numeric without a fixed scale such as a quotient,"
+                .formatted(source.getLabel()),
+            "apply round(x, 12), or cast it to numeric(p,s) or double precision");
+      }
       return type.isUnscaled()
           ? Numbers.storeNumeric(context, value)
           : context.cast(value, SqlType.STORED_NUMERIC.toArrayType());
@@ -166,11 +212,13 @@ final class DdlParser {
     if (cursor.accept("drop")) {
       cursor.accept("column");
       acceptColumnTest(table);
+      context.checkNoDependentView(table, Optional.of(cursor.readName()), List.of());
     }
     if (cursor.accept("alter") || (!cursor.isAt("rename", "to") && cursor.accept("rename"))) {
       cursor.accept("column");
       String column = cursor.readName();
       if (cursor.accept("type") || cursor.accept("set", "data", "type")) {
+        context.checkNoDependentView(table, Optional.of(column), List.of());
         return cursor.copyFrom(start) + readColumnType();
       }
       if (cursor.accept("to")) {

@@ -29,6 +29,12 @@ public interface Environment {
   /** Returns the columns of the table or view with the qualified {@code name}, or throws. */
   List<Column> describeRelation(List<String> name);
 
+  /** Returns the template of {@code name}, if that is a readable view and has one. */
+  Optional<ViewTemplate> findViewTemplate(List<String> name);
+
+  /** Returns the text as which the engine stores {@code template}. */
+  String encodeViewTemplate(ViewTemplate template);
+
   /** Like {@link #describeRelation}, for a table that the session needs only the right to write. */
   List<Column> describeTarget(List<String> name);
 
@@ -41,9 +47,14 @@ public interface Environment {
   IntervalValue parseInterval(String text);
 
   /**
-   * Returns another readable view whose query names the relation {@code name}, and {@code column}.
+   * Returns a readable view, other than {@code ignoredNames}, that reads the relation {@code name}
+   * and names {@code column}.
    */
-  Optional<String> findDependentView(List<String> name, Optional<String> column);
+  Optional<String> findDependentView(
+      List<String> name, Optional<String> column, List<List<String>> ignoredNames);
+
+  /** Evaluates {@code lookup}, a constant call of a catalog macro. */
+  int evaluateOid(String lookup);
 
   /** Reserves heap until the translation ends, or throws. */
   void reserveMemory(long byteCount);

@@ -109,8 +109,10 @@ final class ExpressionParser {
         !cursor.accept("asc")
             && !cursor.accept("using", "<")
             && (cursor.accept("desc") || cursor.accept("using", ">"));
+    boolean isOutputName =
+        key.getSql().startsWith("\"") && scope.findInputColumn(key.getLabel()).isEmpty();
     return new SortKey(
-        key,
+        isOutputName ? key : OidAliases.convertSortKey(context, key),
         isDescending,
         cursor.accept("nulls", "first") || (!cursor.accept("nulls", "last") && isDescending));
   }

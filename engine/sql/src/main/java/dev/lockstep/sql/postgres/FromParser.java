@@ -215,6 +215,14 @@ final class FromParser {
         commonTable = resolved.equals(path) ? commonTable : Optional.empty();
       }
       boolean isCommonTable = commonTable.isPresent();
+      if (!isCommonTable && context.findViewDraft().isPresent()) {
+        resolved = context.addViewDataset(resolved);
+      }
+      if (!isCommonTable && context.getViewExpander().isExpanded(resolved)) {
+        ViewExpander.Expansion view =
+            context.getViewExpander().expandView(resolved, context.createRelation(resolved));
+        return readAlias(view.sql(), view.relation(), _ -> true);
+      }
       return readAlias(
           resolved.equals(path) ? cursor.copyFrom(start).strip() : Cursor.quotePath(resolved),
           commonTable.orElse(context.createRelation(resolved).withTablePath(resolved)),

@@ -34,9 +34,8 @@ public final class Numerics {
     if (constant.isPresent()) {
       return constant.get();
     }
-    List<Expression> values = List.of(arguments);
     return fromText(
-        context, Scales.renderCheckedCall(context, function, values, toTexts(context, values)));
+        context, Scales.renderCheckedCall(context, function, toTexts(context, List.of(arguments))));
   }
 
   private static Optional<Expression> foldConstants(

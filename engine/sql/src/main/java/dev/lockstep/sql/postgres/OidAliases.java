@@ -29,20 +29,44 @@ public final class OidAliases {
   /** Casts a name or an OID to {@code type}. The only element of the result is the OID. */
   static Expression castToAlias(Context context, Expression value, SqlType type) {
     Expression operand = convertToOid(context, context.resolveUnknown(value, SqlType.TEXT));
-    Expression oid =
-        operand.getType().isInteger()
-            ? operand
-            : context.format(SqlType.INTEGER, renderMacro("to_", type), operand);
+    Expression oid = operand.getType().isInteger() ? operand : resolveName(context, operand, type);
     return context.format(type, renderMacro("from_", type), oid).withElements(List.of(oid));
   }
 
+  /** A constant is resolved now, so that it fails even if no row evaluates it. */
+  private static Expression resolveName(Context context, Expression name, SqlType type) {
+    if (name.findConstant().isEmpty()) {
+      return context.format(SqlType.INTEGER, renderMacro("require_", type), name);
+    }
+    int oid = context.evaluateOid(renderMacro("require_", type).formatted(name));
+    return Casts.renderConstantCast(Expression.ofInteger(oid), SqlType.INTEGER);
+  }
+
+  /** Returns the value by which {@code key} sorts. */
+  static Expression convertSortKey(Context context, Expression key) {
+    if (!isAlias(key.getType()) || key.getSql().isEmpty()) {
+      checkSortable(key.getType());
+      return key;
+    }
+    // A bare name could be that of an output column.
+    return Casts.renderCast(convertToOid(context, key), SqlType.BIGINT);
+  }
+
+  /** Refuses an operation that would order values of {@code type} by name, and not by OID. */
+  public static void checkSortable(SqlType type) {
+    if (isAlias(type) || isAlias(type.getElementType())) {
+      throw DialectException.createUnsupported(
+          "this ordering of " + type.getDisplayName() + " values", "cast them to oid or text");
+    }
+  }
+
   /** Returns the OID of {@code value} if its type is an alias, and otherwise {@code value}. */
-  static Expression convertToOid(Context context, Expression value) {
+  public static Expression convertToOid(Context context, Expression value) {
     if (!isAlias(value.getType())) {
       return value;
     }
     return value.getElements().isEmpty()
-        ? context.format(SqlType.INTEGER, renderMacro("to_", value.getType()), value)
+        ? context.format(SqlType.INTEGER, renderMacro("find_", value.getType()), value)
         : value.getElements().getFirst();
   }
 

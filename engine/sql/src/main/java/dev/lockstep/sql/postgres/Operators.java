@@ -176,7 +176,7 @@ final class Operators {
     }
     if (Stream.of(left, right)
         .anyMatch(
-            value -> value.getKind() == Kind.OTHER && !value.isRow() && !value.isWholeRow())) {
+            value -> value.getKind() == Kind.OTHER && !RowValues.mayHoldRow(context, value))) {
       return renderOperator(context, "||", left, right);
     }
     SqlType type =

@@ -283,6 +283,8 @@ final class PrimaryParser {
     Expression fallback = cursor.accept("else") ? expressions.readExpression() : Expression.NULL;
     cursor.expect("end");
     results.add(fallback);
+    // PostgreSQL starts its choice of the type with ELSE, which can make that choice a refusal.
+    var _ = Coercions.findCommonType(results.reversed());
 
     StringBuilder sql = new StringBuilder("CASE");
     String suffix = " END";

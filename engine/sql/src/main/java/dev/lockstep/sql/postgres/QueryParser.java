@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.lockstep.sql.lexer.Token;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -362,7 +363,9 @@ final class QueryParser {
       KeyParser keyParser = new KeyParser(cursor, scope, expressions);
       List<SortKey> keys =
           expressions.readOptionalOrder(
-              () -> keyParser.readSortKey(query.outputs().get(), isInArray));
+              () ->
+                  resolveAliasOutput(
+                      query, keyParser.readSortKey(query.outputs().get(), isInArray)));
       keys.forEach(
           key ->
               Query.findOutput(query.outputs().get(), key.expression())
@@ -400,6 +403,15 @@ final class QueryParser {
         return order + limit + offset;
       }
     }
+  }
+
+  /** Replaces the name or position of an output that sorts by OID with that OID. */
+  private Expression resolveAliasOutput(Query query, Expression key) {
+    Optional<Expression> output = Query.findOutput(query.outputs().get(), key);
+    return output
+        .map(value -> OidAliases.convertSortKey(context, value))
+        .filter(converted -> !converted.equals(output.orElseThrow()))
+        .orElse(key);
   }
 
   private boolean acceptRowsKeyword() {

@@ -1,10 +1,14 @@
 package dev.lockstep.sql.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.sql.numeric.NumericFunction;
 import dev.lockstep.sql.postgres.function.Templates;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Passes the scale of a numeric through subqueries and aggregates, where its key has none; see
@@ -29,25 +33,32 @@ public final class Scales {
   /** Ends the call by which {@link Numerics#toText} decodes a key that has no scale. */
   private static final String KEY_DECODING = ", '" + Numerics.KEY_SHIFT + "')";
 
-  /** A result with at most this many digits before the point has decimals at any scale. */
-  private static final int MAX_INTEGER_DIGITS = 15;
+  /** Matches a quoted token, a parenthesis, or a function name with its parenthesis. */
+  private static final Pattern CALL_BOUNDARY =
+      Pattern.compile("'[^']*+'|\"[^\"]*+\"|\\w++\\(?|[()]");
 
-  private static final String UNKNOWN_SCALE_ERROR =
-      "0A000: a quotient of 1e16 or more is not supported for a numeric whose scale is not known"
-          + " here; apply round(x, 2) to the dividend first";
+  /** The scale of these results is right even if that of an argument is too small. */
+  private static final Set<String> SCALE_BARRIERS =
+      Set.of(
+          "CAST(",
+          NumericFunction.TRIM_SCALE.getSqlName() + "(",
+          NumericFunction.REQUIRE_SAME_VALUE.getSqlName() + "(",
+          NumericFunction.REQUIRE_SAME_SCALE.getSqlName() + "(");
 
   private Scales() {}
 
   /** Returns whether the scale of {@code value} is tracked, and the same in each evaluation. */
   static boolean isKnown(Context context, Expression value) {
     String sql = Numerics.toText(context, value).getSql();
-    return !sql.contains(KEY_DECODING) && !Templates.isVolatile(sql);
+    return keepTrailingZeros(sql, SCALE_BARRIERS).equals(sql) && !Templates.isVolatile(sql);
   }
 
   static Expression computeScale(Context context, Expression value) {
-    return Numerics.renderCall(
-        NumericFunction.MULTIPLY,
-        List.of(Numerics.toText(context, value), Expression.ofString("0")));
+    Expression zero =
+        Numerics.renderCall(
+            NumericFunction.MULTIPLY,
+            List.of(Numerics.toText(context, value), Expression.ofString("0")));
+    return compareScaleBounds(NumericFunction.REQUIRE_SAME_SCALE, zero);
   }
 
   /** Returns the text of {@code key} with at least {@code scale}. */
@@ -80,35 +91,50 @@ public final class Scales {
   }
 
   /**
-   * Returns the call of {@code function} on {@code texts}, which are those of {@code arguments}. It
-   * fails for a result that is so large that an unknown scale decides whether it has any decimals.
+   * Returns the call of {@code function} on {@code texts}. It fails for a row in which an unknown
+   * scale decides where the result is rounded.
    */
   static Expression renderCheckedCall(
-      Context context,
-      NumericFunction function,
-      List<Expression> arguments,
-      List<Expression> texts) {
+      Context context, NumericFunction function, List<Expression> texts) {
     Expression result = Numerics.renderCall(function, texts);
-    if (!ROUNDING_FUNCTIONS.contains(function)
-        || !result.getSql().contains(NumericFunction.RESCALE.getSqlName())) {
+    if (!ROUNDING_FUNCTIONS.contains(function)) {
       return result;
     }
-    if (result.getSql().contains(KEY_DECODING)) {
-      context.getColumnUsage().requestScales();
+    if (result.getSql().contains(KEY_DECODING) && !context.getColumnUsage().requestScales()) {
+      return result; // Only DuckDB has the syntax of this statement.
     }
-    // An operand that has passed the check has decimals.
-    if (function != NumericFunction.DIVIDE
-        || result.getSql().contains(UNKNOWN_SCALE_ERROR)
-        || isSmallQuotient(arguments.getFirst().getType(), arguments.getLast().getType())) {
-      return result;
-    }
-    return Expression.of(
-        Templates.failIf("NOT contains(%1$s, '.')", UNKNOWN_SCALE_ERROR, "%1$s").formatted(result),
-        SqlType.TEXT);
+    return compareScaleBounds(NumericFunction.REQUIRE_SAME_VALUE, result);
   }
 
-  private static boolean isSmallQuotient(SqlType dividend, SqlType divisor) {
-    return !divisor.isUnscaled()
-        && dividend.getPrecision() - dividend.getScale() + divisor.getScale() <= MAX_INTEGER_DIGITS;
+  /**
+   * {@code text} assumes the least scale for each operand whose scale is unknown. This applies
+   * {@code check} to it and to its value at the greatest scales, which bound PostgreSQL's value.
+   */
+  private static Expression compareScaleBounds(NumericFunction check, Expression text) {
+    // A cast has its own scale, and can be a group key, whose text must stay.
+    String upperBound = keepTrailingZeros(text.getSql(), Set.of("CAST("));
+    return upperBound.equals(text.getSql()) || Templates.isVolatile(upperBound)
+        ? text
+        : Numerics.renderCall(check, List.of(text, Expression.of(upperBound, SqlType.TEXT)));
+  }
+
+  /** Replaces RESCALE with SHIFT, except within the calls that start with {@code skippedCalls}. */
+  private static String keepTrailingZeros(String sql, Set<String> skippedCalls) {
+    String rescale = NumericFunction.RESCALE.getSqlName() + "(";
+    if (!sql.contains(rescale)) {
+      return sql;
+    }
+    StringBuilder result = new StringBuilder();
+    Matcher matcher = CALL_BOUNDARY.matcher(sql);
+    int skippedDepth = 0;
+    while (matcher.find()) {
+      String token = requireNonNull(matcher.group());
+      if (skippedDepth > 0 || skippedCalls.contains(token)) {
+        skippedDepth += token.endsWith("(") ? 1 : token.equals(")") ? -1 : 0;
+      } else if (token.equals(rescale)) {
+        matcher.appendReplacement(result, NumericFunction.SHIFT.getSqlName() + "(");
+      }
+    }
+    return matcher.appendTail(result).toString();
   }
 }

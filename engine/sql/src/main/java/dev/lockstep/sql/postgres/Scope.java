@@ -77,15 +77,23 @@ final class Scope {
         .forEach(relation -> nullExtendedNames.add(relation.name()));
   }
 
-  /** Records that the last relation is a join, whose row in PostgreSQL 15 is never NULL. */
+  /** Records that the last relation is a join. */
   void markAliasedJoin() {
     aliasedJoins.add(relations.getLast());
   }
 
   private boolean isNullExtended(Relation relation) {
-    return relations.contains(relation)
-        ? nullExtendedNames.contains(relation.name()) && !aliasedJoins.contains(relation)
-        : parent != null && parent.isNullExtended(relation);
+    if (!relations.contains(relation)) {
+      return parent != null && parent.isNullExtended(relation);
+    }
+    boolean isNullExtended = nullExtendedNames.contains(relation.name());
+    // Without a match, PostgreSQL 15 has a row of NULL fields, and PostgreSQL 18 has NULL.
+    if (isNullExtended && aliasedJoins.contains(relation)) {
+      throw DialectException.createUnsupported(
+          "the whole row of the aliased join " + relation.name() + " in an outer join",
+          "write that join as a subquery");
+    }
+    return isNullExtended;
   }
 
   /**
@@ -141,6 +149,7 @@ final class Scope {
               : Cursor.quotePath(List.of(relation.name(), relation.matchMarker()));
       sql = "CASE WHEN " + isMatched + " THEN " + sql + " END";
     }
+    usage.addWholeRow(sql);
     return Expression.of(sql, () -> getRowType(relation))
         .withElements(relation.qualifyColumns().columns().get())
         .withLabel(relation.name());
@@ -383,7 +392,11 @@ final class Scope {
   /** Returns whether the innermost relation named {@code table} is a marked one of the dataset. */
   private boolean isMarkedTable(String dataset, String table, Context context) {
     return findRelation(table)
-        .filter(relation -> relation.hasHiddenColumns() && !relation.tablePath().isEmpty())
+        .filter(relation -> !relation.tablePath().isEmpty())
+        .filter(
+            relation ->
+                relation.hasHiddenColumns()
+                    || context.getViewExpander().isExpanded(relation.tablePath()))
         .map(Relation::tablePath)
         .map(path -> path.size() > 1 ? path : context.qualifyName(path))
         .filter(
@@ -392,7 +405,7 @@ final class Scope {
   }
 
   private Expression resolvePath(List<String> path, Context context) {
-    // A table with a match marker is a subquery, which has no dataset.
+    // An expanded view or a table with a match marker is a subquery, which has no dataset.
     if (path.size() > 2
         && isMarkedTable(path.get(path.size() - 3), path.get(path.size() - 2), context)) {
       return resolvePath(path.subList(path.size() - 2, path.size()), context);

@@ -204,7 +204,7 @@ final class SelectParser {
     int expansionCount = scope.getExpansionCount();
     int setFunctionCount = scope.getSetFunctionCount();
     Expression value = expressions.readExpression();
-    if (value.isRow() || value.isWholeRow() || isRowArray(value)) {
+    if (RowValues.mayHoldRow(context, value)) {
       throw DialectException.createUnsupported(
           "a row as a column", "select its fields, or use row_to_json");
     }
@@ -228,14 +228,6 @@ final class SelectParser {
       setValues.add(value);
     }
     return new Item(value, null);
-  }
-
-  /** A list of DuckDB's own structs is no such array. */
-  private static boolean isRowArray(Expression value) {
-    return (value.getLabel().equals("array") || value.getLabel().equals("array_agg"))
-        && (value.getKind() == SqlType.Kind.ARRAY || value.getKind() == SqlType.Kind.OTHER)
-        && value.getType().getElementType().kind() == SqlType.Kind.OTHER
-        && !value.getSql().matches("(?s).*(\\{|struct_|map).*");
   }
 
   private Item readStar(int distance) {

@@ -94,7 +94,7 @@ public record SqlType(Kind kind, String engineName, boolean hasVariableScale) {
       case "UINTEGER", "BIGINT" -> new SqlType(Kind.BIGINT, name);
       case "UBIGINT", "UHUGEINT", "HUGEINT" -> new SqlType(Kind.NUMERIC, name);
       case "BIGNUM" -> UNSCALED_NUMERIC;
-      case "DECIMAL(38,22)" -> STORED_NUMERIC;
+
       case "FLOAT" -> REAL;
       case "DOUBLE" -> DOUBLE;
       case "VARCHAR" -> TEXT;
@@ -173,9 +173,7 @@ public record SqlType(Kind kind, String engineName, boolean hasVariableScale) {
 
   /** Returns the type of a stored column that {@link #decodeStoredType} gives a variable scale. */
   SqlType encodeStoredType() {
-    return equals(STORED_NUMERIC)
-        ? this
-        : ofDecimal(VARIABLE_SCALE_PRECISION, Math.min(getScale(), VARIABLE_SCALE_PRECISION));
+    return ofDecimal(VARIABLE_SCALE_PRECISION, Math.min(getScale(), VARIABLE_SCALE_PRECISION));
   }
 
   /** Gives a variable scale to a column that CREATE VIEW or CREATE TABLE AS has marked. */

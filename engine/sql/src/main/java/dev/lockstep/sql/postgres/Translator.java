@@ -5,8 +5,11 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Translates statements as it reads their tokens. Thread-safe.
@@ -30,6 +33,22 @@ public final class Translator {
    * @param parameters what substitutes for $1, $2 and so on: constants, or unbound parameters
    */
   public Translation translate(String sql, List<Expression> parameters, Environment environment) {
+    return runPasses(sql, parameters, environment, null);
+  }
+
+  private Translation runPasses(
+      String sql,
+      List<Expression> parameters,
+      Environment environment,
+      @Nullable ViewDraft viewDraft) {
+    Supplier<Optional<String>> viewTemplate =
+        () ->
+            ViewDraft.createTemplate(
+                    environment.getTimeZone(),
+                    draft -> {
+                      var _ = runPasses(sql, parameters, environment, draft);
+                    })
+                .map(environment::encodeViewTemplate);
     Map<Integer, Set<String>> qualifiedNames = new HashMap<>();
     long sourceLength =
         sql.length() + parameters.stream().mapToLong(value -> value.getBareSql().length()).sum();
@@ -47,7 +66,9 @@ public final class Translator {
                     parameterUsage,
                     columnUsage,
                     qualifiedNames,
-                    new TextBudget(environment, sourceLength)));
+                    new TextBudget(environment, sourceLength),
+                    viewDraft),
+                viewTemplate);
     NumericUsage numericUsage = new NumericUsage();
     Translation translation = pass.apply(numericUsage);
     boolean hasChange =
@@ -69,7 +90,8 @@ public final class Translator {
     }
   }
 
-  private static Translation readStatement(Cursor cursor, Context context) {
+  private static Translation readStatement(
+      Cursor cursor, Context context, Supplier<Optional<String>> viewTemplate) {
     QueryParser queries = new QueryParser(cursor, context);
     Scope scope = new Scope(null);
     StringBuilder output = new StringBuilder();
@@ -84,7 +106,7 @@ public final class Translator {
     if (cursor.isAtAny(DmlParser.KEYWORDS)) {
       output.append(new DmlParser(cursor, context, scope).readStatement());
     } else if (cursor.isAtAny(Set.of("create", "alter", "drop", "truncate"))) {
-      output.append(new DdlParser(cursor, context).readStatement());
+      output.append(new DdlParser(cursor, context, viewTemplate).readStatement());
     } else {
       Query query = queries.readQuery(scope);
       output.append(query.render());

@@ -66,7 +66,23 @@ class TranslatorTest {
     long reservedBytes;
 
     @Override
-    public Optional<String> findDependentView(List<String> name, Optional<String> column) {
+    public String encodeViewTemplate(ViewTemplate template) {
+      return template.toString();
+    }
+
+    @Override
+    public Optional<ViewTemplate> findViewTemplate(List<String> name) {
+      return Optional.empty();
+    }
+
+    @Override
+    public int evaluateOid(String lookup) {
+      throw new UnsupportedOperationException(lookup);
+    }
+
+    @Override
+    public Optional<String> findDependentView(
+        List<String> name, Optional<String> column, List<List<String>> ignoredNames) {
       return Optional.empty();
     }
 

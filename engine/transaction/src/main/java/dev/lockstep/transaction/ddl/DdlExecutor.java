@@ -174,9 +174,10 @@ public final class DdlExecutor {
                 .formatted(
                     create.query(),
                     String.join(", ", Lists.transform(create.columnNames(), Identifiers::quote)));
-    ViewLimits.checkLength(workspace.getSnapshot(), name, sql);
+    ViewLimits.checkLength(workspace.getSnapshot(), name, sql + create.postgresTemplate());
     workspace.addDefinitionChange(
-        new Change.PutView(name, sql, create.maxLengths(), existing.isPresent()));
+        new Change.PutView(
+            name, sql, create.maxLengths(), create.postgresTemplate(), existing.isPresent()));
     // Binding the view as readers will rejects bad SQL, unreadable tables and cycles.
     describeQuery("SELECT * FROM " + name.toSql());
   }

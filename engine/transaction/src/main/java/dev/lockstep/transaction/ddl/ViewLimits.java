@@ -32,7 +32,7 @@ final class ViewLimits {
         snapshot.listRelations(snapshot.findDataset(name.dataset()).orElseThrow())) {
       if (relation instanceof Relation.View view
           && !name.equals(new TableName(name.dataset(), view.name()))) {
-        totalLength += view.sql().length();
+        totalLength += view.sql().length() + view.postgresTemplate().length();
       }
     }
     if (totalLength > MAX_TOTAL_LENGTH) {

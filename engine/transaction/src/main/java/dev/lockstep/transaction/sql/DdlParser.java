@@ -99,8 +99,11 @@ final class DdlParser {
     TableName view = cursor.readTableName();
     List<String> columnNames = cursor.isAt("(") ? cursor.readColumnList() : List.of();
     List<Integer> maxLengths = parseMaxLengths();
+    String template =
+        cursor.accept("POSTGRESQL TEMPLATE") ? cursor.readIdentifier("a template") : "";
     cursor.expect("AS");
-    return new CreateView(view, mode, columnNames, maxLengths, cursor.readFragment("a query"));
+    return new CreateView(
+        view, mode, columnNames, maxLengths, template, cursor.readFragment("a query"));
   }
 
   private List<Integer> parseMaxLengths() {

@@ -57,6 +57,7 @@ public sealed interface DdlStatement extends Statement {
       CreateMode mode,
       List<String> columnNames,
       List<Integer> maxLengths,
+      String postgresTemplate,
       SqlFragment query)
       implements DdlStatement {}
 

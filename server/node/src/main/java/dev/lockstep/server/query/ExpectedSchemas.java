@@ -7,8 +7,6 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
-import dev.lockstep.sql.ResultColumn;
-import java.util.List;
 import java.util.Map;
 
 /** The columns of the tables and views for which generated SQL is valid, as fingerprints. */
@@ -19,7 +17,7 @@ public record ExpectedSchemas(Map<TableName, Long> fingerprints) {
     fingerprints = Map.copyOf(fingerprints);
   }
 
-  public static ExpectedSchemas of(Map<TableName, List<ResultColumn>> schemas) {
+  public static ExpectedSchemas of(Map<TableName, RelationSchema> schemas) {
     return new ExpectedSchemas(Maps.transformValues(schemas, ExpectedSchemas::computeFingerprint));
   }
 
@@ -27,7 +25,7 @@ public record ExpectedSchemas(Map<TableName, Long> fingerprints) {
   void checkSnapshot(QueryEngine engine, QueryContext context) {
     fingerprints.forEach(
         (name, fingerprint) -> {
-          if (computeFingerprint(engine.describeRelation(context, name)) != fingerprint) {
+          if (computeFingerprint(RelationSchema.describe(engine, context, name)) != fingerprint) {
             throw new LockstepException(
                 ErrorCode.CONFLICT,
                 "the columns of %s have changed; run the query again".formatted(name));
@@ -35,10 +33,12 @@ public record ExpectedSchemas(Map<TableName, Long> fingerprints) {
         });
   }
 
-  private static long computeFingerprint(List<ResultColumn> columns) {
-    StringBuilder text = new StringBuilder();
-    columns.forEach(
-        column -> text.append(column.name()).append('\0').append(column.type()).append('\0'));
+  private static long computeFingerprint(RelationSchema schema) {
+    StringBuilder text = new StringBuilder(schema.postgresTemplate());
+    schema
+        .columns()
+        .forEach(
+            column -> text.append(column.name()).append('\0').append(column.type()).append('\0'));
     return Hashing.farmHashFingerprint64().hashUnencodedChars(text).asLong();
   }
 }

@@ -25,9 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CatalogRewriter {
   private static final Map<String, String> ENGINE_TYPES =
-      Map.of(
-          "oid", "BIGINT", "name", "VARCHAR", "char", "VARCHAR", "regproc", "VARCHAR", "regrole",
-          "VARCHAR");
+      Map.of("name", "VARCHAR", "char", "VARCHAR", "regproc", "VARCHAR", "regrole", "VARCHAR");
   private static final Set<String> KEYWORDS_AFTER_FROM =
       Set.of(
           "select", "where", "group", "order", "having", "limit", "union", "except", "intersect");
@@ -202,7 +200,7 @@ public final class CatalogRewriter {
   }
 
   private void useAlias(String type) {
-    useObject(Definitions.MACRO_PREFIX + "to_" + type);
+    useObject(Definitions.MACRO_PREFIX + "require_" + type);
     useObject(Definitions.MACRO_PREFIX + "from_" + type);
   }
 

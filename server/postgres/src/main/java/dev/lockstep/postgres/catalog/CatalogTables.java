@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import dev.lockstep.common.ErrorCode;
@@ -89,6 +90,12 @@ final class CatalogTables {
                           .add(statement.getSql()));
       case "lockstep_schemas" -> listDatasets().forEach(dataset -> addSchema(rows, dataset));
       case "lockstep_relations" -> listDatasets().forEach(dataset -> addRelations(rows, dataset));
+      case "lockstep_system_relations", "lockstep_system_types" ->
+          Definitions.readResource(table.name() + ".csv")
+              .lines()
+              .forEach(line -> Splitter.on(',').split(line).forEach(rows.addArray()::add));
+      case "lockstep_keyed_tables" ->
+          listDatasets().forEach(dataset -> addKeyedTables(rows, dataset));
       case "lockstep_columns" -> listDatasets().forEach(dataset -> addColumns(rows, dataset));
       default ->
           throw new IllegalArgumentException("no rows are defined for table " + table.name());
@@ -143,6 +150,14 @@ final class CatalogTables {
           .add(assignOid(Identifiers.quote(dataset.name())))
           .add(relation.name())
           .add(relation instanceof Relation.View view ? view.sql() : null);
+    }
+  }
+
+  private void addKeyedTables(ArrayNode rows, Dataset dataset) {
+    for (Table table : snapshot.listTables(dataset)) {
+      if (table.getSchema().hasPrimaryKey()) {
+        rows.addArray().add(assignOid(table.getName().toSql()));
+      }
     }
   }
 

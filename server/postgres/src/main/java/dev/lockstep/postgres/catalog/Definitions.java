@@ -49,14 +49,16 @@ final class Definitions {
     return List.copyOf(required);
   }
 
-  private static Map<String, Definition> loadDefinitions() {
-    String script;
+  static String readResource(String name) {
     try {
-      script =
-          Resources.toString(Resources.getResource(Definitions.class, "pg_catalog.sql"), UTF_8);
+      return Resources.toString(Resources.getResource(Definitions.class, name), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static Map<String, Definition> loadDefinitions() {
+    String script = readResource("pg_catalog.sql");
     Map<String, Definition> definitions = new LinkedHashMap<>();
     for (String sql : SqlStatements.split(script)) {
       // CREATE TEMP kind name ...

@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.dialect;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
@@ -17,6 +19,7 @@ import dev.lockstep.query.QueryResult;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.query.ExpectedSchemas;
+import dev.lockstep.server.query.RelationSchema;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.postgres.Column;
 import dev.lockstep.sql.postgres.DialectException;
@@ -107,10 +110,12 @@ public final class Dialect {
   private final QueryEngine engine;
   private final MemoryBudget budget;
   private final Translator translator = new Translator();
-  private final Cache<TableName, List<ResultColumn>> recentSchemas =
+  private final Cache<TableName, RelationSchema> recentSchemas =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CACHED_COLUMN_COUNT)
-          .weigher((TableName _, List<ResultColumn> columns) -> columns.size())
+          .weigher(
+              (TableName _, RelationSchema schema) ->
+                  schema.columns().size() + schema.postgresTemplate().length() / OBJECT_WEIGHT)
           .build();
   private final Cache<QueryKey, TranslatedQuery> recentQueries =
       Caffeine.newBuilder()
@@ -126,7 +131,11 @@ public final class Dialect {
 
   /** Translates {@code statement} with the schemas of the snapshot that will execute it. */
   public Translation translate(Statement statement, QueryContext context) {
-    return translate(statement, () -> context, name -> engine.describeRelation(context, name));
+    return translate(
+        statement,
+        () -> context,
+        name -> engine.describeRelation(context, name),
+        name -> RelationSchema.findTemplate(context, name));
   }
 
   /** Translates a query that can also name the relations and macros of {@code session}. */
@@ -147,12 +156,21 @@ public final class Dialect {
     return translateWithLease(
         memory ->
             new SessionEnvironment(
+                engine,
                 statement,
                 () -> context,
                 relationDescriber,
                 relationDescriber.andThen(SessionEnvironment::convertColumns),
                 queryDescriber,
+                lookup -> evaluateOid(session, lookup),
+                name -> RelationSchema.findTemplate(context, name),
                 memory));
+  }
+
+  private static int evaluateOid(InternalSession session, String lookup) {
+    try (QueryResult result = session.query(session.bindSelect("SELECT " + lookup, List.of()))) {
+      return ((Number) requireNonNull(requireNonNull(result.readRow()).getFirst())).intValue();
+    }
   }
 
   private Translation translateWithLease(Function<MemoryBudget.Lease, SessionEnvironment> factory) {
@@ -166,10 +184,12 @@ public final class Dialect {
   private Translation translate(
       Statement statement,
       Supplier<QueryContext> context,
-      Function<TableName, List<ResultColumn>> schemas) {
+      Function<TableName, List<ResultColumn>> schemas,
+      Function<TableName, String> templates) {
     return translateWithLease(
         memory ->
             new SessionEnvironment(
+                engine,
                 statement,
                 context,
                 path -> {
@@ -195,6 +215,12 @@ public final class Dialect {
                       : SessionEnvironment.convertColumns(schemas.apply(name));
                 },
                 sql -> engine.describe(context.get(), sql).columns(),
+                _ -> {
+                  throw DialectException.createUnsupported(
+                      "a regclass, regtype or regnamespace outside a query",
+                      "select its value first");
+                },
+                templates,
                 memory));
   }
 
@@ -234,16 +260,18 @@ public final class Dialect {
           hasReadSnapshot.set(true);
           return context.get();
         };
-    Map<TableName, List<ResultColumn>> schemas = new HashMap<>();
+    Map<TableName, RelationSchema> schemas = new HashMap<>();
+    Function<TableName, RelationSchema> loader =
+        table ->
+            schemas.computeIfAbsent(table, name -> loadSchema(name, trackedContext, usesCache));
     Translation translation;
     try {
       translation =
           translate(
               statement,
               trackedContext,
-              table ->
-                  schemas.computeIfAbsent(
-                      table, name -> loadSchema(name, trackedContext, usesCache)));
+              loader.andThen(RelationSchema::columns),
+              loader.andThen(RelationSchema::postgresTemplate));
     } catch (DialectException | PostgresException | LockstepException e) {
       if (usesCache && !schemas.isEmpty()) {
         return translateQuery(key, statement, context, /* usesCache= */ false);
@@ -276,13 +304,13 @@ public final class Dialect {
         + OBJECT_WEIGHT * (1 + query.translation().outputs().size());
   }
 
-  private List<ResultColumn> loadSchema(
+  private RelationSchema loadSchema(
       TableName name, Supplier<QueryContext> context, boolean usesCache) {
-    List<ResultColumn> columns = usesCache ? recentSchemas.getIfPresent(name) : null;
-    if (columns == null) {
-      columns = engine.describeRelation(context.get(), name);
-      recentSchemas.put(name, columns);
+    RelationSchema schema = usesCache ? recentSchemas.getIfPresent(name) : null;
+    if (schema == null) {
+      schema = RelationSchema.describe(engine, context.get(), name);
+      recentSchemas.put(name, schema);
     }
-    return columns;
+    return schema;
   }
 }

@@ -1,5 +1,8 @@
 package dev.lockstep.postgres.dialect;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Relation;
@@ -8,7 +11,9 @@ import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.postgres.type.TextDecoder;
 import dev.lockstep.query.QueryContext;
+import dev.lockstep.query.QueryEngine;
 import dev.lockstep.server.auth.Grants;
+import dev.lockstep.server.json.Json;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
@@ -17,6 +22,8 @@ import dev.lockstep.sql.postgres.Environment;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.IntervalValue;
 import dev.lockstep.sql.postgres.SqlType;
+import dev.lockstep.sql.postgres.ViewTemplate;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
@@ -24,16 +31,21 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The environment of one translation: a session's zone, and the sources of its types. */
 record SessionEnvironment(
+    QueryEngine engine,
     Dialect.Statement statement,
     Supplier<QueryContext> context,
     Function<List<String>, List<ResultColumn>> relationDescriber,
     Function<List<String>, List<Column>> targetDescriber,
     Function<String, List<ResultColumn>> queryDescriber,
+    ToIntFunction<String> oidEvaluator,
+    Function<TableName, String> templateFinder,
     MemoryBudget.Lease memory)
     implements Environment {
   @Override
@@ -102,6 +114,36 @@ record SessionEnvironment(
   }
 
   @Override
+  public String encodeViewTemplate(ViewTemplate template) {
+    return Json.MAPPER.valueToTree(template).toString();
+  }
+
+  private static ViewTemplate decodeViewTemplate(String json) {
+    try {
+      return Json.MAPPER.readValue(json, ViewTemplate.class);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public Optional<ViewTemplate> findViewTemplate(List<String> name) {
+    try {
+      TableName view = statement.qualifyName(name);
+      return statement.principal().grants().canRead(Identifiers.normalize(view.dataset()))
+          ? Optional.of(templateFinder.apply(view))
+              .filter(template -> !template.isEmpty())
+              .map(SessionEnvironment::decodeViewTemplate)
+          : Optional.empty();
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.TABLE_NOT_FOUND) {
+        throw e;
+      }
+      return Optional.empty(); // It can be a system relation. The engine reports any other name.
+    }
+  }
+
+  @Override
   public List<Column> describeTarget(List<String> name) {
     return targetDescriber.apply(name);
   }
@@ -122,7 +164,8 @@ record SessionEnvironment(
   }
 
   @Override
-  public Optional<String> findDependentView(List<String> name, Optional<String> column) {
+  public Optional<String> findDependentView(
+      List<String> name, Optional<String> column, List<List<String>> ignoredNames) {
     TableName table = statement.qualifyName(name);
     List<String> expectedNames =
         Stream.concat(Stream.of(table.dataset(), name.getLast()), column.stream())
@@ -131,19 +174,49 @@ record SessionEnvironment(
     Grants grants = statement.principal().grants();
     return context.get().snapshot().searchViews(expectedNames).entrySet().stream()
         .filter(view -> !view.getKey().equals(table))
+        .filter(
+            view ->
+                ignoredNames.stream().map(statement::qualifyName).noneMatch(view.getKey()::equals))
         .filter(view -> grants.canRead(Identifiers.normalize(view.getKey().dataset())))
         .filter(
             view ->
                 listIdentifiers(view.getKey().dataset(), view.getValue())
                     .containsAll(expectedNames))
+        .filter(view -> mayRead(view.getKey(), table))
         .map(view -> view.getKey().dataset() + "." + view.getKey().name())
         .findFirst();
   }
 
+  /** An identifier in a view can also be a column or an alias, so only binding the view tells. */
+  private boolean mayRead(TableName view, TableName table) {
+    try {
+      // The description of a cached plan lists no views.
+      return engine
+          .describe(context.get(), "EXPLAIN FROM " + view.toSql())
+          .tables()
+          .contains(table);
+    } catch (LockstepException e) {
+      return switch (e.getCode()) {
+        case INVALID_SQL, TABLE_NOT_FOUND -> false; // The view is broken already.
+        case PERMISSION_DENIED -> true;
+        default -> throw e;
+      };
+    }
+  }
+
+  @Override
+  public int evaluateOid(String lookup) {
+    return oidEvaluator.applyAsInt(lookup);
+  }
+
+  /** Returns {@code dataset}, and the identifiers of {@code view} that do not follow AS. */
   private static Set<String> listIdentifiers(String dataset, Relation.View view) {
+    List<Token> tokens = Lexer.tokenize(view.sql());
     return Stream.concat(
             Stream.of(dataset),
-            Lexer.tokenize(view.sql()).stream()
+            IntStream.range(1, tokens.size())
+                .filter(index -> !tokens.get(index - 1).matches("AS"))
+                .mapToObj(tokens::get)
                 .filter(Token::isIdentifier)
                 .map(Token::getUnquotedText))
         .map(Identifiers::normalize)

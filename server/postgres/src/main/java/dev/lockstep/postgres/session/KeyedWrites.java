@@ -3,7 +3,6 @@ package dev.lockstep.postgres.session;
 import dev.lockstep.commit.KeyReusedException;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
-import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.postgres.wire.Errors;
 import dev.lockstep.postgres.wire.PostgresException;
@@ -44,9 +43,6 @@ final class KeyedWrites {
 
   private int operationCount;
   private boolean executesWrites = true;
-
-  /** Whether the last query or write was a query of the committed version. */
-  private boolean readsCommittedVersion;
 
   /** Claims {@code key}. If this throws, {@code transaction} is unchanged. */
   KeyedWrites(String key, Transaction transaction, Settings settings) {
@@ -111,22 +107,26 @@ final class KeyedWrites {
 
   /**
    * Returns the committed version if this is a replay in which {@code scans} could see rows that
-   * the first run did not write, such as other random values.
+   * the first run did not write, such as other random values. Throws if the first run went on to
+   * write, since only its final state is stored.
    */
   OptionalLong findVersionOfVolatileRows(
       Supplier<List<TableScan>> scans, boolean hasSnapshotReads) {
-    OptionalLong version =
-        earlierCommit == null || transaction.isRepeatable(scans.get(), hasSnapshotReads)
-            ? OptionalLong.empty()
-            : OptionalLong.of(getVersion(earlierCommit));
-    readsCommittedVersion = version.isPresent();
-    return version;
+    if (earlierCommit == null || transaction.isRepeatable(scans.get(), hasSnapshotReads)) {
+      return OptionalLong.empty();
+    }
+    if (!fingerprints.matchesFingerprint(earlierCommit.fingerprint())) {
+      throw createCommittedError(
+          key,
+          getVersion(earlierCommit),
+          "a query can read the volatile values that the first run wrote only after the last write");
+    }
+    return OptionalLong.of(getVersion(earlierCommit));
   }
 
   /** Returns the row count of {@code write}, which is empty in a replay. */
   OptionalLong applyWrite(Write write, boolean hasSavepoint) {
     operationCount++;
-    readsCommittedVersion = false;
     OptionalLong rowCount = OptionalLong.empty();
     if (!isReplay()) {
       rowCount = write.executor().apply(transaction);
@@ -160,17 +160,9 @@ final class KeyedWrites {
         && Errors.translate(failure).getState().isStatementError();
   }
 
-  /**
-   * A statement can fail merely because the writes before it were not executed, or because the
-   * committed version also has the writes after it.
-   */
+  /** A statement can fail merely because the writes before it were not executed. */
   RuntimeException translateFailure(RuntimeException failure) {
-    boolean hasOtherColumns =
-        readsCommittedVersion
-            && failure instanceof LockstepException cause
-            && cause.getCode() == ErrorCode.CONFLICT;
-    boolean hasOtherRows = (readsCommittedVersion || !executesWrites) && isStatementError(failure);
-    return earlierCommit != null && (hasOtherColumns || hasOtherRows)
+    return earlierCommit != null && !executesWrites && isStatementError(failure)
         ? createCommittedError(key, getVersion(earlierCommit), String.valueOf(failure.getMessage()))
         : failure;
   }

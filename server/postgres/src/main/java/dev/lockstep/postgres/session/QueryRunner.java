@@ -1,7 +1,6 @@
 package dev.lockstep.postgres.session;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.LockstepException;
@@ -260,14 +259,10 @@ final class QueryRunner {
       if (committedVersion.isEmpty()) {
         return openPage(translation, source, ExpectedSchemas.NONE, cancellation);
       }
-      // Later statements of the first run may have altered the tables.
       return openPage(
           translation,
           new ReadSource.Selected(new VersionSelector.Exact(committedVersion.getAsLong())),
-          ExpectedSchemas.of(
-              Maps.toMap(
-                  Lists.transform(scans.get(), TableScan::name),
-                  name -> services.engine().describeRelation(context, name))),
+          ExpectedSchemas.NONE,
           cancellation);
     }
     List<Rows> opened = new ArrayList<>(1);

@@ -21,6 +21,12 @@ CREATE TEMP TABLE lockstep_columns (
   col_rel_oid INTEGER, col_position SMALLINT, col_name VARCHAR, col_type_oid INTEGER,
   col_type_modifier INTEGER, col_is_nullable BOOLEAN, col_key_position SMALLINT);
 
+CREATE TEMP TABLE lockstep_keyed_tables (keyed_oid INTEGER);
+-- The relations and types of a new PostgreSQL 15 database, from the CSV files with these names.
+-- Tools name them in casts, also those that this catalog lacks.
+CREATE TEMP TABLE lockstep_system_relations (system_oid INTEGER, system_schema VARCHAR, system_name VARCHAR);
+CREATE TEMP TABLE lockstep_system_types (
+  named_oid INTEGER, named_array_oid INTEGER, internal_name VARCHAR, printed_name VARCHAR);
 CREATE TEMP TABLE lockstep_statements (
   statement_pid INTEGER, statement_token VARCHAR, statement_start TIMESTAMPTZ, statement_sql VARCHAR);
 
@@ -118,13 +124,13 @@ CREATE TEMP VIEW pg_type AS
 CREATE TEMP MACRO postgres_format_oid(given_oid) AS if(given_oid = 0, '-', given_oid::VARCHAR);
 CREATE TEMP MACRO postgres_parse_oid(given_name) AS if(given_name::VARCHAR = '-', 0, TRY_CAST(given_name AS INTEGER));
 
+-- Unlike a function such as to_regclass, a cast fails for an unknown name.
+CREATE TEMP MACRO postgres_require_oid(found_oid, given_name, error_prefix) AS
+  coalesce(found_oid, CASE WHEN given_name IS NOT NULL
+    THEN error(error_prefix || ' "' || given_name || '" does not exist') END);
+
 CREATE TEMP MACRO postgres_find_type_name(given_oid) AS
   (SELECT min(type_sql_name) FROM lockstep_all_types WHERE type_oid = given_oid);
-CREATE TEMP MACRO postgres_from_regtype(given_oid) AS
-  coalesce(postgres_find_type_name(given_oid), postgres_format_oid(given_oid));
-CREATE TEMP MACRO postgres_to_regtype(given_name) AS
-  coalesce(postgres_parse_oid(given_name), (SELECT min(type_oid) FROM lockstep_all_types
-    WHERE lower(given_name::VARCHAR) IN (type_short_name, type_sql_name)));
 CREATE TEMP MACRO postgres_decimal_precision(modifier) AS CASE WHEN modifier > 0 THEN (modifier - 4) >> 16 END;
 CREATE TEMP MACRO postgres_decimal_scale(modifier) AS CASE WHEN modifier > 0 THEN (modifier - 4) & 65535 END;
 CREATE TEMP MACRO postgres_format_type(given_oid, modifier) AS
@@ -231,27 +237,73 @@ CREATE TEMP VIEW lockstep_visible_relations AS
   FROM lockstep_named_relations WHERE nsp_path_position IS DISTINCT FROM 0
   QUALIFY rank() OVER (PARTITION BY lower(rel_name) ORDER BY nsp_path_position) = 1;
 
-CREATE TEMP VIEW lockstep_relation_paths AS
-  SELECT rel_oid AS path_oid, [lower(nsp_name), lower(rel_name)] AS path_parts FROM lockstep_named_relations
-  UNION ALL SELECT rel_oid, [lower(rel_name)] FROM lockstep_visible_relations WHERE nsp_path_position > 0
-  UNION ALL VALUES (1259, ['pg_class']), (1259, ['pg_catalog', 'pg_class']);
+-- A name is visible if it needs no qualifier.
+CREATE TEMP VIEW lockstep_class_names (class_oid, class_schema, class_name, class_is_visible) AS
+  WITH relations AS (
+    SELECT rel_oid, nsp_name, rel_name,
+      rel_oid IN (SELECT rel_oid FROM lockstep_visible_relations WHERE nsp_path_position > 0) AS is_visible
+    FROM lockstep_named_relations)
+  FROM relations
+  UNION ALL SELECT rel_oid + 1, nsp_name, rel_name || '_pkey', is_visible
+    FROM relations JOIN lockstep_keyed_tables ON keyed_oid = rel_oid
+  UNION ALL SELECT *, system_schema = 'pg_catalog' FROM lockstep_system_relations;
+CREATE TEMP VIEW lockstep_relation_paths (path_oid, path_parts) AS
+  SELECT class_oid, unnest([[], ['lockstep']]) || [lower(class_schema), lower(class_name)] FROM lockstep_class_names
+  UNION ALL SELECT class_oid, [lower(class_name)] FROM lockstep_class_names WHERE class_is_visible;
 
-CREATE TEMP MACRO postgres_to_regclass(given_name) AS
+CREATE TEMP MACRO postgres_find_regclass(given_name) AS
   coalesce(postgres_parse_oid(given_name), (SELECT min(path_oid) FROM lockstep_relation_paths
     WHERE path_parts = postgres_parse_ident(lower(given_name::VARCHAR))));
+CREATE TEMP MACRO postgres_to_regclass(given_name) AS postgres_find_regclass(given_name);
+CREATE TEMP MACRO postgres_require_regclass(given_name) AS
+  postgres_require_oid(postgres_to_regclass(given_name), given_name, '42P01: relation');
 CREATE TEMP MACRO postgres_from_regclass(given_oid) AS
   coalesce(
-    (SELECT min(postgres_quote_ident(rel_name))
-      FROM lockstep_visible_relations WHERE rel_oid = given_oid AND nsp_path_position > 0),
-    (SELECT min(postgres_quote_ident(nsp_name) || '.' || postgres_quote_ident(rel_name))
-      FROM lockstep_named_relations WHERE rel_oid = given_oid),
-    CASE WHEN given_oid = 1259 THEN 'pg_class' ELSE postgres_format_oid(given_oid) END);
+    (SELECT min(if(class_is_visible, '', postgres_quote_ident(class_schema) || '.') || postgres_quote_ident(class_name))
+      FROM lockstep_class_names WHERE class_oid = given_oid),
+    postgres_format_oid(given_oid));
+
+-- Only an internal name can be quoted, and char without quotes is another type than "char".
+CREATE TEMP VIEW lockstep_type_spellings AS
+  WITH scalars (spelled_oid, type_spelling) AS (
+    SELECT named_oid, unnest([printed_name, nullif(internal_name, 'char'), '"' || internal_name || '"'])
+    FROM lockstep_system_types
+    UNION ALL VALUES (23, 'int'), (701, 'float'), (1042, 'char'), (1043, 'char varying'), (1700, 'dec'), (1700, 'decimal'))
+  FROM scalars
+  UNION ALL SELECT named_array_oid, unnest([type_spelling || '[]', '_' || internal_name, '"_' || internal_name || '"'])
+    FROM scalars JOIN lockstep_system_types ON named_oid = spelled_oid WHERE named_array_oid > 0;
+-- Removes the qualifier, modifiers, array bounds and repeated spaces.
+CREATE TEMP MACRO postgres_normalize_type(given_name) AS
+  lower(given_name::VARCHAR).regexp_replace('\s+', ' ', 'g').trim().regexp_replace('^"?pg_catalog"? ?\. ?', '')
+    .regexp_replace('^(n|national )char', 'char').regexp_replace('^float ?\( ?(1?\d|2[0-4]) ?\)', 'real')
+    .regexp_replace(' ?\([-\d ,]+\)', '').regexp_replace('^interval( (year|month|day|hour|minute|second|to))+', 'interval')
+    .regexp_replace('( array| ?\[[\d ]*\])+$', '[]');
+CREATE TEMP MACRO postgres_find_regtype(given_name) AS
+  coalesce(
+    postgres_parse_oid(given_name),
+    (SELECT min(spelled_oid) FROM lockstep_type_spellings WHERE type_spelling = postgres_normalize_type(given_name)));
+CREATE TEMP MACRO postgres_to_regtype(given_name) AS
+  coalesce(
+    postgres_find_regtype(given_name),
+    CASE WHEN postgres_to_regclass(rtrim(given_name::VARCHAR, '[]')) IS NOT NULL
+        OR given_name::VARCHAR ILIKE 'information_schema.%'
+      THEN error('0A000: the regtype of the row type or domain ' || given_name || ' is not supported') END);
+CREATE TEMP MACRO postgres_require_regtype(given_name) AS
+  postgres_require_oid(postgres_to_regtype(given_name), given_name, '42704: type');
+CREATE TEMP MACRO postgres_from_regtype(given_oid) AS
+  coalesce(
+    (SELECT min(printed_name || if(named_oid = given_oid, '', '[]')) FROM lockstep_system_types
+      WHERE given_oid IN (named_oid, nullif(named_array_oid, 0))),
+    postgres_format_oid(given_oid));
 
 -- These column names cannot capture a column in the argument of a macro.
 CREATE TEMP VIEW lockstep_namespaces AS SELECT oid AS space_oid, nspname AS space_name FROM pg_namespace;
-CREATE TEMP MACRO postgres_to_regnamespace(given_name) AS
+CREATE TEMP MACRO postgres_find_regnamespace(given_name) AS
   coalesce(postgres_parse_oid(given_name), (SELECT min(space_oid) FROM lockstep_namespaces
     WHERE lower(space_name) = lower(trim(given_name::VARCHAR, '"'))));
+CREATE TEMP MACRO postgres_to_regnamespace(given_name) AS postgres_find_regnamespace(given_name);
+CREATE TEMP MACRO postgres_require_regnamespace(given_name) AS
+  postgres_require_oid(postgres_to_regnamespace(given_name), given_name, '3F000: schema');
 CREATE TEMP MACRO postgres_from_regnamespace(given_oid) AS
   coalesce((SELECT min(postgres_quote_ident(space_name)) FROM lockstep_namespaces WHERE space_oid = given_oid),
     postgres_format_oid(given_oid));

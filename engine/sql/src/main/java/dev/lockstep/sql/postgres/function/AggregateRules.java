@@ -20,6 +20,7 @@ import dev.lockstep.sql.postgres.Call;
 import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.Numerics;
+import dev.lockstep.sql.postgres.OidAliases;
 import dev.lockstep.sql.postgres.Scales;
 import dev.lockstep.sql.postgres.SortKey;
 import dev.lockstep.sql.postgres.SqlType;
@@ -81,14 +82,18 @@ final class AggregateRules {
       throw DialectException.createUnsupported("array_agg of arrays", "use json_agg");
     }
     Expression values = sortDistinct(call).render();
-    return call.getArgument(0).getKind() == Kind.JSONB
-        ? values.withType(SqlType.JSONB.toArrayType())
+    SqlType type = call.getArgumentType(0);
+    return type.kind() == Kind.JSONB || OidAliases.isAlias(type)
+        ? values.withType(type.toArrayType())
         : values;
   }
 
   /** PostgreSQL removes duplicates by sorting, and queries rely on the resulting order. */
   static Call sortDistinct(Call call) {
     Call.Clauses clauses = call.clauses();
+    if (clauses.isDistinct()) {
+      OidAliases.checkSortable(call.getArgumentType(0));
+    }
     return clauses.isDistinct() && clauses.orderBy().isEmpty() && clauses.window() == null
         ? replaceSortKeys(call, List.of(new SortKey(call.getArgument(0), false, false)), List.of())
         : call;
@@ -122,6 +127,12 @@ final class AggregateRules {
 
   /** Of equal intervals, such as 1 month and 30 days, PostgreSQL returns the last. */
   private static Expression translateExtreme(Call call) {
+    SqlType type = call.getArgumentType(0);
+    if (OidAliases.isAlias(type)) {
+      Expression oid = OidAliases.convertToOid(call.context(), call.getArgument(0));
+      return call.render("arg_" + call.name(), call.getArgument(0), oid).withType(type);
+    }
+    OidAliases.checkSortable(type);
     Expression extreme =
         Scales.attachScale(
             call.context(),

@@ -9,6 +9,7 @@ import dev.lockstep.sql.postgres.Call;
 import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.OidAliases;
+import dev.lockstep.sql.postgres.RowValues;
 import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import java.util.List;
@@ -165,6 +166,7 @@ final class ArrayRules {
   }
 
   private static Expression translateJoin(Call call) {
+    RowValues.checkPrintable(call.context(), call.getArgument(0));
     Expression array = flattenArray(resolveArgument(call, 0, TEXT.toArrayType()));
     if (array.getKind() != Kind.ARRAY) {
       throw call.createUndefinedError();

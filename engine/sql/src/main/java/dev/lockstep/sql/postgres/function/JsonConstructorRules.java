@@ -26,6 +26,7 @@ import dev.lockstep.sql.postgres.Context;
 import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.Numerics;
+import dev.lockstep.sql.postgres.RowValues;
 import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import java.util.LinkedHashMap;
@@ -115,7 +116,7 @@ final class JsonConstructorRules {
       case OTHER ->
           value.isRow() || isStruct(value.getType())
               ? formatRow(context, value)
-              : formatEngineValue(value);
+              : formatEngineValue(context, value);
       default -> quoteText(context.cast(value, TEXT));
     };
   }
@@ -125,10 +126,14 @@ final class JsonConstructorRules {
   }
 
   /** Formats a value of a type that only DuckDB has. */
-  private static Expression formatEngineValue(Expression value) {
+  private static Expression formatEngineValue(Context context, Expression value) {
     if (value.isWholeRow()) {
       throw DialectException.createUnsupported(
           "JSON of a row with duplicate or unknown column names", "give each column an alias");
+    }
+    if (RowValues.mayHoldRow(context, value)) {
+      throw DialectException.createUnsupported(
+          "JSON of a computed row or of an array of rows without column names", "use json_agg");
     }
     return expandTemplate(TEXT, "CAST(to_json(%s) AS VARCHAR)", value);
   }
