@@ -28,6 +28,7 @@ class FakeNode(ThreadingHTTPServer):
         self.is_frozen = False
         self.token_count = 0
         self.query_connections: set[socket.socket] = set()
+        self.protocol_version: str | None = None
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -42,6 +43,7 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         self.server.token_count += "Authorization" in self.headers
+        self.server.protocol_version = self.headers["Lockstep-Protocol"]
         if self.server.is_frozen:
             return
         sink = pa.BufferOutputStream()
@@ -93,6 +95,14 @@ def wait_until_routed(client: lockstep.Client, replica: FakeNode) -> None:
     deadline = time.monotonic() + 60
     while query_port(client) != replica.server_port:
         assert time.monotonic() < deadline
+
+
+def test_declares_its_protocol_version(start_node: NodeFactory) -> None:
+    node = start_node(None)
+
+    lockstep.Client(node.url, "token").query("SELECT 1")
+
+    assert node.protocol_version == "1"
 
 
 def test_reuses_connection_until_the_node_closes_it(start_node: NodeFactory) -> None:

@@ -39,6 +39,14 @@ class ClusterHttpClientTest {
   ClusterHttpClientTest() throws IOException {}
 
   @Test
+  void declaresItsProtocolVersion() throws IOException {
+    try (ClusterHttpClient client = createClient(entry)) {
+      assertThat(sendQuery(client, "fleet")).isEqualTo("entry");
+      assertThat(entry.protocolVersion).isEqualTo("1");
+    }
+  }
+
+  @Test
   void sendsLaterQueriesOfTheDatasetToItsReplica() throws IOException {
     try (ClusterHttpClient client = createClient(entry, replica)) {
       assertThat(sendQuery(client, "fleet")).isEqualTo("entry");
@@ -113,6 +121,7 @@ class ClusterHttpClientTest {
     private final HttpServer server;
     private final AtomicInteger tokenCount = new AtomicInteger();
     private volatile boolean isFrozen;
+    private volatile String protocolVersion = "";
 
     FakeNode(String name) throws IOException {
       this.name = name;
@@ -131,6 +140,7 @@ class ClusterHttpClientTest {
 
     private void answerRequest(HttpExchange exchange) throws IOException {
       tokenCount.addAndGet(exchange.getRequestHeaders().containsKey("Authorization") ? 1 : 0);
+      protocolVersion = String.valueOf(exchange.getRequestHeaders().getFirst("Lockstep-Protocol"));
       if (!isFrozen) {
         try (exchange) {
           exchange.getResponseHeaders().add("Lockstep-Preferred-Nodes", replica.getUrl());
