@@ -20,7 +20,7 @@ came from the new sequencer's own clock.
 fail, so the attempt never commits. The next term deletes the record after its first pack. Deleting it at once would let the orphan
 scan remove files that a catalog restore still needs, if it adopted the old term's pack. Lease ages use the cluster's time.
 
-[A catalog outage](intent-outlives-catalog-outage.md) still postpones recovery.
+[A catalog outage](../lease-downtime.md#why-a-catalog-outage-is-a-limit) still postpones recovery.
 
 ## Failed attempts
 

@@ -12,6 +12,7 @@ import dev.lockstep.commit.request.SequencerService;
 import dev.lockstep.commit.request.SequencerTransport;
 import dev.lockstep.commit.runtime.ClusterClock;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.commit.sequencer.DowntimeEstimator;
 import dev.lockstep.commit.sequencer.PublicationListener;
 import dev.lockstep.commit.sequencer.Sequencer;
 import dev.lockstep.commit.sequencer.SequencerContext;
@@ -73,6 +74,7 @@ public final class CommitService implements AutoCloseable {
                 changeHistory,
                 scheduler,
                 clusterClock,
+                new DowntimeEstimator(catalog, witnesses, scheduler),
                 config.outcomePolicy(),
                 config.hooks().withListener(listener)),
             locator,

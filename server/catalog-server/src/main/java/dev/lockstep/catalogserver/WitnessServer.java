@@ -6,6 +6,7 @@ import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
 import dev.lockstep.commit.witness.Witness;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -84,7 +85,8 @@ final class WitnessServer implements AutoCloseable {
         _ -> {
           catalogs.add(
               ZooKeeperCatalog.connect(config.createClientConfig(config.members(), chroot)));
-          return new Witness(catalogs.getLast(), new SecureRandom().nextLong());
+          return new Witness(
+              catalogs.getLast(), new SecureRandom().nextLong(), MonotonicClock.SYSTEM);
         });
   }
 }

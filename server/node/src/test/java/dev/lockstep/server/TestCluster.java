@@ -8,6 +8,7 @@ import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
 import dev.lockstep.commit.witness.Witness;
 import dev.lockstep.commit.witness.WitnessTransport;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.common.TlsFiles;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.storage.CountingObjectStore;
@@ -46,7 +47,8 @@ public final class TestCluster implements AutoCloseable {
   }
 
   private final InMemoryCatalog catalog = new InMemoryCatalog();
-  private final WitnessTransport witness = new LocalWitness(new Witness(catalog, /* startId= */ 1));
+  private final WitnessTransport witness =
+      new LocalWitness(new Witness(catalog, /* startId= */ 1, MonotonicClock.SYSTEM));
   private volatile BooleanSupplier dataPutCondition = () -> true;
   private final ObjectStore store =
       new ForwardingObjectStore(new InMemoryObjectStore()) {

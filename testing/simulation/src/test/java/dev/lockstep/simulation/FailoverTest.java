@@ -2,52 +2,28 @@ package dev.lockstep.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.catalog.Catalog;
-import dev.lockstep.catalog.Operation;
-import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.commit.Attempt;
-import dev.lockstep.commit.Committer;
-import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.OpenResult;
 import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.outcome.Fingerprint;
-import dev.lockstep.commit.runtime.Deadline;
-import dev.lockstep.commit.runtime.Scheduler;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.simulation.cluster.Cluster;
 import dev.lockstep.simulation.cluster.Node;
-import dev.lockstep.simulation.cluster.NodeAdapter;
 import dev.lockstep.simulation.cluster.Request;
 import dev.lockstep.simulation.runtime.SimulatedProcess;
 import dev.lockstep.simulation.workload.CommitEndpoint;
 import dev.lockstep.simulation.workload.Requests;
-import dev.lockstep.storage.ForwardingObjectStore;
-import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When the epoch moves and when it stays, and what that does to leases, in simulated time. */
-class FailoverTest {
+class FailoverTest extends OutageTestBase {
   private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(6);
-  private static final Duration OBSERVATION_TIME = Duration.ofSeconds(40);
-
-  private final World world = World.createWorld(1, new StoreFaultAdapter());
-
-  /** Runs on the calling process before each store request. */
-  private Consumer<Scheduler> storeFault = _ -> {};
-
-  private Consumer<Scheduler> putFault = _ -> {};
-  private boolean isCatalogDown;
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -137,7 +113,7 @@ class FailoverTest {
           storeFault =
               process -> {
                 if (process.equals(sequencer)) {
-                  storeFault = FailoverTest::failRequest;
+                  storeFault = OutageTestBase::failRequest;
                   failRequest(process);
                 }
               };
@@ -166,7 +142,7 @@ class FailoverTest {
           storeFault =
               process -> {
                 if (process.equals(sequencer)) {
-                  storeFault = FailoverTest::failRequest;
+                  storeFault = OutageTestBase::failRequest;
                   failRequest(process);
                 }
               };
@@ -192,7 +168,7 @@ class FailoverTest {
           storeFault =
               process -> {
                 if (process.equals(sequencer)) {
-                  storeFault = FailoverTest::failRequest;
+                  storeFault = OutageTestBase::failRequest;
                   failRequest(process);
                 }
               };
@@ -250,7 +226,7 @@ class FailoverTest {
           putFault =
               process -> {
                 if (process.equals(sequencer)) {
-                  putFault = FailoverTest::failRequest;
+                  putFault = OutageTestBase::failRequest;
                   failRequest(process);
                 }
               };
@@ -325,7 +301,7 @@ class FailoverTest {
               callNode(
                   writerIndex, node -> node.getCommitter().openAttempt("key", new Fingerprint(1)));
           world.cluster().getProcess(writerIndex).killProcess();
-          storeFault = FailoverTest::failRequest;
+          storeFault = OutageTestBase::failRequest;
 
           assertThat(
                   world.waitUntil(
@@ -357,149 +333,8 @@ class FailoverTest {
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 2, 5, 9})
-  void expiresLeaseAfter10To15SecondsDespiteFailover(int failoverDelaySeconds) {
-    world.runScript(
-        () -> {
-          SimulatedProcess sequencer = world.cluster().getProcess(world.findNode(true));
-          var _ = openClientAttempt();
-          long startNanos = world.controller().getNanos();
-          world.controller().sleep(Duration.ofSeconds(failoverDelaySeconds));
-          sequencer.pauseProcess(OBSERVATION_TIME);
-
-          assertThat(
-                  world.waitUntil(
-                      () -> world.observer().getOpenAttemptIds().isEmpty(), OBSERVATION_TIME))
-              .isTrue();
-          assertThat(world.controller().getElapsedSince(startNanos))
-              .isBetween(Duration.ofSeconds(10), Duration.ofSeconds(15));
-        });
-  }
-
-  @Test
-  void letsLiveClientRenewAfterOutageLongerThanLease() {
-    world.runScript(
-        () -> {
-          Attempt attempt = openClientAttempt();
-          Deadline deadline = stopSequencers(Duration.ofSeconds(11));
-          world.controller().sleep(Duration.ofSeconds(5));
-
-          assertThat(world.observer().getOpenAttemptIds()).containsExactly(attempt.getId());
-          world.controller().sleep(Duration.ofSeconds(3));
-          assertThat(world.observer().getOpenAttemptIds()).isEmpty();
-          assertAllNodesAnswer(deadline);
-        });
-  }
-
-  @Test
-  void resolvesIntentBeforeFirstRequestAfterLongOutage() {
-    world.runScript(
-        () -> {
-          var _ = openClientAttempt();
-          Deadline deadline = stopSequencers(OBSERVATION_TIME);
-
-          assertThat(world.observer().getOpenAttemptIds()).isEmpty();
-          assertAllNodesAnswer(deadline);
-        });
-  }
-
-  @Test
-  void resolvesIntentBeforeFirstRequestAfterCatalogOutage() {
-    world.runScript(
-        () -> {
-          var _ = openClientAttempt();
-          isCatalogDown = true;
-          world.controller().sleep(OBSERVATION_TIME);
-          isCatalogDown = false;
-
-          KeyState state = callNode(0, node -> node.getCommitter().findOutcome("client"));
-
-          assertThat(state).isInstanceOf(KeyState.Absent.class);
-          assertThat(world.observer().getOpenAttemptIds()).isEmpty();
-        });
-  }
-
-  @Test
-  void answersNoRequestAboutOverdueIntentDuringCatalogOutage() {
-    world.runScript(
-        () -> {
-          Attempt attempt = openClientAttempt();
-          isCatalogDown = true;
-          world.controller().sleep(Duration.ofSeconds(30));
-          List<Consumer<Committer>> requests =
-              List.of(
-                  committer -> committer.findOutcome("client"),
-                  committer -> committer.openClientAttempt("client"),
-                  committer -> committer.renewAttempt("client", attempt.getId()),
-                  committer -> committer.abandonAttempt("client", attempt.getId()));
-
-          for (int nodeIndex = 0; nodeIndex < Cluster.NODE_COUNT; nodeIndex++) {
-            for (Consumer<Committer> request : requests) {
-              assertThat(
-                      world.<Boolean>runOnNode(
-                          nodeIndex,
-                          node -> Requests.tryRequest(() -> request.accept(node.getCommitter()))))
-                  .isFalse();
-            }
-          }
-        });
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/intent-outlives-catalog-outage.md",
-      withExceptions = AssertionError.class)
-  void resolvesIntentWithin30SecondsDuringCatalogOutage() {
-    world.runScript(
-        () -> {
-          var _ = openClientAttempt();
-          isCatalogDown = true;
-          world.controller().sleep(Duration.ofSeconds(30));
-
-          assertThat(world.observer().getOpenAttemptIds()).isEmpty();
-        });
-  }
-
-  /** Returns, as soon as a sequencer accepts requests again, the deadline for the other nodes. */
-  private Deadline stopSequencers(Duration duration) {
-    storeFault = FailoverTest::failRequest;
-    for (int index = 0; index < Cluster.NODE_COUNT; index++) {
-      world.cluster().getProcess(index).killProcess();
-    }
-    world.controller().sleep(duration);
-    storeFault = _ -> {};
-    Deadline deadline = Deadline.createAfter(world.controller(), OBSERVATION_TIME);
-    // Any node may be the first to restart.
-    assertThat(
-            world.waitUntil(
-                () -> IntStream.range(0, Cluster.NODE_COUNT).anyMatch(this::answersLookup),
-                OBSERVATION_TIME))
-        .isTrue();
-    return deadline;
-  }
-
-  private void assertAllNodesAnswer(Deadline deadline) {
-    assertThat(
-            world.waitUntil(
-                () -> IntStream.range(0, Cluster.NODE_COUNT).allMatch(this::answersLookup),
-                OBSERVATION_TIME))
-        .isTrue();
-    assertThat(deadline.hasPassed()).isFalse();
-  }
-
-  private boolean answersLookup(int nodeIndex) {
-    return Requests.tryRequest(
-        () -> callNode(nodeIndex, node -> node.getCommitter().findOutcome("other")));
-  }
-
   private List<Intent> listOpenIntents(int nodeIndex) {
     return callNode(nodeIndex, node -> node.commits().listIntents());
-  }
-
-  private Attempt openClientAttempt() {
-    OpenResult result = callNode(0, node -> node.getCommitter().openClientAttempt("client"));
-    return ((OpenResult.Opened) result).attempt();
   }
 
   private CompletableFuture<Boolean> startCommit(int nodeIndex) {
@@ -508,60 +343,5 @@ class FailoverTest {
     Request request = new Request("key", List.of(0), 0, false);
     return node.scheduler()
         .startTask(() -> Requests.tryRequest(() -> endpoint.commitRequest(request)));
-  }
-
-  private <T> T callNode(int nodeIndex, Function<Node, T> handler) {
-    return world.cluster().sendRequest(world.controller(), nodeIndex, handler);
-  }
-
-  private static void failRequest(Scheduler process) {
-    process.sleep(Duration.ofSeconds(2));
-    throw new LockstepException(ErrorCode.UNAVAILABLE, "the store request timed out");
-  }
-
-  private final class StoreFaultAdapter implements NodeAdapter {
-    @Override
-    public Catalog adaptCatalog(Catalog catalog, Scheduler scheduler) {
-      return new ForwardingCatalog(catalog) {
-        @Override
-        public TransactionResult transact(List<Operation> operations) {
-          if (isCatalogDown) {
-            scheduler.sleep(Duration.ofSeconds(1));
-            return new TransactionResult.Unknown("the catalog has no quorum");
-          }
-          return super.transact(operations);
-        }
-      };
-    }
-
-    @Override
-    public ObjectStore adaptStore(ObjectStore store, Scheduler scheduler) {
-      return new ForwardingObjectStore(store) {
-        @Override
-        public void putIfAbsent(String key, byte[] content) {
-          storeFault.accept(scheduler);
-          putFault.accept(scheduler);
-          super.putIfAbsent(key, content);
-        }
-
-        @Override
-        public byte[] getObject(String key) {
-          storeFault.accept(scheduler);
-          return super.getObject(key);
-        }
-
-        @Override
-        public byte[] getRange(String key, long offset, int length) {
-          storeFault.accept(scheduler);
-          return super.getRange(key, offset, length);
-        }
-
-        @Override
-        public OptionalLong findSize(String key) {
-          storeFault.accept(scheduler);
-          return super.findSize(key);
-        }
-      };
-    }
   }
 }

@@ -56,7 +56,7 @@ final class IntentRecovery {
     this.context = context;
     this.fence = fence;
     this.intents = intents;
-    this.leaseAges = new StoredLeaseAges(fence, context.clusterClock());
+    this.leaseAges = new StoredLeaseAges(fence, context.downtimeEstimator());
     this.marker = marker;
     this.store = store;
     this.sequencer = sequencer;
@@ -76,6 +76,7 @@ final class IntentRecovery {
 
   /** Blocks until the term ends. */
   void runScans() {
+    CompletableFuture<?> witnessActivation = context.witnesses().getActivation();
     do {
       var _ = startRecoveries();
       // A roll-forward needs the store and the serial section. A discard needs only the catalog.
@@ -83,8 +84,15 @@ final class IntentRecovery {
       if (store.isStalled()) {
         marker.markIntents(intents.listAll().stream().filter(OpenIntent::isInBatch).toList());
       }
+      boolean hasWitnessClocks = witnessActivation.isDone();
       leaseAges.storeAges(intents.listAll());
-    } while (!fence.waitForEnd(StoredLeaseAges.INTERVAL));
+      if (hasWitnessClocks) {
+        fence.waitForEnd(StoredLeaseAges.INTERVAL);
+      } else {
+        // Ages without those clocks are useless after a restart, so they are replaced early.
+        context.scheduler().waitFor(witnessActivation, StoredLeaseAges.INTERVAL);
+      }
+    } while (!fence.hasEnded());
   }
 
   /** Returns the expired intents. */

@@ -20,6 +20,8 @@ record LeaseAge(Duration uptime, Duration downtime) {
   /** The rest of the 30 s is slack for the delays of renewals and scans, and for the discard. */
   private static final Duration RECOVERY_DEADLINE = Duration.ofSeconds(23);
 
+  static final LeaseAge OVERDUE = new LeaseAge(Duration.ZERO, RECOVERY_DEADLINE);
+
   Duration getTotal() {
     return uptime.plus(downtime);
   }

@@ -3,7 +3,6 @@ package dev.lockstep.commit.sequencer;
 import com.google.common.collect.Lists;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Operation;
-import dev.lockstep.commit.runtime.ClusterClock;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.LockstepException;
 import java.time.Duration;
@@ -19,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * <p>A mark changes the intent's revision, so the swap that would publish the commit fails and ends
  * the term. The next term deletes the intent once its first pack has made the earlier ones void.
  */
-record OverdueMarker(Catalog catalog, TermFence fence, ClusterClock clock, Scheduler scheduler) {
+record OverdueMarker(
+    Catalog catalog, TermFence fence, DowntimeEstimator downtimeEstimator, Scheduler scheduler) {
   private static final Logger LOG = LoggerFactory.getLogger(OverdueMarker.class);
 
   /** A term that starts sooner tries to roll the attempts forward. */
@@ -33,7 +33,7 @@ record OverdueMarker(Catalog catalog, TermFence fence, ClusterClock clock, Sched
       List<OpenIntent> intents;
       try {
         intents = OpenIntent.loadAll(catalog, scheduler);
-        new StoredLeaseAges(fence, clock).restoreAges(catalog, intents);
+        new StoredLeaseAges(fence, downtimeEstimator).restoreAges(catalog, intents);
       } catch (LockstepException e) {
         LOG.debug("cannot read the intents", e);
         continue;

@@ -19,6 +19,7 @@ import dev.lockstep.format.Messages;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -68,8 +69,10 @@ public final class Sequencer implements SequencerService, AutoCloseable {
 
   /** Starts to compete for the epoch. Until then, every request is answered with "retry". */
   public void startDuty() {
+    observeLeaseAges();
     duty = CompletableFuture.runAsync(this::runDuty, scheduler);
     scheduler.execute(this::runMonitor);
+    scheduler.execute(this::runDowntimeObservations);
     scheduler.execute(this::runFilterPrefetch);
   }
 
@@ -159,6 +162,24 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     }
   }
 
+  private void runDowntimeObservations() {
+    while (!scheduler.waitFor(stopRequest, StoredLeaseAges.INTERVAL)) {
+      if (candidate.isStandby() || isActive()) {
+        observeLeaseAges();
+      } else {
+        context.downtimeEstimator().clearObservations();
+      }
+    }
+  }
+
+  private void observeLeaseAges() {
+    try {
+      context.downtimeEstimator().observeRevision();
+    } catch (RuntimeException e) {
+      LOG.debug("cannot read the lease ages", e);
+    }
+  }
+
   private boolean isEpochFailing(long epoch) {
     TermStore store = termStore;
     if (store == null || store.getEpoch() != epoch) {
@@ -200,7 +221,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     }
     do {
       if (stopRequest.isDone()) {
-        Optional.ofNullable(term).ifPresent(started -> started.drainRequests(DRAIN_TIMEOUT));
+        Optional.ofNullable(term).ifPresent(started -> prepareHandover(started, fence));
         fence.endTerm("the node is shutting down");
         heartbeat.releaseLease();
       }
@@ -212,6 +233,20 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     }
     scheduler.waitFor(stopRequest, DELAY_AFTER_FAILED_START);
     return false;
+  }
+
+  private void prepareHandover(Term current, TermFence fence) {
+    current.drainRequests(DRAIN_TIMEOUT);
+    List<OpenIntent> intents = current.listIntents();
+    if (intents.isEmpty()) {
+      return;
+    }
+    try {
+      new StoredLeaseAges(fence, context.downtimeEstimator())
+          .storeFinalAges(context.catalog(), intents);
+    } catch (RuntimeException e) {
+      LOG.debug("cannot store the lease ages", e);
+    }
   }
 
   private Term startTerm(TermFence fence, TermStore store) {

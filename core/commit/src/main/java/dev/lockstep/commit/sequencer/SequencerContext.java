@@ -18,6 +18,7 @@ public record SequencerContext(
     ChangeHistory changeHistory,
     Scheduler scheduler,
     ClusterClock clusterClock,
+    DowntimeEstimator downtimeEstimator,
     OutcomePolicy outcomePolicy,
     SequencerHooks hooks) {
   SequencerContext withStore(ObjectStore newStore) {
@@ -29,6 +30,7 @@ public record SequencerContext(
         changeHistory,
         scheduler,
         clusterClock,
+        downtimeEstimator,
         outcomePolicy,
         hooks);
   }

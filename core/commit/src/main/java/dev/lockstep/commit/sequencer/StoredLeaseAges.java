@@ -8,60 +8,61 @@ import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.Revision;
 import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.proto.CommitProtos.LeaseAges;
-import dev.lockstep.commit.runtime.ClusterClock;
 import dev.lockstep.format.Messages;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog entry through which a term passes the ages of its leases to the next one, so that a
  * failover does not postpone recovery. Not thread-safe.
  *
- * <p>Downtime is the difference of two nodes' cluster times. Too large a value makes live writers
- * resend their commits, and too small a value postpones recovery by the length of the outage.
+ * <p>No wall clock takes part. If the downtime is unknown, every lease is overdue, and live writers
+ * resend their commits.
  */
 final class StoredLeaseAges {
-  /** How often a term with open intents calls {@link #storeAges}. Younger leases are omitted. */
+  /** How often a term calls {@link #storeAges}. Younger leases are omitted. */
   static final Duration INTERVAL = Duration.ofSeconds(1);
 
-  private static final String PATH = "/lease-ages";
+  static final String PATH = "/lease-ages";
 
   /** Bounds the size of the catalog entry. The oldest leases are stored. */
   private static final int MAX_STORED_AGES = 1000;
 
   private final TermFence fence;
-  private final ClusterClock clock;
+  private final DowntimeEstimator downtimeEstimator;
 
   private @Nullable Revision revision;
 
-  StoredLeaseAges(TermFence fence, ClusterClock clock) {
+  StoredLeaseAges(TermFence fence, DowntimeEstimator downtimeEstimator) {
     this.fence = fence;
-    this.clock = clock;
+    this.downtimeEstimator = downtimeEstimator;
   }
 
   /** Sets the age of each of {@code intents}. Must be called before the term accepts requests. */
   void restoreAges(Catalog catalog, List<OpenIntent> intents) {
-    LeaseAges ages = LeaseAges.getDefaultInstance();
-    Entry entry = catalog.read(PATH).orElse(null);
-    if (entry != null) {
-      revision = entry.revision();
-      ages = Messages.parse(LeaseAges.parser(), entry.value());
+    Entry entry = readEntry(catalog);
+    intents.forEach(intent -> intent.restoreLeaseAge(LeaseAge.OVERDUE));
+
+    if (entry == null || intents.isEmpty()) {
+      return;
     }
-    for (OpenIntent intent : intents) {
-      intent.restoreLeaseAge(estimateAge(ages, intent.getIntent()));
+    LeaseAges ages = Messages.parse(LeaseAges.parser(), entry.value());
+    Optional<Duration> elapsed =
+        downtimeEstimator.estimateTimeSince(entry.revision(), ages.getWitnessNanosMap());
+    if (elapsed.isPresent()) {
+      intents.forEach(
+          intent -> intent.restoreLeaseAge(estimateAge(ages, intent.getIntent(), elapsed.get())));
     }
   }
 
+  /** Also writes if there is no intent, which dates those that are opened before the next call. */
   void storeAges(List<OpenIntent> intents) {
-    if (intents.isEmpty()) {
-      return;
-    }
     LeaseAges.Builder ages =
-        LeaseAges.newBuilder().setStoredAtMillis(clock.getTime().toEpochMilli());
+        LeaseAges.newBuilder().putAllWitnessNanos(downtimeEstimator.readWitnessClocks());
     intents.stream()
         .map(intent -> Map.entry(intent.getIntent().getAttemptId(), intent.getLeaseAge()))
         .filter(entry -> isWorthStoring(entry.getValue()))
@@ -76,12 +77,24 @@ final class StoredLeaseAges {
     revision = fence.transact(List.of(write)).getRevision(PATH);
   }
 
-  private LeaseAge estimateAge(LeaseAges ages, Intent intent) {
-    // The previous term ended within one interval after its last known write.
-    Instant termEnd =
-        Comparators.max(Instant.ofEpochMilli(ages.getStoredAtMillis()), intent.createdAt())
-            .plus(INTERVAL);
-    Duration downtime = Comparators.max(Duration.ZERO, Duration.between(termEnd, clock.getTime()));
+  /**
+   * Writes once more before a handover, for a standby that has started since the last write. A race
+   * with the term's own writer ends the term, after one of them has succeeded.
+   */
+  void storeFinalAges(Catalog catalog, List<OpenIntent> intents) {
+    var _ = readEntry(catalog);
+    storeAges(intents);
+  }
+
+  private @Nullable Entry readEntry(Catalog catalog) {
+    Entry entry = catalog.read(PATH).orElse(null);
+    revision = entry == null ? null : entry.revision();
+    return entry;
+  }
+
+  private static LeaseAge estimateAge(LeaseAges ages, Intent intent, Duration timeSinceWrite) {
+    // The previous term may have accepted renewals for one more interval.
+    Duration downtime = Comparators.max(Duration.ZERO, timeSinceWrite.minus(INTERVAL));
     String attemptId = intent.getAttemptId();
     return new LeaseAge(
         Duration.ofMillis(ages.getUptimeMillisOrDefault(attemptId, 0)),

@@ -71,7 +71,7 @@ final class Term {
     Scheduler scheduler = context.scheduler();
     NodeCache nodeCache = context.nodeCache();
     OverdueMarker marker =
-        new OverdueMarker(context.catalog(), fence, context.clusterClock(), scheduler);
+        new OverdueMarker(context.catalog(), fence, context.downtimeEstimator(), scheduler);
     CompletableFuture<Boolean> firstPackPublished = new CompletableFuture<>();
     CompletableFuture<?> marking =
         CompletableFuture.runAsync(
@@ -139,6 +139,10 @@ final class Term {
     fence.startDedicatedTask("the recovery scan", recovery::runScans);
     fence.startTask("witness discovery", publisher::enableWitnesses);
     return term;
+  }
+
+  List<OpenIntent> listIntents() {
+    return intents.listAll();
   }
 
   boolean hasEnded() {

@@ -5,6 +5,7 @@ import dev.lockstep.commit.proto.WitnessRequest;
 import dev.lockstep.commit.proto.WitnessResponse;
 import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.commit.warehouse.WitnessSet;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.Messages;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +21,12 @@ public final class Witness {
 
   private final Catalog catalog;
   private final long startId;
+  private final MonotonicClock clock;
   private final AtomicReference<@Nullable Incarnation> incarnation = new AtomicReference<>();
 
   /** {@code startId} tells this process from every other witness, earlier ones included. */
-  public Witness(Catalog catalog, long startId) {
+  public Witness(Catalog catalog, long startId, MonotonicClock clock) {
+    this.clock = clock;
     this.startId = startId;
     this.catalog = catalog;
   }
@@ -48,7 +51,8 @@ public final class Witness {
       // A state that was installed during the read may already have a greater pointer.
       incarnation.compareAndSet(
           current,
-          new Incarnation(witnesses.incarnation(), new WitnessState(root.pointer(), startId)));
+          new Incarnation(
+              witnesses.incarnation(), new WitnessState(root.pointer(), startId, clock)));
     }
   }
 }

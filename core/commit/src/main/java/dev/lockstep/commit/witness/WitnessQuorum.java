@@ -13,6 +13,7 @@ import dev.lockstep.commit.warehouse.WitnessSet;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.Messages;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
@@ -29,8 +30,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +46,7 @@ public final class WitnessQuorum {
   private static final Logger LOG = LoggerFactory.getLogger(WitnessQuorum.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RESEND_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration CLOCK_TIMEOUT = Duration.ofMillis(250);
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(10), Duration.ofMillis(200));
 
   // These bound the size of a request. Other datasets are found through the root manifest.
@@ -58,6 +62,7 @@ public final class WitnessQuorum {
   private final WitnessAdmission admission;
   private final SharedReads sharedReads = new SharedReads(this::startRead);
   private final Semaphore refillPermits = new Semaphore(MAX_CONCURRENT_REFILLS);
+  private final CompletableFuture<Boolean> activation = new CompletableFuture<>();
   private volatile @Nullable WitnessSet activeSet;
 
   public WitnessQuorum(
@@ -72,6 +77,11 @@ public final class WitnessQuorum {
   /** Returns whether this node has seen a root entry that names witnesses. */
   public boolean isActive() {
     return activeSet != null;
+  }
+
+  /** Returns a future that completes when {@link #isActive} first holds. */
+  public CompletableFuture<?> getActivation() {
+    return activation;
   }
 
   /** Returns a new incarnation, if the catalog has witnesses and this node reaches them all. */
@@ -95,6 +105,7 @@ public final class WitnessQuorum {
                   QuorumRound.startMerge(
                       transport, witnesses, admission, root.pointer().toBytes()));
       activeSet = witnesses;
+      activation.complete(true);
     }
     return root.pointer();
   }
@@ -123,6 +134,25 @@ public final class WitnessQuorum {
       scheduler.execute(() -> refillDatasets(witnesses, pointer, unknownKeys));
     }
     return Optional.of(new ConfirmedRoot(pointer, datasets));
+  }
+
+  /** Returns the monotonic clock of each witness that answers promptly, by its start id. */
+  public Map<Long, Long> readClocks() {
+    WitnessSet witnesses = activeSet;
+    if (witnesses == null) {
+      return Map.of();
+    }
+    List<CompletableFuture<byte[]>> calls =
+        broadcastRequest(witnesses, WitnessRequest.newBuilder());
+    scheduler.waitFor(
+        CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new)), CLOCK_TIMEOUT);
+    Map<Long, Long> nanosByStartId = new HashMap<>();
+    calls.stream()
+        .filter(call -> call.state() == Future.State.SUCCESS)
+        .map(call -> Messages.parse(WitnessResponse.parser(), call.resultNow()))
+        .filter(response -> !response.getIsObsolete())
+        .forEach(response -> nanosByStartId.put(response.getStartId(), response.getClockNanos()));
+    return nanosByStartId;
   }
 
   /** Tells the witnesses which datasets {@code pack} changes, should it be published. */
@@ -205,12 +235,13 @@ public final class WitnessQuorum {
     }
   }
 
-  /** Ignores the responses: a lost request only leaves datasets unknown. */
-  private void broadcastRequest(WitnessSet witnesses, WitnessRequest.Builder request) {
+  /** Sends no request twice: a lost one only leaves datasets or a clock unknown. */
+  private List<CompletableFuture<byte[]>> broadcastRequest(
+      WitnessSet witnesses, WitnessRequest.Builder request) {
     byte[] encoded = request.setIncarnation(witnesses.incarnation()).build().toByteArray();
-    for (int index = 0; index < witnesses.witnessCount(); index++) {
-      var _ = transport.sendRequest(index, encoded);
-    }
+    return IntStream.range(0, witnesses.witnessCount())
+        .mapToObj(index -> transport.sendRequest(index, encoded))
+        .toList();
   }
 
   private static List<String> toKeys(List<String> datasetNames) {

@@ -6,6 +6,7 @@ import dev.lockstep.commit.proto.PackDelta;
 import dev.lockstep.commit.proto.PublishedDatasets;
 import dev.lockstep.commit.proto.WitnessRequest;
 import dev.lockstep.commit.proto.WitnessResponse;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.root.RootPointer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -30,13 +31,15 @@ final class WitnessState {
   private final SequencedMap<RootPointer, Delta> deltas = new LinkedHashMap<>();
   private final Map<String, DatasetReference> datasets = new HashMap<>();
   private final long startId;
+  private final MonotonicClock clock;
   private RootPointer pointer;
   private ByteString encodedPointer;
 
   /** Every dataset that has changed after this sequence is in {@link #datasets}. */
   private long baseSequence;
 
-  WitnessState(RootPointer pointer, long startId) {
+  WitnessState(RootPointer pointer, long startId, MonotonicClock clock) {
+    this.clock = clock;
     this.startId = startId;
     this.pointer = pointer;
     this.encodedPointer = pointer.toBytes();
@@ -60,7 +63,8 @@ final class WitnessState {
         WitnessResponse.newBuilder()
             .setPointer(encodedPointer)
             .setSequence(pointer.getSequence())
-            .setStartId(startId);
+            .setStartId(startId)
+            .setClockNanos(clock.getNanos());
     for (String key : request.getDatasetKeysList()) {
       DatasetReference dataset = datasets.get(key);
       if (dataset != null) {

@@ -10,6 +10,7 @@ import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.commit.warehouse.WitnessSet;
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storage.InMemoryObjectStore;
 import java.time.Duration;
 import java.util.List;
@@ -25,7 +26,7 @@ class ConcurrentReadTest implements WitnessTransport {
   private static final int READ_COUNT = 1000;
 
   private final InMemoryCatalog catalog = new InMemoryCatalog();
-  private final Witness witness = new Witness(catalog, /* startId= */ 1);
+  private final Witness witness = new Witness(catalog, /* startId= */ 1, MonotonicClock.SYSTEM);
   private final AtomicInteger requestCount = new AtomicInteger();
   private final AtomicInteger maxRequestBytes = new AtomicInteger();
   private final Semaphore startedWaits = new Semaphore(0);

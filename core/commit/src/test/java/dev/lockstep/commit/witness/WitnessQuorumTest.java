@@ -13,6 +13,7 @@ import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.commit.warehouse.WitnessSet;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.FeatureSet;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.PackId;
@@ -32,9 +33,11 @@ class WitnessQuorumTest implements WitnessTransport {
   private final InMemoryCatalog catalog = new InMemoryCatalog();
   private final ObjectStore store = new InMemoryObjectStore();
   private final List<Witness> otherWitnesses =
-      List.of(new Witness(catalog, /* startId= */ 10), new Witness(catalog, /* startId= */ 20));
+      List.of(
+          new Witness(catalog, /* startId= */ 10, MonotonicClock.SYSTEM),
+          new Witness(catalog, /* startId= */ 20, MonotonicClock.SYSTEM));
 
-  private Witness witness = new Witness(catalog, /* startId= */ 1);
+  private Witness witness = new Witness(catalog, /* startId= */ 1, MonotonicClock.SYSTEM);
 
   @Test
   void newIncarnationDiscardsGreaterPointerOfLostCatalog() {
@@ -62,7 +65,7 @@ class WitnessQuorumTest implements WitnessTransport {
                     ? staleRoot
                     : method.invoke(catalog, arguments));
 
-    witness = new Witness(laggingReplica, /* startId= */ 2);
+    witness = new Witness(laggingReplica, /* startId= */ 2, MonotonicClock.SYSTEM);
 
     assertThat(node.readLatest(List.of()).orElseThrow().pointer()).isEqualTo(createPointer(3));
   }
@@ -75,7 +78,7 @@ class WitnessQuorumTest implements WitnessTransport {
     String lostKey = createPointer(3).head().pack().getObjectKey();
     store.putIfAbsent(lostKey, new byte[1]);
 
-    witness = new Witness(catalog, /* startId= */ 2);
+    witness = new Witness(catalog, /* startId= */ 2, MonotonicClock.SYSTEM);
 
     assertThatThrownBy(() -> node.readLatest(List.of()))
         .hasMessageContaining("the catalog is older than " + lostKey);
@@ -107,7 +110,7 @@ class WitnessQuorumTest implements WitnessTransport {
     var _ = node.readLatest(List.of());
 
     isStoreDown.set(true);
-    witness = new Witness(catalog, /* startId= */ 2);
+    witness = new Witness(catalog, /* startId= */ 2, MonotonicClock.SYSTEM);
 
     assertThat(node.readLatest(List.of()).orElseThrow().pointer()).isEqualTo(createPointer(2));
   }

@@ -117,7 +117,8 @@ public final class Witnesses {
         process,
         new Witness(
             adapter.adaptWitnessCatalog(catalog.connectClient(process)),
-            adapter.adaptWitnessStartId(++startCount)));
+            adapter.adaptWitnessStartId(++startCount),
+            process));
   }
 
   private void scheduleRestart(int witnessIndex) {
