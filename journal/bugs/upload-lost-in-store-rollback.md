@@ -17,19 +17,16 @@ store request. The idle sequencer had not, and stored the commit.
 
 ## Fix
 
-On a bundled store of one member, the sequencer lists the attempt's prefix before it orders a commit with files outside an attached pack (`UploadCheck`).
-A missing object discards the attempt with `UNAVAILABLE`. The listing also advances the sequencer's write position, so a later rollback refuses its pack.
-This covers compactions and recovery too.
+A commit request carries the write position of its node, and the sequencer requires it in its own requests. See [store identity](../store-identity.md).
 
 ## Failed attempts
 
-None.
+The first fix listed the attempt's prefix, which added a serial LIST to each commit or compaction with uploaded objects.
 
 ## Cost
 
-On such a store, one LIST for each commit or compaction that has uploaded objects; not measured. Other stores get no further request.
+About 45 bytes per commit request.
 
 ## Tests
 
-`StoreRollbackTest.discardsAttemptWhoseUploadIsLost` failed without the fix. With real processes, `COMMIT` now gets `58000` and the table stays readable.
-After a restart on the store's own directory it commits.
+`StoreRollbackTest`, and `UnmountedDiskTest.refusesIdleClientThatRequiresLostWritesOfAnother`.

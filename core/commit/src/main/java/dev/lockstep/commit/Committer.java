@@ -23,6 +23,7 @@ import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.WritePosition;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.pack.NodeReader;
@@ -55,6 +56,7 @@ public final class Committer {
   private final SequencerClient client;
   private final LeaseLocator locator;
   private final AttemptRenewer renewer;
+  private final ObjectStore store;
   private final DataPackUploader uploader;
   private final NodeReader nodeReader;
   private final Scheduler scheduler;
@@ -72,6 +74,7 @@ public final class Committer {
     this.client = client;
     this.locator = locator;
     this.renewer = renewer;
+    this.store = store;
     this.uploader = new DataPackUploader(store, scheduler);
     this.nodeReader = nodeReader;
     this.scheduler = scheduler;
@@ -83,6 +86,7 @@ public final class Committer {
     this.client = shared.client;
     this.locator = shared.locator;
     this.renewer = shared.renewer;
+    this.store = shared.store;
     this.uploader = shared.uploader;
     this.nodeReader = shared.nodeReader;
     this.scheduler = shared.scheduler;
@@ -270,7 +274,8 @@ public final class Committer {
     try {
       response =
           new ValidationLoop(
-                  request -> sendAttemptRequest(attempt, request, SUBMIT_TIMEOUT),
+                  request ->
+                      sendAttemptRequest(attempt, addStorePositions(request), SUBMIT_TIMEOUT),
                   nodeReader,
                   scheduler)
               .submitChanges(
@@ -469,5 +474,14 @@ public final class Committer {
     checkState(response.hasError(), "unexpected sequencer response=%s", response.getResultCase());
     ErrorRecord error = response.getError();
     return new LockstepException(ErrorCode.valueOf(error.getCode()), error.getMessage());
+  }
+
+  private SequencerRequest.Builder addStorePositions(SequencerRequest.Builder request) {
+    if (request.hasSubmit()) {
+      request
+          .getSubmitBuilder()
+          .setStorePositions(WritePosition.formatList(store.getWritePositions()));
+    }
+    return request;
   }
 }

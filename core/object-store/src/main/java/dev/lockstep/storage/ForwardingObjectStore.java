@@ -1,5 +1,6 @@
 package dev.lockstep.storage;
 
+import dev.lockstep.common.WritePosition;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -90,6 +91,16 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   @Override
   public Optional<Instant> estimateServerTime() {
     return delegate.estimateServerTime();
+  }
+
+  @Override
+  public List<WritePosition> getWritePositions() {
+    return delegate.getWritePositions();
+  }
+
+  @Override
+  public boolean requireWrites(List<WritePosition> positions) {
+    return delegate.requireWrites(positions);
   }
 
   @Override

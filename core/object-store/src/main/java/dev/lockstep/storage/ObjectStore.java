@@ -1,5 +1,6 @@
 package dev.lockstep.storage;
 
+import dev.lockstep.common.WritePosition;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -108,10 +109,25 @@ public interface ObjectStore extends AutoCloseable {
   }
 
   /**
-   * Sets whether an unreplicated bundled store refuses requests if its data directory lacks the
-   * writes that it last reported to this instance. It does so by default. Does no I/O.
+   * Sets whether a bundled store refuses requests if its data directory lacks the writes that it
+   * last reported to this instance. It does so by default. Does no I/O.
    */
   default void setDataDirectoryPinned(boolean isPinned) {}
+
+  /** Returns the latest writes of a bundled store that this instance knows of. Does no I/O. */
+  default List<WritePosition> getWritePositions() {
+    return List.of();
+  }
+
+  /**
+   * Makes later requests fail unless the store has the writes that another instance has observed.
+   * Sends a request only for new writes of another store process than the one that last responded.
+   *
+   * @return false, and changes nothing, if that request shows that the store lacks them
+   */
+  default boolean requireWrites(List<WritePosition> positions) {
+    return true;
+  }
 
   /**
    * Checks that all endpoints belong to one store. An endpoint that does not respond now is checked

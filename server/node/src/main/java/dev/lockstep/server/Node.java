@@ -82,6 +82,7 @@ public final class Node implements AutoCloseable {
   /** Starts a node whose HTTP port also serves the route groups that {@code extensions} creates. */
   public static Node start(
       NodeConfig config, Backends backends, Function<NodeServices, List<RouteGroup>> extensions) {
+    StorePositionCheck.waitUntilPassed(backends);
     StartupChecks.waitUntilPassed(config, backends);
     ShutdownSequence shutdown = new ShutdownSequence();
     try {

@@ -30,7 +30,7 @@ final class StoreEndpointCheck {
   /** Bounds one check, since each endpoint that no longer exists costs a timeout. */
   private static final int MAX_PROBED_ENDPOINT_COUNT = 8;
 
-  private static final String REMEDY =
+  static final String REMEDY =
       "correct store-endpoints, or, if the warehouse has moved there, stop all nodes and run `lockstep catalog set-store-endpoints`";
 
   private final Backends backends;
@@ -88,28 +88,30 @@ final class StoreEndpointCheck {
     if (recorded.isEmpty()) {
       return false;
     }
-    Iterable<URI> probed = Iterables.limit(recorded, MAX_PROBED_ENDPOINT_COUNT);
-    if (isProbeFound(own, probed)) {
+    if (isProbeFound(backends, own, recorded)) {
       return true;
     }
     throw new LockstepException(
         ErrorCode.UNAVAILABLE,
         "the store endpoints %s are new, and neither a sequencer nor the recorded endpoints %s confirm that they are not those of a copy; %s"
-            .formatted(own, probed, REMEDY));
+            .formatted(own, Iterables.limit(recorded, MAX_PROBED_ENDPOINT_COUNT), REMEDY));
   }
 
-  private boolean isProbeFound(List<URI> own, Iterable<URI> recorded) {
+  /** Throws {@code INVALID_REQUEST} if a {@code recorded} endpoint lacks a new object. */
+  static boolean isProbeFound(Backends backends, List<URI> own, Iterable<URI> recorded) {
     String key = ConditionalPutProbe.KEY_PREFIX + UUID.randomUUID();
     backends.store().putIfAbsent(key, new byte[1]);
     try {
-      return Iterables.any(recorded, endpoint -> isProbeAt(endpoint, key, own));
+      return Iterables.any(
+          Iterables.limit(recorded, MAX_PROBED_ENDPOINT_COUNT),
+          endpoint -> isProbeAt(backends, endpoint, key, own));
     } finally {
       var _ = backends.store().deleteObjects(List.of(key));
     }
   }
 
   /** Returns false if {@code endpoint} does not answer, or no longer serves this warehouse. */
-  private boolean isProbeAt(URI endpoint, String key, List<URI> own) {
+  private static boolean isProbeAt(Backends backends, URI endpoint, String key, List<URI> own) {
     List<URI> endpoints = endpoint.equals(StoreEndpoints.AMAZON_S3) ? List.of() : List.of(endpoint);
     try (ObjectStore store = backends.storeFactory().apply(endpoints)) {
       Warehouse.verifyMarker(backends.catalog(), store);

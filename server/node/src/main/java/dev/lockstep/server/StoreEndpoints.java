@@ -9,9 +9,11 @@ import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult;
+import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.WritePosition;
 import dev.lockstep.storage.ObjectStore;
 import java.net.URI;
 import java.util.List;
@@ -73,10 +75,10 @@ public final class StoreEndpoints {
    * Like {@link #replaceEndpoints}, and locks out the nodes that have already started. One that is
    * frozen or cut off is not registered, but would resume on the former store.
    */
-  public void confirmMove(List<URI> endpoints) {
+  public void confirmMove(List<URI> endpoints, List<WritePosition> storePositions) {
     applyOperations(
         ImmutableList.<Operation>builder()
-            .add(createWrite(endpoints))
+            .add(createWrite(endpoints), RootEntry.createPositionUpdate(catalog, storePositions))
             .addAll(Warehouse.createIdRenewal(catalog))
             .build());
   }

@@ -103,7 +103,7 @@ class StoreMoveCheckTest {
   }
 
   private void moveWarehouse() {
-    StoreEndpoints.read(catalog).confirmMove(NEW_ENDPOINTS);
+    StoreEndpoints.read(catalog).confirmMove(NEW_ENDPOINTS, List.of());
     formerStore
         .streamObjects("")
         .forEach(object -> newStore.putIfAbsent(object.key(), formerStore.getObject(object.key())));

@@ -80,7 +80,7 @@ public final class StoreServer implements AutoCloseable {
             new PeerHandler(member, peerProtocol, topology.selfIndex()),
             new AdminHandler(member, disk, counters, shaper, config.secretAccessKey()),
             new S3Handler(
-                new StoreMatcher(topology.memberCount(), disk),
+                new StoreMatcher(topology.memberCount(), disk, member),
                 member.getKeyspace(),
                 disk.getFiles(),
                 verifier,

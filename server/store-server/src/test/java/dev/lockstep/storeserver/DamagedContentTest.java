@@ -60,7 +60,7 @@ class DamagedContentTest {
   @ValueSource(ints = {600_000, 17 << 20})
   void catchesUpFromTheIntactCopyOfAnObjectWithoutBlockChecksums(int size) throws IOException {
     storeObject(3, size);
-    cluster.restartWithOldDisks();
+    restartWithOldDisks();
     flipBit(0, size / 2);
 
     replaceDisk(1);
@@ -122,10 +122,7 @@ class DamagedContentTest {
   void refusesDamagedImportWithoutBlockChecksums(int memberCount, boolean isReadFirst)
       throws IOException {
     storeObject(memberCount, 600_000);
-    cluster.restartWithOldDisks();
-    // The only member has a new store id, which a running client refuses.
-    store.close();
-    openClient();
+    restartWithOldDisks();
     if (isReadFirst) {
       assertThat(store.getObject(FOREIGN_KEY)).isEqualTo(content);
     }
@@ -143,7 +140,7 @@ class DamagedContentTest {
   @ValueSource(ints = {600_000, 17 << 20})
   void servesTheIntactCopyOfAnImportWithoutBlockChecksums(int size) throws IOException {
     storeObject(3, size);
-    cluster.restartWithOldDisks();
+    restartWithOldDisks();
     flipBit(0, size / 2);
 
     assertThat(Arrays.equals(store.getObject(FOREIGN_KEY), content)).isTrue();
@@ -157,6 +154,13 @@ class DamagedContentTest {
     content = createContent(size, 1);
     store.putIfAbsent("a", content);
     cluster.restartMembersInTurn();
+  }
+
+  private void restartWithOldDisks() throws IOException {
+    cluster.restartWithOldDisks();
+    // The store has a new id, which a running client refuses.
+    store.close();
+    openClient();
   }
 
   private void openClient() {

@@ -82,7 +82,7 @@ class ForeignDiskTest {
       cluster.startMember(1);
       cluster.waitUntilReady();
 
-      assertThat(store.getObject("a")).isEqualTo(OWN_CONTENT);
+      assertThat(readWithNewClient(cluster)).isEqualTo(OWN_CONTENT);
     }
   }
 
@@ -95,7 +95,14 @@ class ForeignDiskTest {
       cluster.restartWithOldDisks();
       cluster.restartMembersInTurn();
 
-      assertThat(store.getObject("a")).isEqualTo(OWN_CONTENT);
+      assertThat(readWithNewClient(cluster)).isEqualTo(OWN_CONTENT);
+    }
+  }
+
+  /** An earlier client remembers the id that the test has removed from the disks. */
+  private static byte[] readWithNewClient(TestCluster cluster) {
+    try (ObjectStore store = cluster.openStore("s3://bucket")) {
+      return store.getObject("a");
     }
   }
 

@@ -3,6 +3,7 @@ package dev.lockstep.storeserver;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.s3.S3ObjectStore;
@@ -16,6 +17,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store of one member that restarts without its volume, or on a snapshot of it. */
 class UnmountedDiskTest {
@@ -100,6 +103,50 @@ class UnmountedDiskTest {
 
         assertThatThrownBy(() -> store.putIfAbsent("during", new byte[1]))
             .hasMessageContaining("data directory");
+      }
+    }
+  }
+
+  @Test
+  void refusesIdleClientThatRequiresLostWritesOfAnother() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1);
+        ObjectStore idleClient = openClient(cluster);
+        ObjectStore writer = openClient(cluster);
+        ObjectStore newClient = openClient(cluster)) {
+      idleClient.putIfAbsent("first", new byte[1]);
+      copyDirectory(cluster.getDataDirectory(0), directory.resolve("snapshot"));
+      writer.putIfAbsent("lost", new byte[1]);
+      cluster.stopMember(0);
+      Files.move(cluster.getDataDirectory(0), directory.resolve("volume"));
+      Files.move(directory.resolve("snapshot"), cluster.getDataDirectory(0));
+      cluster.startMember(0);
+
+      assertThat(newClient.requireWrites(writer.getWritePositions())).isFalse();
+      assertThat(newClient.requireWrites(idleClient.getWritePositions())).isTrue();
+      newClient.putIfAbsent("new", new byte[1]);
+
+      // It knows the writer's store process, so it sends no request yet.
+      assertThat(idleClient.requireWrites(writer.getWritePositions())).isTrue();
+      assertThatThrownBy(() -> idleClient.putIfAbsent("pack", new byte[1]))
+          .hasMessageContaining("data directory");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void tellsReplicatedStoresApartOnEveryMember(int memberCount) throws IOException {
+    try (TestCluster original = new TestCluster(directory.resolve("original"), memberCount);
+        TestCluster copy = new TestCluster(directory.resolve("copy"), memberCount);
+        ObjectStore store = original.openStore(LOCATION)) {
+      assertThat(store.streamObjects("")).isEmpty();
+
+      for (URI url : Iterables.concat(original.getUrls(), copy.getUrls())) {
+        try (ObjectStore client =
+            S3ObjectStore.open(
+                S3Config.forEndpoints(LOCATION, List.of(url), TestCluster.CREDENTIALS))) {
+          assertThat(client.requireWrites(store.getWritePositions()))
+              .isEqualTo(original.getUrls().contains(url));
+        }
       }
     }
   }

@@ -13,6 +13,7 @@ import dev.lockstep.commit.sequencer.PublishedScreen.Verdict;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.WritePosition;
 import dev.lockstep.format.FeatureSet;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
@@ -25,6 +26,7 @@ import dev.lockstep.format.pack.PinnedNodes;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.storage.ObjectStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -48,7 +50,7 @@ final class CommitHandler {
 
   private final NodeCache nodeCache;
   private final Scheduler scheduler;
-  private final UploadCheck uploadCheck;
+  private final ObjectStore store;
   private final TermFence fence;
   private final WriteThrottle throttle;
   private final FeatureGate featureGate;
@@ -71,7 +73,7 @@ final class CommitHandler {
     this.summaryWriter = summaryWriter;
     this.nodeCache = context.nodeCache();
     this.scheduler = context.scheduler();
-    this.uploadCheck = new UploadCheck(context.store());
+    this.store = context.store();
     this.fence = fence;
     this.throttle = context.hooks().throttle();
     this.featureGate = context.hooks().featureGate();
@@ -186,15 +188,12 @@ final class CommitHandler {
       @Nullable List<WriteLog.Probe> probes,
       SubmitRequest request,
       long screenedVersion) {
-    Optional<String> lostKey =
-        uploadCheck.findLostObject(
-            intent.getIntent().stagingPrefix(), changeSet, request.hasDataPack());
-    if (lostKey.isPresent()) {
+    // The pack is then stored only beside the submitter's uploads.
+    if (!store.requireWrites(WritePosition.parseList(request.getStorePositions()))) {
       return discardAttempt(
           intent,
           ErrorCode.UNAVAILABLE,
-          "the store lacks the uploaded object %s, as after a restart on an older copy; nothing was applied"
-              .formatted(lostKey.get()));
+          "the store lacks writes of the submitting node, as after a restart on an older copy; nothing was applied");
     }
     SequencerResponse response = proposeCommit(intent, changeSet, probes, request, screenedVersion);
     if (response.hasNeedsValidation()) {

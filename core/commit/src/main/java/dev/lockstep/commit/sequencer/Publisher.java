@@ -12,6 +12,7 @@ import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.commit.warehouse.VersionMarker;
 import dev.lockstep.commit.warehouse.WitnessSet;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.WritePosition;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.root.RootPointer;
@@ -228,9 +229,11 @@ final class Publisher {
           .forEach(resolution -> operations.add(resolution.intent().createDeletion()));
     }
     WitnessSet nextWitnesses = witnesses;
-    operations.add(published.createSwap(next, nextWitnesses));
+    List<WritePosition> storePositions = context.store().getWritePositions();
+    operations.add(published.withStorePositions(storePositions).createSwap(next, nextWitnesses));
     Applied applied = fence.transact(operations);
-    RootEntry swapped = new RootEntry(next, nextWitnesses, applied.getRevision(RootEntry.PATH));
+    RootEntry swapped =
+        new RootEntry(next, nextWitnesses, storePositions, applied.getRevision(RootEntry.PATH));
     var _ = context.witnesses().revealPointer(swapped);
     published = swapped;
   }

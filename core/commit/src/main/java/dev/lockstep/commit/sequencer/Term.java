@@ -77,6 +77,11 @@ final class Term {
         CompletableFuture.runAsync(
             () -> marker.markInheritedIntents(firstPackPublished), scheduler);
     RootEntry root = store.callWithRetries(() -> RootEntry.readLatest(context.catalog()));
+    if (!store.callWithRetries(() -> store.requireWrites(root.storePositions()))) {
+      throw new LockstepException(
+          ErrorCode.DATA_CORRUPTED,
+          "this node's store lacks writes that the catalog has recorded; check that it is not a copy or on an older disk");
+    }
     CompletableFuture<LaterPacks> listing =
         scheduler.startTask(() -> LaterPacks.listPacks(store, root.pointer()));
 

@@ -106,7 +106,7 @@ public final class CatalogRestore {
             .build();
     Operation binding = new Operation.Create(Warehouse.PATH, record.toByteString());
     TransactionResult result =
-        catalog.transact(Warehouse.createInitialEntries(binding, pack.getPointer()));
+        catalog.transact(Warehouse.createInitialEntries(binding, pack.getPointer(), store));
     if (!(result instanceof TransactionResult.Applied)) {
       throw new LockstepException(
           ErrorCode.UNAVAILABLE,

@@ -8,10 +8,12 @@ import dev.lockstep.catalog.Revision;
 import dev.lockstep.commit.proto.WitnessSetRecord;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.WritePosition;
 import dev.lockstep.format.FormatVersion;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.proto.RootProtos;
 import dev.lockstep.format.root.RootPointer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +21,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param witnesses null until a sequencer enables them; every later swap keeps them. Since they are
  *     part of this entry, no node can read or swap the pointer without learning of them.
+ * @param storePositions the writes that a bundled store had made at the swap. A copy of its objects
+ *     or an older disk lacks them.
  */
-public record RootEntry(RootPointer pointer, @Nullable WitnessSet witnesses, Revision revision) {
+public record RootEntry(
+    RootPointer pointer,
+    @Nullable WitnessSet witnesses,
+    List<WritePosition> storePositions,
+    Revision revision) {
   public static final String PATH = "/root";
 
   /** Reads the root pointer linearizably. */
@@ -39,6 +47,7 @@ public record RootEntry(RootPointer pointer, @Nullable WitnessSet witnesses, Rev
         record.getWitnessCount() == 0
             ? null
             : new WitnessSet(record.getIncarnation(), record.getWitnessCount()),
+        WritePosition.parseList(record.getStorePositions()),
         entry.revision());
   }
 
@@ -51,13 +60,32 @@ public record RootEntry(RootPointer pointer, @Nullable WitnessSet witnesses, Rev
 
   /** Returns the compare-and-swap from this entry to {@code next}. */
   public Operation createSwap(RootPointer next, @Nullable WitnessSet nextWitnesses) {
-    WitnessSetRecord.Builder record = WitnessSetRecord.newBuilder();
+    return new Operation.Update(PATH, revision, encodeEntry(next, nextWitnesses, storePositions));
+  }
+
+  /** Returns the update of the store positions alone. It keeps the entry's format version. */
+  public static Operation createPositionUpdate(Catalog catalog, List<WritePosition> positions) {
+    Entry entry = catalog.read(PATH).orElseThrow();
+    WitnessSetRecord record =
+        Messages.parse(WitnessSetRecord.parser(), entry.value()).toBuilder()
+            .setStorePositions(WritePosition.formatList(positions))
+            .build();
+    return new Operation.Update(PATH, entry.revision(), record.toByteString());
+  }
+
+  public RootEntry withStorePositions(List<WritePosition> positions) {
+    return new RootEntry(pointer, witnesses, positions, revision);
+  }
+
+  static ByteString encodeEntry(
+      RootPointer next, @Nullable WitnessSet nextWitnesses, List<WritePosition> storePositions) {
+    WitnessSetRecord.Builder record =
+        WitnessSetRecord.newBuilder().setStorePositions(WritePosition.formatList(storePositions));
     if (nextWitnesses != null) {
       record
           .setIncarnation(nextWitnesses.incarnation())
           .setWitnessCount(nextWitnesses.witnessCount());
     }
-    return new Operation.Update(
-        PATH, revision, next.toBytes().concat(record.build().toByteString()));
+    return next.toBytes().concat(record.build().toByteString());
   }
 }

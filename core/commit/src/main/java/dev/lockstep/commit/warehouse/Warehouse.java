@@ -136,9 +136,13 @@ public final class Warehouse {
   }
 
   /** Returns the transaction that makes a catalog usable, with {@code binding} as its guard. */
-  static List<Operation> createInitialEntries(Operation binding, RootPointer root) {
+  static List<Operation> createInitialEntries(
+      Operation binding, RootPointer root, ObjectStore store) {
     return ImmutableList.<Operation>builder()
-        .add(binding, new Operation.Create(RootEntry.PATH, root.toBytes()))
+        .add(
+            binding,
+            new Operation.Create(
+                RootEntry.PATH, RootEntry.encodeEntry(root, null, store.getWritePositions())))
         .addAll(Lease.createInitialEntries(root.head().pack().epoch()))
         .build();
   }
@@ -192,7 +196,9 @@ public final class Warehouse {
     WarehouseRecord bound = record.toBuilder().setLocation(store.getLocation().toString()).build();
     catalog.transact(
         createInitialEntries(
-            new Operation.Update(PATH, entry.revision(), bound.toByteString()), pack.getPointer()));
+            new Operation.Update(PATH, entry.revision(), bound.toByteString()),
+            pack.getPointer(),
+            store));
   }
 
   private static void checkBinding(WarehouseRecord record, ObjectStore store) {

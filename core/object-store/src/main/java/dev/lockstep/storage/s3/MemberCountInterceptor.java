@@ -12,7 +12,7 @@ import software.amazon.awssdk.http.SdkHttpRequest;
  * was started without its member list then refuses the request, instead of taking the only copy.
  */
 final class MemberCountInterceptor implements ExecutionInterceptor {
-  private static final String HEADER = "x-lockstep-member-count";
+  static final String HEADER = "x-lockstep-member-count";
 
   private final AtomicInteger maxMemberCount = new AtomicInteger(1);
 

@@ -70,6 +70,11 @@ final class S3Errors {
         || getErrorCode(error).equals("NoSuchUpload");
   }
 
+  /** The bundled store's answer if it lacks a write position of the request. */
+  static boolean isMissingWrites(S3Exception error) {
+    return getErrorCode(error).equals("MissingWrites");
+  }
+
   static boolean isRangeUnsatisfiable(S3Exception error) {
     return error.statusCode() == 416;
   }

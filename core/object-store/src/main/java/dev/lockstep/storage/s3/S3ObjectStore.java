@@ -3,6 +3,8 @@ package dev.lockstep.storage.s3;
 import com.google.common.collect.Iterables;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.common.WritePosition;
+import dev.lockstep.storage.ConditionalPutProbe;
 import dev.lockstep.storage.DeleteFailure;
 import dev.lockstep.storage.MultipartUpload;
 import dev.lockstep.storage.ObjectPage;
@@ -22,10 +24,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -35,6 +36,7 @@ import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** An {@link ObjectStore} on Amazon S3 or a compatible server. */
 public final class S3ObjectStore implements ObjectStore {
@@ -46,8 +48,9 @@ public final class S3ObjectStore implements ObjectStore {
   private final Duration retryTimeout;
   private final List<S3Client> clients;
   private final EndpointVerifier endpointVerifier = new EndpointVerifier();
-  private final AtomicLong serverStartCount = new AtomicLong();
-  private final AtomicBoolean isDataDirectoryPinned = new AtomicBoolean(true);
+  private final ObservedWrites observedWrites = new ObservedWrites();
+  private final WritePositionInterceptor positionInterceptor =
+      new WritePositionInterceptor(observedWrites);
   private final RequestRunner runner;
   private final ObjectReader reader;
   private final ObjectWriter writer;
@@ -58,9 +61,7 @@ public final class S3ObjectStore implements ObjectStore {
       S3Config config, Duration retryTimeout, MonotonicClock clock, Predicate<String> isSentTwice) {
     location = config.location();
     this.retryTimeout = retryTimeout;
-    clients =
-        S3Clients.createClients(
-            config, new WritePositionInterceptor(serverStartCount, isDataDirectoryPinned));
+    clients = S3Clients.createClients(config, positionInterceptor);
     runner = new RequestRunner(clients, endpointVerifier, retryTimeout, clock);
     reader = new ObjectReader(location, runner, clock);
     writer = new ObjectWriter(config, runner, reader, clock, isSentTwice);
@@ -97,12 +98,31 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public long getServerStartCount() {
-    return serverStartCount.get();
+    return observedWrites.getProcessCount();
   }
 
   @Override
   public void setDataDirectoryPinned(boolean isPinned) {
-    isDataDirectoryPinned.set(isPinned);
+    positionInterceptor.setEnabled(isPinned);
+  }
+
+  @Override
+  public List<WritePosition> getWritePositions() {
+    return observedWrites.getLatestPositions();
+  }
+
+  @Override
+  public boolean requireWrites(List<WritePosition> positions) {
+    // The position of another process may be on another disk, which would lock this client out.
+    if (!observedWrites.areOfKnownHistory(positions)
+        && !runner.runHedgedRequest(
+            listHedger,
+            "the check of its write position",
+            client -> sendPositions(client, positions))) {
+      return false;
+    }
+    positions.forEach(position -> observedWrites.recordPosition(position, List.of()));
+    return true;
   }
 
   @Override
@@ -257,6 +277,31 @@ public final class S3ObjectStore implements ObjectStore {
                         () -> runner.verifyEndpointIfReachable(client, endpointTimeout),
                         Futures.VIRTUAL_THREADS))
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Returns whether the server is a bundled store that has {@code positions}. */
+  private boolean sendPositions(S3Client client, List<WritePosition> positions) {
+    try {
+      return client
+          .listObjectsV2(
+              request ->
+                  request
+                      .bucket(location.bucket())
+                      .prefix(
+                          location.prefix() + ConditionalPutProbe.KEY_PREFIX + UUID.randomUUID())
+                      .overrideConfiguration(
+                          overrides ->
+                              overrides.putExecutionAttribute(
+                                  WritePositionInterceptor.REQUIRED_POSITIONS, positions)))
+          .sdkHttpResponse()
+          .firstMatchingHeader(MemberCountInterceptor.HEADER)
+          .isPresent();
+    } catch (S3Exception e) {
+      if (S3Errors.isMissingWrites(e)) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   private ListObjectsV2Response fetchPage(ListObjectsV2Request request) {

@@ -50,7 +50,7 @@ final class CatalogSetStoreEndpointsCommand implements Callable<Integer> {
       store.verifyAllEndpoints();
       Warehouse.checkCurrentStore(catalog, store);
       List<URI> endpoints = StoreEndpoints.listVerified(store, storeConfig.endpoints());
-      record.confirmMove(endpoints);
+      record.confirmMove(endpoints, store.getWritePositions());
       command
           .commandLine()
           .getOut()

@@ -16,6 +16,7 @@ import dev.lockstep.storage.s3.S3ObjectStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,16 +64,36 @@ final class StoreMoveTest {
 
     // The original refuses the credentials of the copy, so it cannot be compared.
     cluster.startProcess("node-0", copyOptions);
-    long startNanos = MonotonicClock.SYSTEM.getNanos();
-    while (!Files.readString(cluster.getLogFile("node-0")).contains("set-store-endpoints")) {
-      assertThat(MonotonicClock.SYSTEM.hasElapsed(startNanos, Duration.ofMinutes(2))).isFalse();
-      Thread.sleep(100);
-    }
-    assertThat(cluster.probeState("node-0")).isEqualTo(LocalCluster.State.NOT_READY);
+    waitUntilNodeAsksForConfirmation();
 
     CommandResult result = setStoreEndpoints();
 
     assertThat(result.exitCode()).as(result.output()).isZero();
+    cluster.awaitReady("node-0");
+    assertCommits();
+  }
+
+  @Test
+  void startsOnCopyAtRecordedUrlOnlyAfterConfirmation() throws Exception {
+    cluster.stopProcess("node-0");
+    Map<String, byte[]> objects = new HashMap<>();
+    try (ObjectStore store = openStore(cluster)) {
+      store
+          .streamObjects("")
+          .forEach(object -> objects.put(object.key(), store.getObject(object.key())));
+    }
+    cluster.stopProcess("store-0");
+    Files.move(cluster.getDataDirectory("store-0"), otherDirectory.resolve("original"));
+    cluster.startProcess("store-0", Map.of());
+    cluster.awaitReady("store-0");
+    try (ObjectStore copy = openStore(cluster)) {
+      objects.forEach(copy::putIfAbsent);
+    }
+
+    cluster.startProcess("node-0", Map.of());
+    waitUntilNodeAsksForConfirmation();
+
+    assertThat(setStoreEndpoints().exitCode()).isZero();
     cluster.awaitReady("node-0");
     assertCommits();
   }
@@ -111,6 +132,16 @@ final class StoreMoveTest {
     LocalCluster.start(directory, OPTIONS.withBasePort(cluster.getSettings().options().basePort()));
 
     assertCommits();
+  }
+
+  private void waitUntilNodeAsksForConfirmation() throws Exception {
+    long startNanos = MonotonicClock.SYSTEM.getNanos();
+    while (!Files.readString(cluster.getLogFile("node-0")).contains("set-store-endpoints")) {
+      assertThat(cluster.probeState("node-0")).isEqualTo(LocalCluster.State.NOT_READY);
+      assertThat(MonotonicClock.SYSTEM.hasElapsed(startNanos, Duration.ofMinutes(2))).isFalse();
+      Thread.sleep(100);
+    }
+    assertThat(cluster.probeState("node-0")).isEqualTo(LocalCluster.State.NOT_READY);
   }
 
   private CommandResult setStoreEndpoints() {

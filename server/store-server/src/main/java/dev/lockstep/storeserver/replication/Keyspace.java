@@ -138,6 +138,10 @@ public final class Keyspace {
     };
   }
 
+  Shard getFirstShard() {
+    return shards.getFirst();
+  }
+
   private MergedPages scanShards(ByteString prefix, ByteString startKey, int limit) {
     return MergedPages.merge(
         Futures.mapConcurrently(

@@ -1,6 +1,7 @@
 package dev.lockstep.storeserver.replication;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storeserver.disk.Disk;
 import dev.lockstep.storeserver.proto.ContentRequest;
@@ -79,6 +80,14 @@ public final class LocalMember implements Member, AutoCloseable {
 
   public Keyspace getKeyspace() {
     return keyspace;
+  }
+
+  /** Returns the id of a replicated store: that of its first shard, which is asked once. */
+  public Optional<String> fetchStoreId() {
+    if (quorums.getFirst().findStoreId().isEmpty()) {
+      var _ = keyspace.getFirstShard().readVersion(ByteString.EMPTY);
+    }
+    return quorums.getFirst().findStoreId();
   }
 
   public boolean isCaughtUp() {

@@ -11,11 +11,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +44,7 @@ final class Quorum {
   private final List<Member> members;
   private final Map<Member, Long> sessionIds = new ConcurrentHashMap<>();
   private final Set<Member> laggingMembers = Sets.newConcurrentHashSet();
+  private volatile @Nullable String storeId;
 
   Quorum(int shardIndex, List<Member> members) {
     this.shardIndex = shardIndex;
@@ -55,6 +58,11 @@ final class Quorum {
   /** Returns the sessions seen so far. Both phases of a proposal must use one snapshot. */
   Map<Member, Long> snapshotSessions() {
     return Map.copyOf(sessionIds);
+  }
+
+  /** Returns the {@link StoreIdentity} of the shard, once a caught-up replica has reported it. */
+  Optional<String> findStoreId() {
+    return Optional.ofNullable(storeId);
   }
 
   int getMajoritySize() {
@@ -109,6 +117,9 @@ final class Quorum {
     try {
       response = member.sendRequest(request);
       sessionIds.put(member, response.getSessionId());
+      if (response.getStatus() == Status.OK && !response.getStoreId().isEmpty()) {
+        storeId = response.getStoreId();
+      }
     } catch (IOException | RuntimeException e) {
       LOG.debug("{} to {} failed", request.getOperationCase(), member, e);
       response = ReplicaResponse.newBuilder().setStatus(Status.UNAVAILABLE).build();

@@ -29,6 +29,8 @@ public final class S3Error extends RuntimeException {
     DATA_CORRUPTED(500),
     INTERNAL_ERROR(500),
     NOT_IMPLEMENTED(501),
+    /** Not a code of Amazon S3. */
+    MISSING_WRITES(503),
     SERVICE_UNAVAILABLE(503),
     SLOW_DOWN(503);
 

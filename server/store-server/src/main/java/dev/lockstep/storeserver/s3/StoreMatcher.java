@@ -3,9 +3,11 @@ package dev.lockstep.storeserver.s3;
 import com.google.common.primitives.Ints;
 import dev.lockstep.common.WritePosition;
 import dev.lockstep.storeserver.disk.Disk;
+import dev.lockstep.storeserver.replication.LocalMember;
 import dev.lockstep.storeserver.request.S3Error;
 import dev.lockstep.storeserver.request.S3Error.Code;
 import dev.lockstep.storeserver.request.S3Request;
+import java.util.List;
 import java.util.Optional;
 import org.eclipse.jetty.server.Response;
 import org.slf4j.Logger;
@@ -18,34 +20,48 @@ public final class StoreMatcher {
 
   private final int memberCount;
   private final Disk disk;
+  private final LocalMember member;
 
-  public StoreMatcher(int memberCount, Disk disk) {
+  public StoreMatcher(int memberCount, Disk disk, LocalMember member) {
     this.memberCount = memberCount;
     this.disk = disk;
+    this.member = member;
   }
 
   void checkRequest(S3Request request) {
     Integer expectedCount = Ints.tryParse(String.valueOf(request.findHeader(MEMBER_COUNT_HEADER)));
     if (expectedCount != null && expectedCount > memberCount) {
       throw createRefusal(
+          Code.SERVICE_UNAVAILABLE,
           "the client uses a store of %d members, but this process has %d; correct its `members`"
               .formatted(expectedCount, memberCount));
     }
-    Optional<WritePosition> position =
-        WritePosition.parseHeader(String.valueOf(request.findHeader(WritePosition.HEADER)));
-    if (isUnreplicated() && position.isPresent() && !disk.containsWrites(position.get())) {
+    String positions = String.valueOf(request.findHeader(WritePosition.HEADER));
+    if (!WritePosition.parseList(positions).stream().allMatch(this::containsWrites)) {
       throw createRefusal(
+          Code.MISSING_WRITES,
           "the store has restarted on another data directory or an older copy; restart it on its own, or restart this client if the store was replaced");
     }
   }
 
   void addHeaders(Response response) {
     response.getHeaders().put(MEMBER_COUNT_HEADER, memberCount);
-    if (isUnreplicated()) {
-      disk.findWritePosition()
-          .ifPresent(
-              position -> response.getHeaders().put(WritePosition.HEADER, position.formatHeader()));
-    }
+    findPosition()
+        .map(position -> WritePosition.formatList(List.of(position)))
+        .ifPresent(header -> response.getHeaders().put(WritePosition.HEADER, header));
+  }
+
+  private Optional<WritePosition> findPosition() {
+    return isUnreplicated()
+        ? disk.findWritePosition()
+        : member.fetchStoreId().map(storeId -> new WritePosition(storeId, 0));
+  }
+
+  private boolean containsWrites(WritePosition position) {
+    // In a rolling upgrade from a release without ids, a majority can still lack the id.
+    return isUnreplicated()
+        ? disk.containsWrites(position)
+        : member.fetchStoreId().map(position.processId()::equals).orElse(true);
   }
 
   /** The members of a replicated store check each other's disks. */
@@ -53,8 +69,8 @@ public final class StoreMatcher {
     return memberCount == 1;
   }
 
-  private static S3Error createRefusal(String message) {
+  private static S3Error createRefusal(Code code, String message) {
     LOG.warn("Refused a request: {}", message);
-    return new S3Error(Code.SERVICE_UNAVAILABLE, message);
+    return new S3Error(code, message);
   }
 }
