@@ -123,13 +123,6 @@
         <type>pom</type>
         <scope>import</scope>
       </dependency>
-      <dependency>
-        <groupId>io.helidon</groupId>
-        <artifactId>helidon-bom</artifactId>
-        <version>4.5.0</version>
-        <type>pom</type>
-        <scope>import</scope>
-      </dependency>
     </dependencies>
   </dependencyManagement>
 

@@ -16,26 +16,19 @@ forwarding. The entry node waited without a deadline for a replica that answered
 
 ## Fix
 
-`CarrierMonitor` times a probe through that queue every 25 ms. Once the delay has exceeded 50 ms for half a second, with 64 threads waiting,
-queries are refused before their body is read, without a lock or a forward. A replica's event loop refuses a page whose handler has not started
-within 2 s, which needs no change of the protocol.
-
-Commits are not refused this way. A node that gets more requests than it can refuse [still falls behind](flooded-node-refuses-late.md).
+An [event loop](../event-loop.md) reads each request, and `QueryQueue` holds or refuses it before it has a thread.
 
 ## Failed attempts
 
-None.
-
-## Cost
-
-One more thread on each node, and a timer for each forwarded page.
+`CarrierMonitor` timed a probe through the scheduler's queue, and refused queries while that took over 50 ms. The refusal still ran on the connection's virtual
+thread, which waited in the queue that it was meant to shorten. Three one-core nodes that were offered 8,000 queries a second refused with a median of 3 s and a p99 of 6 s.
 
 ## Tests
 
-`CarrierMonitorTest`, and `ForwardingTest.refusesAPageThatNoReplicaAdmits`. The latter's replicas now withhold their threads; before, their
+`QueryQueueTest`, `CarrierBacklogTest` and `ForwardingTest.refusesAPageThatNoReplicaAdmits`. The latter's replicas now withhold their threads; before, their
 handlers started and stalled, which is how a long query looks too.
 
-The reproduction ran once for each row, with its limit lowered to 5 s. The three nodes had idle cores; the generator shared a busy machine.
+"After" in the table is `CarrierMonitor`. The reproduction ran once for each row, with its limit lowered to 5 s. The three nodes had idle cores; the generator shared a busy machine.
 
 | Offered | Slowest short query | Benchmark's worst refusal p99 | Answers a second |
 |---|--:|--:|--:|

@@ -60,7 +60,7 @@ import dev.lockstep.server.query.SlowQueryLog;
 import dev.lockstep.server.query.SnapshotSource;
 import dev.lockstep.server.query.StatementRegistry;
 import dev.lockstep.server.service.Admission;
-import dev.lockstep.server.service.CarrierMonitor;
+import dev.lockstep.server.service.QueryQueue;
 import dev.lockstep.server.service.SlotScheduler;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.ObjectStore;
@@ -197,7 +197,9 @@ final class NodeAssembly {
                 createEmptyDirectory("compaction"),
                 new ClusterDuties(membership, filePusher, rpcClient)));
     Admission admission =
-        new Admission(engine.getMemoryBudget(), shutdown.add(CarrierMonitor.start()));
+        new Admission(
+            engine.getMemoryBudget(),
+            shutdown.add(QueryQueue.start(scheduler, Futures.VIRTUAL_THREADS)));
 
     TokenStore tokens =
         new TokenStore(
@@ -251,8 +253,15 @@ final class NodeAssembly {
     QueryService queries =
         new QueryService(executor, warmer, statements, createRouter(), rpcClient);
     queries.registerMetrics(metrics);
-    metrics.addGauge("queued_requests", "Requests that wait for a core", scheduler::getWaiterCount);
-    metrics.addCounter("refused_requests", "Requests that got no core", scheduler::getRefusalCount);
+    QueryQueue queue = admission.getQueryQueue();
+    metrics.addGauge(
+        "queued_requests",
+        "Requests that wait for a core",
+        () -> queue.getQueuedCount() + scheduler.getWaiterCount());
+    metrics.addCounter(
+        "refused_requests",
+        "Requests that got no core",
+        () -> queue.getRefusalCount() + scheduler.getRefusalCount());
     return queries;
   }
 

@@ -16,7 +16,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import jdk.management.VirtualThreadSchedulerMXBean;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class CarrierBacklogTest extends SingleNodeTest {
@@ -45,9 +44,6 @@ class CarrierBacklogTest extends SingleNodeTest {
 
     try {
       assertThat(status).succeedsWithin(Duration.ofSeconds(5)).isEqualTo(429);
-    } catch (AssertionError _) {
-      // The scheduler may add a carrier, so the bug does not show in every run.
-      Assumptions.abort("journal/bugs/flooded-node-refuses-late.md");
     } finally {
       isReleased.set(true);
       blockers.forEach(CompletableFuture::join);

@@ -39,6 +39,9 @@ import dev.lockstep.server.query.ReadSource;
 import dev.lockstep.server.query.ReplicaWarmer;
 import dev.lockstep.server.query.SlowQueryLog;
 import dev.lockstep.server.query.SqlStatement;
+import dev.lockstep.server.service.Admission;
+import dev.lockstep.server.service.QueryQueue;
+import dev.lockstep.server.service.SlotScheduler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -79,6 +82,15 @@ class ForwardingTest extends SingleNodeTest {
   private final Queue<Boolean> fatalFlags = new ConcurrentLinkedQueue<>();
   private final AtomicInteger cancelCount = new AtomicInteger();
   private volatile CompletableFuture<Boolean> carriers = CompletableFuture.completedFuture(true);
+
+  @AutoClose
+  private final QueryQueue queryQueue =
+      QueryQueue.start(
+          new SlotScheduler(1, MonotonicClock.SYSTEM),
+          task -> {
+            var _ = carriers.thenRunAsync(task, Futures.VIRTUAL_THREADS);
+          });
+
   private final List<RpcServer> servers = new ArrayList<>();
   @AutoClose private final RpcClient rpcClient = new RpcClient(SECURITY, MonotonicClock.SYSTEM);
   private final QueryService queries = createService();
@@ -156,7 +168,9 @@ class ForwardingTest extends SingleNodeTest {
     LocalExecutor executor = createExecutor(services);
     ReplicaWarmer warmer = new ReplicaWarmer(executor, services.membership(), rpcClient);
     RpcServer server = servers.getFirst();
-    new ForwardedQueryHandler(executor, warmer, services.admission()).register(server);
+    new ForwardedQueryHandler(
+            executor, warmer, new Admission(services.admission().getMemoryBudget(), queryQueue))
+        .register(server);
     carriers = new CompletableFuture<>();
     String address = "127.0.0.1:" + server.getPort();
     ForwardedQuery query = ForwardedQuery.getDefaultInstance();
@@ -273,15 +287,10 @@ class ForwardingTest extends SingleNodeTest {
 
   private Member startReplica() {
     RpcServer server =
-        RpcServer.start(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            SECURITY,
-            task -> {
-              var _ = carriers.thenRunAsync(task, Futures.VIRTUAL_THREADS);
-            });
+        RpcServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), SECURITY);
     server.registerStream(
         STREAM_PAGE,
-        ForwardedQueryHandler.START_TIMEOUT,
+        queryQueue::submitQuery,
         (query, sink) -> {
           fatalFlags.add(query.getMayBeFatal());
           handleQuery(server, sink);

@@ -24,14 +24,12 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import jdk.net.ExtendedSocketOptions;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +37,15 @@ import org.slf4j.LoggerFactory;
 public final class RpcServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
+  private static final CallQueue UNLIMITED_QUEUE =
+      (handler, _) -> Futures.VIRTUAL_THREADS.execute(handler);
+
+  /** Decides when a call starts. It is called on an event loop. */
+  @FunctionalInterface
+  public interface CallQueue {
+    /** Either runs {@code handler} on a thread of its own, or calls {@code refusalHandler}. */
+    void submitCall(Runnable handler, Consumer<LockstepException> refusalHandler);
+  }
 
   /** {@code starter} runs on the event loop. */
   private record Registration(String name, BiConsumer<Frame, ServerConnection> starter) {}
@@ -51,14 +58,11 @@ public final class RpcServer implements AutoCloseable {
   /** Each running handler holds one, so that {@link #close} can wait for all of them. */
   private final Semaphore permits = new Semaphore(Integer.MAX_VALUE);
 
-  private final Executor handlerExecutor;
   private final Channel listener;
   private final int port;
   private volatile boolean isClosed;
 
-  private RpcServer(InetSocketAddress listenAddress, RpcSecurity security, Executor handlerExecutor)
-      throws IOException {
-    this.handlerExecutor = handlerExecutor;
+  private RpcServer(InetSocketAddress listenAddress, RpcSecurity security) throws IOException {
     byte[] credential = security.deriveCredential();
     SslContext tls =
         security.tls() == null
@@ -109,14 +113,8 @@ public final class RpcServer implements AutoCloseable {
 
   /** Starts listening. A call to a method that is not registered yet fails as unavailable. */
   public static RpcServer start(InetSocketAddress listenAddress, RpcSecurity security) {
-    return start(listenAddress, security, Futures.VIRTUAL_THREADS);
-  }
-
-  /** {@code handlerExecutor} must give each call a thread of its own. */
-  public static RpcServer start(
-      InetSocketAddress listenAddress, RpcSecurity security, Executor handlerExecutor) {
     try {
-      return new RpcServer(listenAddress, security, handlerExecutor);
+      return new RpcServer(listenAddress, security);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot serve RPC on " + listenAddress, e);
     }
@@ -134,6 +132,7 @@ public final class RpcServer implements AutoCloseable {
         (request, connection) ->
             startHandler(
                 method,
+                UNLIMITED_QUEUE,
                 request,
                 connection,
                 () -> {
@@ -158,34 +157,24 @@ public final class RpcServer implements AutoCloseable {
   /** Registers the {@code handler} of a streaming method. The call ends when it returns. */
   public <Q, R> void registerStream(
       RpcMethod<Q, R> method, BiConsumer<Q, ResponseSink<R>> handler) {
-    registerStream(method, /* startTimeout= */ null, handler);
+    registerStream(method, UNLIMITED_QUEUE, handler);
   }
 
-  /**
-   * Also refuses a call with {@code OVERLOADED} if its handler gets no thread within {@code
-   * startTimeout}. The caller cannot tell that wait from a slow handler, since pings are answered.
-   */
+  /** Registers a streaming method whose calls wait in {@code queue} before they are decoded. */
   public <Q, R> void registerStream(
-      RpcMethod<Q, R> method,
-      @Nullable Duration startTimeout,
-      BiConsumer<Q, ResponseSink<R>> handler) {
+      RpcMethod<Q, R> method, CallQueue queue, BiConsumer<Q, ResponseSink<R>> handler) {
     registerStarter(
         method,
         (request, connection) -> {
           ResponseSink<R> sink = connection.openSink(request.callId(), method.getResponseCodec());
-          BooleanSupplier startClaim =
-              startTimeout == null
-                  ? () -> true
-                  : connection.refuseUnlessStarted(request.callId(), startTimeout);
           startHandler(
               method,
+              queue,
               request,
               connection,
               () -> {
-                if (startClaim.getAsBoolean()) {
-                  handler.accept(method.getRequestCodec().decoder().apply(request.payload()), sink);
-                  sink.endCall();
-                }
+                handler.accept(method.getRequestCodec().decoder().apply(request.payload()), sink);
+                sink.endCall();
               });
         });
   }
@@ -229,9 +218,13 @@ public final class RpcServer implements AutoCloseable {
   }
 
   private void startHandler(
-      RpcMethod<?, ?> method, Frame request, ServerConnection connection, Runnable handler) {
+      RpcMethod<?, ?> method,
+      CallQueue queue,
+      Frame request,
+      ServerConnection connection,
+      Runnable handler) {
     permits.acquireUninterruptibly();
-    handlerExecutor.execute(
+    queue.submitCall(
         () -> {
           try {
             handler.run();
@@ -244,6 +237,10 @@ public final class RpcServer implements AutoCloseable {
           } finally {
             permits.release();
           }
+        },
+        refusal -> {
+          connection.sendResponse(Frame.encodeError(request.callId(), refusal));
+          permits.release();
         });
   }
 }

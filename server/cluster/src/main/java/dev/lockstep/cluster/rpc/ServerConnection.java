@@ -3,8 +3,6 @@ package dev.lockstep.cluster.rpc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.cluster.rpc.Frame.Kind;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.util.collection.IntObjectHashMap;
@@ -12,9 +10,7 @@ import io.netty.util.collection.IntObjectMap;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,23 +46,6 @@ final class ServerConnection extends FrameHandler {
     ResponseSink<R> sink = new ResponseSink<>(this, callId, codec);
     sinksByCallId.put(callId, sink);
     return sink;
-  }
-
-  /** Returns the action that starts the call, which yields false if the call has been refused. */
-  BooleanSupplier refuseUnlessStarted(int callId, Duration timeout) {
-    AtomicBoolean isPending = new AtomicBoolean(true);
-    Runnable refusal =
-        () -> {
-          if (isPending.getAndSet(false)) {
-            String message =
-                "the request waited %d ms for a thread of an overloaded node; retry later or add nodes"
-                    .formatted(timeout.toMillis());
-            sendResponse(
-                Frame.encodeError(callId, new LockstepException(ErrorCode.OVERLOADED, message)));
-          }
-        };
-    var _ = eventLoop.schedule(refusal, timeout.toNanos(), TimeUnit.NANOSECONDS);
-    return () -> isPending.getAndSet(false);
   }
 
   /** Thread-safe. */

@@ -2,6 +2,7 @@ package dev.lockstep.server.api;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import com.google.common.net.HttpHeaders;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.KeyReusedException;
 import dev.lockstep.commit.KeyState;
@@ -25,7 +26,6 @@ import dev.lockstep.transaction.CommitRequest;
 import dev.lockstep.transaction.CommitResult;
 import dev.lockstep.transaction.Operation;
 import dev.lockstep.transaction.RunKeys;
-import io.helidon.http.HeaderNames;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -152,7 +152,7 @@ final class CommitApi {
 
   private static CommitFields readRequest(Exchange exchange, UploadedParts parts)
       throws IOException {
-    String contentType = exchange.findHeader(HeaderNames.CONTENT_TYPE).orElse("");
+    String contentType = exchange.findHeader(HttpHeaders.CONTENT_TYPE).orElse("");
     if (!Ascii.toLowerCase(contentType).startsWith(MULTIPART_MEDIA_TYPE)) {
       return exchange.parseBody(CommitFields::readCommit);
     }

@@ -10,13 +10,11 @@ import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.http.ApiException;
 import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.json.Json;
-import io.helidon.http.HeaderName;
-import io.helidon.http.HeaderNames;
 
 /** The JSON form of the state of an idempotency key. */
 final class OutcomeJson {
   private static final CharMatcher PRINTABLE_ASCII = CharMatcher.inRange(' ', '~');
-  private static final HeaderName IDEMPOTENCY_KEY = HeaderNames.create("Idempotency-Key");
+  private static final String IDEMPOTENCY_KEY = "Idempotency-Key";
 
   private OutcomeJson() {}
 

@@ -1,11 +1,11 @@
 package dev.lockstep.server.api;
 
+import com.google.common.net.HttpHeaders;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.ProtocolVersion;
 import dev.lockstep.server.http.Exchange;
 import dev.lockstep.transaction.RunKeys;
-import io.helidon.http.HeaderNames;
 
 /**
  * Refuses the lookups of a committed key that a client of release 0.1.0 would report as a replay,
@@ -17,15 +17,15 @@ final class OutdatedClients {
 
   static void checkOutcomeLookup(Exchange exchange, String key, long committedVersion) {
     boolean hasPythonHeaders =
-        exchange.findHeader(HeaderNames.USER_AGENT).isEmpty()
-            && exchange.findHeader(HeaderNames.CONTENT_TYPE).isPresent();
+        exchange.findHeader(HttpHeaders.USER_AGENT).isEmpty()
+            && exchange.findHeader(HttpHeaders.CONTENT_TYPE).isPresent();
     if (hasPythonHeaders) {
       checkProtocolDeclared(exchange, key, committedVersion);
     }
   }
 
   static void checkIntentLookup(Exchange exchange, String key, long committedVersion) {
-    if (exchange.findHeader(HeaderNames.USER_AGENT).orElse("").startsWith("Java-http-client/")) {
+    if (exchange.findHeader(HttpHeaders.USER_AGENT).orElse("").startsWith("Java-http-client/")) {
       checkProtocolDeclared(exchange, key, committedVersion);
     }
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import com.google.common.net.HttpHeaders;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -26,8 +27,6 @@ import dev.lockstep.server.service.WriteTimeouts;
 import dev.lockstep.transaction.BaseVersion;
 import dev.lockstep.transaction.CommitRequest;
 import dev.lockstep.transaction.Transaction;
-import io.helidon.http.HeaderName;
-import io.helidon.http.HeaderNames;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
@@ -38,8 +37,8 @@ import java.util.Optional;
 /** Queries. */
 final class QueryApi {
   private static final String ARROW_MEDIA_TYPE = "application/vnd.apache.arrow.stream";
-  private static final HeaderName VERSION = HeaderNames.create("Lockstep-Version");
-  private static final HeaderName PREFERRED_NODES = HeaderNames.create("Lockstep-Preferred-Nodes");
+  private static final String VERSION = "Lockstep-Version";
+  private static final String PREFERRED_NODES = "Lockstep-Preferred-Nodes";
 
   private final NodeServices services;
 
@@ -49,13 +48,12 @@ final class QueryApi {
 
   List<Route> getRoutes() {
     return List.of(
-        new Route("POST", "/v1/query", this::query),
+        new Route("POST", "/v1/query", /* requiresToken= */ true, /* isQuery= */ true, this::query),
         new Route("GET", "/v1/queries", this::listQueries),
         new Route("DELETE", "/v1/queries/{id}", this::cancelQuery));
   }
 
   private void query(Exchange exchange) throws IOException {
-    services.admission().checkQueryAdmissible();
     QueryFields fields = exchange.parseBody(QueryFields::readQuery);
     VersionSelector selector = fields.getSelector();
     Caller caller =
@@ -204,7 +202,7 @@ final class QueryApi {
   }
 
   private static boolean acceptsArrow(Exchange exchange) {
-    return Ascii.toLowerCase(exchange.findHeader(HeaderNames.ACCEPT).orElse(""))
+    return Ascii.toLowerCase(exchange.findHeader(HttpHeaders.ACCEPT).orElse(""))
         .contains(ARROW_MEDIA_TYPE);
   }
 }

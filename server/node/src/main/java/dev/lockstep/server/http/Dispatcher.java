@@ -1,9 +1,7 @@
 package dev.lockstep.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.server.auth.Principal;
@@ -11,38 +9,41 @@ import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.json.Json;
 import dev.lockstep.server.metrics.NodeMetrics;
 import dev.lockstep.server.service.Admission;
-import io.helidon.http.HeaderName;
-import io.helidon.http.HeaderNames;
-import io.helidon.http.HeaderValues;
-import io.helidon.http.Method;
-import io.helidon.http.RequestException;
-import io.helidon.http.Status;
-import io.helidon.webserver.CloseConnectionException;
-import io.helidon.webserver.http.ServerRequest;
-import io.helidon.webserver.http.ServerResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.util.AsciiString;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.MDC;
 
-/** Takes each request through routing, admission, authentication, its handler and metrics. */
+/**
+ * Routes and admits each request on its event loop. Authentication and the handler may block, so
+ * they run on a virtual thread.
+ */
 final class Dispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
-  private static final HeaderName REQUEST_ID = HeaderNames.create("X-Request-Id");
+  private static final AsciiString REQUEST_ID = AsciiString.cached("X-Request-Id");
   private static final Pattern REQUEST_ID_PATTERN = Pattern.compile("[\\w.:-]{1,64}");
   private static final String BEARER_PREFIX = "Bearer ";
   private static final String UNMATCHED_ROUTE = "unmatched";
 
+  private record Match(Route route, Map<String, String> pathParameters, String operation) {
+    Match(Route route, Map<String, String> pathParameters) {
+      this(route, pathParameters, route.method() + " " + route.template());
+    }
+  }
+
   private final RouteGroup defaultGroup;
   private final List<RouteGroup> extensions;
+  private final Map<String, Match> queryMatchesByPath = new HashMap<>();
   private final TokenStore tokens;
   private final Admission admission;
   private final NodeMetrics metrics;
@@ -58,46 +59,30 @@ final class Dispatcher {
     this.tokens = tokens;
     this.admission = admission;
     this.metrics = metrics;
+    routes.stream()
+        .filter(Route::isQuery)
+        .forEach(route -> queryMatchesByPath.put(route.template(), new Match(route, Map.of())));
   }
 
-  void dispatchRequest(ServerRequest request, ServerResponse response) {
-    long startNanos = System.nanoTime();
-    String requestId = getRequestId(request);
-    response.header(REQUEST_ID, requestId);
-    String method = request.prologue().method().text();
-    String rawPath = request.prologue().uriPath().rawPath();
-    RouteGroup group = selectGroup(rawPath);
-    String operation = UNMATCHED_ROUTE;
-    RequestBody body = new RequestBody(request);
-    try (var _ = MDC.putCloseable(Admission.REQUEST_ID_KEY, requestId)) {
-      try {
-        Match match = matchRoute(group.routes(), method, rawPath);
-        operation = method + " " + match.route().template();
-        runHandler(match, request, body, response);
-      } catch (CloseConnectionException e) {
-        throw e;
-      } catch (IOException | RuntimeException e) {
-        sendError(request, body, response, e, group.errorFormatter());
-      } finally {
-        int status = response.status().code();
-        metrics.recordRequest(operation, status, System.nanoTime() - startNanos);
-        LOG.debug("request finished: operation=\"{}\" status={}", operation, status);
-      }
-    }
-    // After an exception Helidon closes the socket, which ends the monitor's read.
-    body.stopMonitor();
+  /** Does not block. */
+  void dispatchRequest(Request request, Response response) {
+    new Call(request, response).admitRequest();
   }
-
-  private record Match(Route route, Map<String, String> pathParameters) {}
 
   private RouteGroup selectGroup(String rawPath) {
-    return extensions.stream()
-        .filter(group -> rawPath.startsWith(group.pathPrefix()))
-        .findFirst()
-        .orElse(defaultGroup);
+    for (RouteGroup group : extensions) {
+      if (rawPath.startsWith(group.pathPrefix())) {
+        return group;
+      }
+    }
+    return defaultGroup;
   }
 
-  private static Match matchRoute(List<Route> routes, String method, String rawPath) {
+  private Match matchRoute(List<Route> routes, String method, String rawPath) {
+    Match queryMatch = queryMatchesByPath.get(rawPath);
+    if (queryMatch != null && queryMatch.route().method().equals(method)) {
+      return queryMatch;
+    }
     List<String> segments = Route.splitPath(rawPath);
     boolean isKnownPath = false;
     for (Route route : routes) {
@@ -108,109 +93,101 @@ final class Dispatcher {
       isKnownPath |= parameters.isPresent();
     }
     throw new ApiException(
-        isKnownPath ? Status.METHOD_NOT_ALLOWED_405.code() : Status.NOT_FOUND_404.code(),
+        isKnownPath ? HttpURLConnection.HTTP_BAD_METHOD : HttpURLConnection.HTTP_NOT_FOUND,
         ErrorCode.INVALID_REQUEST,
         "no such operation; GET /openapi.yaml lists the API",
         Json.createObject());
   }
 
-  private void runHandler(
-      Match match, ServerRequest request, RequestBody body, ServerResponse response)
-      throws IOException {
-    boolean requiresToken = match.route().requiresToken();
-    // Probes bypass admission, so that an overloaded node is not restarted as dead.
-    try (Admission.Ticket _ = requiresToken ? admission.admitRequest() : null;
-        MemoryBudget.Lease memory = admission.getMemoryBudget().openLease()) {
-      Principal principal = requiresToken ? authenticate(request) : null;
-      Exchange exchange =
-          new Exchange(request, body, response, match.pathParameters(), principal, tokens, memory);
+  private static String getRequestId(Request request) {
+    String id = request.findHeader(REQUEST_ID).orElse("");
+    return !id.isEmpty() && REQUEST_ID_PATTERN.matcher(id).matches()
+        ? id
+        : HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+  }
+
+  /** One request, from its arrival to its metrics. One thread at a time uses it. */
+  private final class Call {
+    private final long startNanos = System.nanoTime();
+    private final Request request;
+    private final Response response;
+    private final RouteGroup group;
+    private final String requestId;
+    private String operation = UNMATCHED_ROUTE;
+    private Admission.Ticket ticket = () -> {};
+
+    Call(Request request, Response response) {
+      this.request = request;
+      this.response = response;
+      this.group = selectGroup(request.getRawPath());
+      this.requestId = getRequestId(request);
+      response.setHeader(REQUEST_ID, requestId);
+    }
+
+    void admitRequest() {
+      Match match;
       try {
-        match.route().handler().handleRequest(exchange);
-      } catch (IOException | RuntimeException e) {
-        if (exchange.isStreaming()) {
+        request.checkWellFormed();
+        match = matchRoute(group.routes(), request.getHead().method().name(), request.getRawPath());
+        operation = match.operation();
+        // Probes bypass admission, so that an overloaded node is not restarted as dead.
+        if (match.route().requiresToken()) {
+          ticket = admission.admitRequest();
+        }
+      } catch (LockstepException e) {
+        refuseRequest(e);
+        return;
+      }
+      if (match.route().isQuery()) {
+        admission.getQueryQueue().submitQuery(() -> runHandler(match), this::refuseRequest);
+      } else {
+        Futures.VIRTUAL_THREADS.execute(() -> runHandler(match));
+      }
+    }
+
+    private void refuseRequest(LockstepException error) {
+      ErrorResponses.setError(response, error, group.errorFormatter());
+      finishCall();
+    }
+
+    private void runHandler(Match match) {
+      // The thread ends with the request, and its logging context with it.
+      MDC.put(Admission.REQUEST_ID_KEY, requestId);
+      try (MemoryBudget.Lease memory = admission.getMemoryBudget().openLease()) {
+        Principal principal = match.route().requiresToken() ? authenticateRequest() : null;
+        match
+            .route()
+            .handler()
+            .handleRequest(
+                new Exchange(request, response, match.pathParameters(), principal, tokens, memory));
+      } catch (IOException | RuntimeException | Error e) {
+        if (response.isStreaming()) {
           // The message of a query error can quote a value, which must not reach the log.
           LOG.warn(
               "aborting a streamed response: {}",
               e instanceof LockstepException error ? error.getCode() : e.toString());
-          throw new CloseConnectionException("the streamed response failed", e);
+        } else {
+          ErrorResponses.setError(response, e, group.errorFormatter());
         }
-        throw e;
+      } finally {
+        finishCall();
       }
     }
-  }
 
-  private Principal authenticate(ServerRequest request) {
-    String header = request.headers().value(HeaderNames.AUTHORIZATION).orElse("");
-    if (!header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
-      throw new LockstepException(
-          ErrorCode.UNAUTHENTICATED, "the header 'Authorization: Bearer TOKEN' is required");
-    }
-    return tokens.authenticate(header.substring(BEARER_PREFIX.length()).strip());
-  }
-
-  static void sendError(
-      ServerRequest request,
-      RequestBody body,
-      ServerResponse response,
-      Exception cause,
-      Function<ApiException, JsonNode> errorFormatter) {
-    ApiException error = toApiException(cause);
-    if (error.getCode().isRetryable()) {
-      response.header(HeaderNames.RETRY_AFTER, "1");
-    }
-    if (error.getCode() == ErrorCode.UNAUTHENTICATED) {
-      response.header(HeaderNames.WWW_AUTHENTICATE, "Bearer");
-    }
-    if (!body.isShort()) {
-      response.header(HeaderValues.CONNECTION_CLOSE);
-    }
-    response.status(error.getHttpStatus());
-    if (request.prologue().method().equals(Method.HEAD)) {
-      // Helidon would send a body, which the client would parse as the start of its next response.
-      response.send();
-    } else {
-      response
-          .header(HeaderNames.CONTENT_TYPE, Exchange.JSON_MEDIA_TYPE)
-          .send(
-              Json.createObject()
-                  .set("error", errorFormatter.apply(error))
-                  .toString()
-                  .getBytes(UTF_8));
-    }
-    body.discardRest();
-  }
-
-  private static ApiException toApiException(Exception exception) {
-    return switch (exception) {
-      case ApiException e -> e;
-      case LockstepException e -> {
-        if (e.getCode().getHttpStatus() == Status.INTERNAL_SERVER_ERROR_500.code()) {
-          LOG.error("request failed", e);
-        }
-        yield new ApiException(e, Json.createObject());
+    private Principal authenticateRequest() {
+      String header = request.findHeader(HttpHeaderNames.AUTHORIZATION).orElse("");
+      if (!header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+        throw new LockstepException(
+            ErrorCode.UNAUTHENTICATED, "the header 'Authorization: Bearer TOKEN' is required");
       }
-      case UncheckedIOException e -> {
-        LOG.error("request failed", e);
-        yield toApiException(LockstepException.createIoError(e));
-      }
-      case RequestException e ->
-          new ApiException(
-              new LockstepException(ErrorCode.INVALID_REQUEST, "malformed HTTP: " + e.getMessage()),
-              Json.createObject());
-      default -> {
-        LOG.error("request failed", exception);
-        yield new ApiException(
-            new LockstepException(
-                ErrorCode.INTERNAL, "internal error; search the node's log for the X-Request-Id"),
-            Json.createObject());
-      }
-    };
-  }
+      return tokens.authenticate(header.substring(BEARER_PREFIX.length()).strip());
+    }
 
-  private static String getRequestId(ServerRequest request) {
-    String id = request.headers().value(REQUEST_ID).orElse("");
-    return REQUEST_ID_PATTERN.matcher(id).matches()
-        ? id
-        : HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+    private void finishCall() {
+      metrics.recordRequest(operation, response.getStatus(), System.nanoTime() - startNanos);
+      LOG.debug("request finished: operation=\"{}\" status={}", operation, response.getStatus());
+      // A draining node keeps its connections until their responses are sent.
+      response.finishResponse(ticket::close);
+    }
   }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.common.ErrorCode;
@@ -17,48 +16,32 @@ import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.json.Json;
 import dev.lockstep.server.json.JsonReader;
 import dev.lockstep.server.service.Limits;
-import dev.lockstep.server.service.WriteTimeouts;
-import io.helidon.http.HeaderName;
-import io.helidon.http.HeaderNames;
-import io.helidon.http.Status;
-import io.helidon.webserver.http.RoutingResponse;
-import io.helidon.webserver.http.ServerRequest;
-import io.helidon.webserver.http.ServerResponse;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its response, as a handler sees them. Not thread-safe. */
 public final class Exchange {
   static final String JSON_MEDIA_TYPE = "application/json";
-  private static final HeaderName PROTOCOL_HEADER = HeaderNames.create(ProtocolVersion.HEADER);
 
-  private static final int MIN_DIRECT_CHUNK_BYTES = 64 << 10;
-  private static final int MAX_WRITE_BYTES = 256 << 10;
-  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
-
-  private final ServerRequest request;
+  private final Request request;
   private final int protocolVersion;
-  private final RequestBody requestBody;
-  private final ServerResponse response;
+  private final Response response;
   private final Map<String, String> pathParameters;
   private final @Nullable Principal principal;
   private final TokenStore tokens;
   private final MemoryBudget.Lease memory;
-  private boolean isStreaming;
 
   Exchange(
-      ServerRequest request,
-      RequestBody requestBody,
-      ServerResponse response,
+      Request request,
+      Response response,
       Map<String, String> pathParameters,
       @Nullable Principal principal,
       TokenStore tokens,
@@ -67,11 +50,9 @@ public final class Exchange {
     this.request = request;
     this.protocolVersion =
         request
-            .headers()
-            .value(PROTOCOL_HEADER)
+            .findHeader(ProtocolVersion.HEADER)
             .map(ProtocolVersion::parseHeader)
             .orElse(ProtocolVersion.UNDECLARED);
-    this.requestBody = requestBody;
     this.response = response;
     this.pathParameters = pathParameters;
     this.principal = principal;
@@ -92,7 +73,7 @@ public final class Exchange {
   }
 
   public Optional<String> findQueryParameter(String name) {
-    return request.query().first(name).asOptional();
+    return request.findQueryParameter(name);
   }
 
   public Optional<Long> findLongParameter(String name) {
@@ -113,8 +94,8 @@ public final class Exchange {
     return protocolVersion;
   }
 
-  public Optional<String> findHeader(HeaderName name) {
-    return request.headers().value(name);
+  public Optional<String> findHeader(String name) {
+    return request.findHeader(name);
   }
 
   /** Parses the body as one JSON document. */
@@ -133,14 +114,14 @@ public final class Exchange {
 
   /** Returns the body. A declared length above {@code limit} is refused before it is read. */
   public InputStream openBody(Limits limit) {
-    return requestBody.openStream(limit);
+    return request.getBody().openStream(limit);
   }
 
   /** Ends the reading of the body, and returns the connection, whose closing it then detects. */
   public ClientConnection monitorConnection() {
-    requestBody.discardRest();
+    request.getBody().skipRest();
     checkNotRevoked();
-    return requestBody.startMonitor();
+    return request.getConnection();
   }
 
   /** The client decides how long after the headers its body ends. */
@@ -148,8 +129,8 @@ public final class Exchange {
     tokens.checkNotRevoked(getPrincipal());
   }
 
-  public void setHeader(HeaderName name, String value) {
-    response.header(name, value);
+  public void setHeader(String name, String value) {
+    response.setHeader(name, value);
   }
 
   public void sendJson(JsonNode body) throws IOException {
@@ -169,33 +150,15 @@ public final class Exchange {
   }
 
   public void sendBytes(String mediaType, byte[] body) {
-    response.header(HeaderNames.CONTENT_TYPE, mediaType);
-    if (body.length <= MAX_WRITE_BYTES) {
-      WriteTimeouts.runWrite(WRITE_TIMEOUT, () -> false, () -> response.send(body));
-      return;
-    }
-    // In parts, so that the timeout applies to a pause and not to the whole transfer.
-    response.contentLength(body.length);
-    isStreaming = true;
-    OutputStream output = response.outputStream();
-    try {
-      for (int offset = 0; offset < body.length; offset += MAX_WRITE_BYTES) {
-        int start = offset;
-        int length = Math.min(MAX_WRITE_BYTES, body.length - start);
-        WriteTimeouts.runWrite(WRITE_TIMEOUT, () -> false, () -> output.write(body, start, length));
-      }
-      WriteTimeouts.runWrite(WRITE_TIMEOUT, () -> false, () -> finishStream(output));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    response.sendContent(mediaType, body);
   }
 
   public void sendNoContent() {
-    response.status(Status.NO_CONTENT_204).send();
+    response.setStatus(HttpURLConnection.HTTP_NO_CONTENT);
   }
 
   /**
-   * Returns the body of a chunked response. The status is sent with the first byte, so an earlier
+   * Returns the body of a chunked response. The status is sent with the first chunk, so an earlier
    * exception still becomes an error response. Close the stream only after success: after a later
    * exception the connection is closed without the last chunk, so that the client sees a failure.
    *
@@ -204,62 +167,6 @@ public final class Exchange {
    */
   public OutputStream openStream(
       String mediaType, Duration pauseTimeout, Cancellation cancellation) {
-    Supplier<OutputStream> body =
-        Suppliers.memoize(
-            () -> {
-              isStreaming = true;
-              return response.header(HeaderNames.CONTENT_TYPE, mediaType).outputStream();
-            });
-    ChunkWriter chunks = ChunkWriter.forCurrentRequest();
-    return new OutputStream() {
-      private boolean hasSentChunk;
-
-      @Override
-      public void write(int value) throws IOException {
-        runWrite(() -> body.get().write(value));
-      }
-
-      @Override
-      public void write(byte[] buffer, int offset, int length) throws IOException {
-        runWrite(() -> writeBytes(buffer, offset, length));
-      }
-
-      private void writeBytes(byte[] buffer, int offset, int length) throws IOException {
-        if (length < MIN_DIRECT_CHUNK_BYTES) {
-          body.get().write(buffer, offset, length);
-        } else if (hasSentChunk) {
-          body.get().flush();
-          chunks.writeChunk(buffer, offset, length);
-        } else {
-          body.get().write(buffer, offset, length);
-          body.get().flush();
-          hasSentChunk = true;
-        }
-      }
-
-      @Override
-      public void flush() throws IOException {
-        runWrite(() -> body.get().flush());
-      }
-
-      @Override
-      public void close() throws IOException {
-        runWrite(() -> finishStream(body.get()));
-      }
-
-      private void runWrite(WriteTimeouts.Write<IOException> write) throws IOException {
-        WriteTimeouts.runWrite(pauseTimeout, cancellation::isCancelled, write);
-      }
-    };
-  }
-
-  private void finishStream(OutputStream body) throws IOException {
-    body.close();
-    // Helidon would send the last chunk after the handler, which may wait for the client.
-    ((RoutingResponse) response).commit();
-  }
-
-  boolean isStreaming() {
-    return isStreaming;
+    return response.openStream(mediaType, pauseTimeout, cancellation);
   }
 }

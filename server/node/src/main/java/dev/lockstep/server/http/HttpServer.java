@@ -1,64 +1,86 @@
 package dev.lockstep.server.http;
 
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.PemFiles;
+import dev.lockstep.common.TimeSlices;
 import dev.lockstep.common.TlsFiles;
 import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.metrics.NodeMetrics;
 import dev.lockstep.server.service.Admission;
 import dev.lockstep.server.service.TcpKeepalive;
-import io.helidon.common.socket.SocketOptions;
-import io.helidon.common.tls.Tls;
-import io.helidon.webserver.WebServer;
-import io.helidon.webserver.WebServerConfig;
-import io.helidon.webserver.http.ServerRequest;
-import io.helidon.webserver.http.ServerResponse;
-import io.helidon.webserver.http1.Http1Config;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.nio.NioEventLoopGroup;
+import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
-/** Serves routes on Helidon, with one virtual thread per connection. */
+/** Serves routes over HTTP/1.1 on Netty's event loops. See journal/event-loop.md. */
 public final class HttpServer implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4096;
+  private static final int CORES_PER_LOOP = 4;
+  private static final int MAX_HEADER_BYTES = 16 << 10;
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
+  private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
-  private final WebServer server;
+  private final EventLoopGroup eventLoops;
+  private final @Nullable SSLContext tls;
+  private final int port;
   private volatile @Nullable Dispatcher dispatcher;
 
-  private HttpServer(InetSocketAddress listenAddress, @Nullable TlsFiles tls) {
-    WebServerConfig.Builder builder =
-        WebServer.builder()
-            .address(listenAddress.getAddress())
-            .port(listenAddress.getPort())
-            .backlog(ACCEPT_BACKLOG)
-            .shutdownHook(false)
-            // Helidon's NIO sockets write 8 KiB per system call; see journal/bulk-transfer.md.
-            .useNio(false)
-            .connectionOptions(HttpServer::configureSocket)
-            .addProtocol(
-                Http1Config.builder().addReceiveListener(CurrentConnection.LISTENER).build())
-            .routing(routing -> routing.any(this::handleRequest));
-    if (tls != null) {
-      builder.tls(Tls.builder().sslContext(PemFiles.createSslContext(tls)).build());
+  private HttpServer(InetSocketAddress listenAddress, @Nullable TlsFiles tlsFiles) {
+    tls = tlsFiles == null ? null : PemFiles.createSslContext(tlsFiles);
+    eventLoops =
+        new NioEventLoopGroup(
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_LOOP),
+            TimeSlices.createShortSliceFactory(
+                new DefaultThreadFactory("http", /* daemon= */ true)));
+    ServerBootstrap bootstrap =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    addHandlers(channel);
+                  }
+                });
+    TcpKeepalive.OPTIONS.forEach(
+        (option, value) -> bootstrap.childOption(NioChannelOption.of(option), value));
+    ChannelFuture binding = bootstrap.bind(listenAddress).awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      close();
+      throw new UncheckedIOException(
+          new IOException("cannot serve HTTP on " + listenAddress, binding.cause()));
     }
-    server = builder.build();
-  }
-
-  private static void configureSocket(SocketOptions.Builder options) {
-    options.tcpNoDelay(true).socketKeepAlive(true);
-    TcpKeepalive.OPTIONS.forEach(options::putSocketOption);
+    port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
   }
 
   /** Starts listening. Every request gets 503 until {@link #serveRoutes} is called. */
   public static HttpServer start(InetSocketAddress listenAddress, @Nullable TlsFiles tls) {
-    HttpServer httpServer = new HttpServer(listenAddress, tls);
-    if (!httpServer.server.start().isRunning()) {
-      throw new UncheckedIOException(new IOException("cannot serve HTTP on " + listenAddress));
-    }
-    return httpServer;
+    return new HttpServer(listenAddress, tls);
   }
 
   public void serveRoutes(
@@ -70,26 +92,48 @@ public final class HttpServer implements AutoCloseable {
     dispatcher = new Dispatcher(routes, extensions, tokens, admission, metrics);
   }
 
-  private void handleRequest(ServerRequest request, ServerResponse response) {
+  private void addHandlers(Channel channel) {
+    if (tls != null) {
+      SSLEngine engine = tls.createSSLEngine();
+      engine.setUseClientMode(false);
+      // The signature of a handshake would stall the loop.
+      channel.pipeline().addLast(new SslHandler(engine, Futures.VIRTUAL_THREADS));
+    }
+    HttpDecoderConfig limits =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_HEADER_BYTES)
+            .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setMaxChunkSize(MAX_CHUNK_BYTES);
+    channel
+        .pipeline()
+        .addLast(
+            new HttpRequestDecoder(limits),
+            new HttpResponseEncoder(),
+            new HttpConnection(channel, this::handleRequest));
+  }
+
+  private void handleRequest(Request request, Response response) {
     Dispatcher current = dispatcher;
     if (current == null) {
-      Dispatcher.sendError(
-          request,
-          new RequestBody(request),
+      ErrorResponses.setError(
           response,
           new LockstepException(ErrorCode.UNAVAILABLE, "the node is starting"),
           ApiException::toJson);
+      response.finishResponse(() -> {});
     } else {
       current.dispatchRequest(request, response);
     }
   }
 
   public int getPort() {
-    return server.port();
+    return port;
   }
 
   @Override
   public void close() {
-    server.stop();
+    var _ =
+        eventLoops
+            .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .awaitUninterruptibly();
   }
 }

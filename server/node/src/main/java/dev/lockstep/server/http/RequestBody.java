@@ -1,122 +1,192 @@
 package dev.lockstep.server.http;
 
-import dev.lockstep.commit.ClientConnection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.server.service.Limits;
-import io.helidon.common.socket.HelidonSocket;
-import io.helidon.http.HeaderValues;
-import io.helidon.webserver.CloseConnectionException;
-import io.helidon.webserver.http.ServerRequest;
-import java.io.FilterInputStream;
-import java.io.IOException;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** The body of a request, and what happens to its unread rest after an error. */
+/**
+ * The body of a request. The event loop fills a bounded buffer, which the handler's thread reads.
+ */
 final class RequestBody {
+  private static final int MAX_BUFFERED_BYTES = 128 << 10;
+
+  /** Bounds the number of tiny chunks in the buffer. */
+  private static final int CHUNK_OVERHEAD_BYTES = 256;
+
   private static final long MAX_BYTES_TO_KEEP_ALIVE = 1 << 20;
-  private static final Duration MAX_LINGER_TIME = Duration.ofSeconds(10);
+  private static final long UNKNOWN_LENGTH = -1;
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
 
-  private static final int BUFFER_BYTES = 64 << 10;
+  private enum State {
+    RECEIVING,
+    COMPLETE,
+    FAILED
+  }
 
-  private final ServerRequest request;
-  private @Nullable InputStream stream;
-  private @Nullable DisconnectMonitor monitor;
-  private boolean isExhausted;
+  private final HttpConnection connection;
+  private final long declaredLength;
+  private final Queue<ByteBuf> chunks = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger bufferedBytes = new AtomicInteger();
+  private final Semaphore events = new Semaphore(0);
+  private volatile State state;
 
-  RequestBody(ServerRequest request) {
-    this.request = request;
+  /** Whether the client holds back the body until it gets "100 Continue". */
+  private volatile boolean isAwaitingContinue;
+
+  private boolean isDiscarding;
+
+  RequestBody(HttpRequest head, HttpConnection connection) {
+    boolean isWellFormed = head.decoderResult().isSuccess();
+    this.connection = connection;
+    this.declaredLength =
+        isWellFormed ? HttpUtil.getContentLength(head, UNKNOWN_LENGTH) : UNKNOWN_LENGTH;
+    this.state = isWellFormed ? State.RECEIVING : State.FAILED;
+    this.isAwaitingContinue = HttpUtil.is100ContinueExpected(head);
   }
 
   /** Opens the body. A declared length above {@code limit} is refused before anything is read. */
   InputStream openStream(Limits limit) {
-    limit.checkValue(request.headers().contentLength().orElse(0));
-    return new LimitedInputStream(getStream(), limit);
+    limit.checkValue(declaredLength);
+    return new LimitedInputStream(new BodyStream(), limit);
+  }
+
+  /** Drops the unread rest, and throws unless the client has sent the whole body. */
+  void skipRest() {
+    long skippedBytes = 0;
+    for (ByteBuf chunk = awaitChunk(); chunk != null; chunk = awaitChunk()) {
+      skippedBytes += chunk.readableBytes();
+      Limits.MAX_JSON_BODY_BYTES.checkValue(skippedBytes);
+      consumeBytes(chunk, chunk.readableBytes());
+    }
+  }
+
+  boolean hasEnded() {
+    return state != State.RECEIVING;
+  }
+
+  boolean isComplete() {
+    return state == State.COMPLETE;
   }
 
   /** Returns whether the rest is short enough to read it and keep the connection. */
-  boolean isShort() {
-    return !request.content().hasEntity()
-        || (!isAwaitingContinue()
-            && request.headers().contentLength().orElse(Long.MAX_VALUE) <= MAX_BYTES_TO_KEEP_ALIVE);
+  boolean allowsKeepAlive() {
+    return switch (state) {
+      case COMPLETE -> true;
+      case FAILED -> false;
+      case RECEIVING ->
+          !isAwaitingContinue
+              && declaredLength != UNKNOWN_LENGTH
+              && declaredLength <= MAX_BYTES_TO_KEEP_ALIVE;
+    };
   }
 
-  /**
-   * Reads and drops the rest for a limited time. Many clients read the response only after they
-   * have sent everything, and would otherwise see a connection reset instead of the error.
-   */
+  /** Reading continues after the end, because only a read reveals that the client has left. */
+  boolean isBufferFull() {
+    return !hasEnded() && bufferedBytes.get() >= MAX_BUFFERED_BYTES;
+  }
+
+  /** Takes ownership of {@code content}. For the event loop. */
+  void addContent(HttpContent content) {
+    if (isDiscarding || !content.content().isReadable()) {
+      content.release();
+    } else {
+      bufferedBytes.addAndGet(CHUNK_OVERHEAD_BYTES + content.content().readableBytes());
+      chunks.add(content.content());
+    }
+    if (content instanceof LastHttpContent && !hasEnded()) {
+      state = content.decoderResult().isSuccess() ? State.COMPLETE : State.FAILED;
+    }
+    events.release();
+  }
+
+  /** Records that the client sends nothing more. For the event loop. */
+  void endInput() {
+    if (!hasEnded()) {
+      state = State.FAILED;
+      events.release();
+    }
+  }
+
+  /** Drops buffered and later content. For the event loop, after the handler has returned. */
   void discardRest() {
-    if (isAwaitingContinue() || isExhausted) {
-      return;
+    isDiscarding = true;
+    for (ByteBuf chunk = chunks.poll(); chunk != null; chunk = chunks.poll()) {
+      chunk.release();
     }
-    long startNanos = System.nanoTime();
-    byte[] buffer = new byte[BUFFER_BYTES];
-    try {
-      boolean hasMore = true;
-      while (hasMore && !MonotonicClock.SYSTEM.hasElapsed(startNanos, MAX_LINGER_TIME)) {
-        hasMore = getStream().read(buffer) >= 0;
+    bufferedBytes.set(0);
+  }
+
+  /** Returns the first chunk, or null at the end of the body. */
+  private @Nullable ByteBuf awaitChunk() {
+    if (isAwaitingContinue) {
+      isAwaitingContinue = false;
+      var _ =
+          connection
+              .getChannel()
+              .writeAndFlush(
+                  new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+    while (true) {
+      events.drainPermits();
+      // Read before the queue, because the last chunk is added before the state changes.
+      State observedState = state;
+      ByteBuf chunk = chunks.peek();
+      if (chunk != null || observedState == State.COMPLETE) {
+        return chunk;
       }
-      if (hasMore) {
-        throw new IOException("the client is still sending after " + MAX_LINGER_TIME);
+      if (observedState == State.FAILED
+          || !Uninterruptibles.tryAcquireUninterruptibly(events, READ_TIMEOUT)) {
+        throw new LockstepException(
+            ErrorCode.INVALID_REQUEST, "the request body is incomplete or malformed");
       }
-    } catch (IOException | RuntimeException e) {
-      throw new CloseConnectionException("the request body is incomplete", e);
     }
   }
 
-  /** Watches the connection until {@link #stopMonitor}. The body must have been read. */
-  ClientConnection startMonitor() {
-    monitor = new DisconnectMonitor(CurrentConnection.getContext().dataReader());
-    return monitor;
-  }
-
-  /** Returns the connection's input to Helidon. The response must have been sent. */
-  void stopMonitor() {
-    if (monitor != null) {
-      monitor.stop();
+  private void consumeBytes(ByteBuf chunk, int byteCount) {
+    int freedBytes = byteCount;
+    if (!chunk.skipBytes(byteCount).isReadable()) {
+      chunks.remove().release();
+      freedBytes += CHUNK_OVERHEAD_BYTES;
+    }
+    int previousBytes = bufferedBytes.getAndAdd(-freedBytes);
+    if (previousBytes >= MAX_BUFFERED_BYTES && previousBytes - freedBytes < MAX_BUFFERED_BYTES) {
+      connection.getChannel().eventLoop().execute(connection::updateReading);
     }
   }
 
-  /** Returns whether the client holds back the body until it gets "100 Continue". */
-  private boolean isAwaitingContinue() {
-    return stream == null && request.headers().contains(HeaderValues.EXPECT_100);
-  }
-
-  private InputStream getStream() {
-    if (stream == null) {
-      stream =
-          request.content().hasEntity()
-              ? new ConnectionStream(request.content().inputStream())
-              : InputStream.nullInputStream();
-    }
-    return stream;
-  }
-
-  /** Reports a client that stops sending as the client's error, not as a defect of the node. */
-  private final class ConnectionStream extends FilterInputStream {
-    private final HelidonSocket socket = CurrentConnection.getContext().serverSocket();
-
-    ConnectionStream(InputStream input) {
-      super(input);
+  private final class BodyStream extends InputStream {
+    @Override
+    public int read() {
+      byte[] value = new byte[1];
+      return read(value, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(value[0]);
     }
 
     @Override
     public int read(byte[] buffer, int offset, int length) {
-      ReadTimeouts.startRead(socket);
-      try {
-        int byteCount = super.read(buffer, offset, length);
-        isExhausted = byteCount < 0;
-
-        return byteCount;
-      } catch (IOException | RuntimeException e) {
-        throw new LockstepException(
-            ErrorCode.INVALID_REQUEST, "the request body is incomplete or malformed", e);
-      } finally {
-        ReadTimeouts.finishRead(socket);
+      ByteBuf chunk = awaitChunk();
+      if (chunk == null) {
+        return -1;
       }
+      int byteCount = Math.min(length, chunk.readableBytes());
+      chunk.getBytes(chunk.readerIndex(), buffer, offset, byteCount);
+      consumeBytes(chunk, byteCount);
+      return byteCount;
     }
   }
 }

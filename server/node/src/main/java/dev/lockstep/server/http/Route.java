@@ -16,8 +16,10 @@ import java.util.Optional;
  * One operation of the HTTP API.
  *
  * @param template a path in OpenAPI syntax, in which <code>{name}</code> matches one segment
+ * @param isQuery whether requests wait in the node's query queue
  */
-public record Route(String method, String template, boolean requiresToken, Handler handler) {
+public record Route(
+    String method, String template, boolean requiresToken, boolean isQuery, Handler handler) {
   /** Sends the response, or throws a LockstepException that becomes the response. */
   @FunctionalInterface
   public interface Handler {
@@ -27,6 +29,10 @@ public record Route(String method, String template, boolean requiresToken, Handl
   /** Creates a route that requires a token. */
   public Route(String method, String template, Handler handler) {
     this(method, template, true, handler);
+  }
+
+  public Route(String method, String template, boolean requiresToken, Handler handler) {
+    this(method, template, requiresToken, false, handler);
   }
 
   static List<String> splitPath(String path) {

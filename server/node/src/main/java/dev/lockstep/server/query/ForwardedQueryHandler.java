@@ -21,7 +21,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.List;
 import org.slf4j.MDC;
 
@@ -32,9 +31,6 @@ public final class ForwardedQueryHandler {
           "StreamPage",
           Codec.forMessage(ForwardedQuery.parser()),
           Codec.forBulkMessage(ResultBatch.parser()));
-
-  /** A page is offered to two replicas, and its client expects a refusal within 5 s. */
-  public static final Duration START_TIMEOUT = Duration.ofSeconds(2);
 
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final int BUFFER_BYTES = 1024;
@@ -50,11 +46,10 @@ public final class ForwardedQueryHandler {
   }
 
   public void register(RpcServer rpcServer) {
-    rpcServer.registerStream(STREAM_PAGE, START_TIMEOUT, this::streamPage);
+    rpcServer.registerStream(STREAM_PAGE, admission.getQueryQueue()::submitQuery, this::streamPage);
   }
 
   private void streamPage(ForwardedQuery query, ResponseSink<ResultBatch> sink) {
-    admission.checkQueryAdmissible();
     // The cancellation is part of the call, so it cannot overtake its statement.
     Caller caller =
         new Caller(

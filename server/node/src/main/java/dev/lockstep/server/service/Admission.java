@@ -22,11 +22,11 @@ public final class Admission {
 
   private final Semaphore permits = new Semaphore(MAX_CONCURRENT_REQUESTS);
   private final MemoryBudget memoryBudget;
-  private final CarrierMonitor carriers;
+  private final QueryQueue queryQueue;
   private volatile boolean isDraining;
 
-  public Admission(MemoryBudget memoryBudget, CarrierMonitor carriers) {
-    this.carriers = carriers;
+  public Admission(MemoryBudget memoryBudget, QueryQueue queryQueue) {
+    this.queryQueue = queryQueue;
     this.memoryBudget = memoryBudget;
   }
 
@@ -41,9 +41,8 @@ public final class Admission {
     return permits::release;
   }
 
-  /** Refuses a new query during a flood, before the node has spent any work on it. */
-  public void checkQueryAdmissible() {
-    carriers.checkAdmissible();
+  public QueryQueue getQueryQueue() {
+    return queryQueue;
   }
 
   public void checkNotDraining() {

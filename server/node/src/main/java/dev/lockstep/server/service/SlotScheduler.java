@@ -48,6 +48,9 @@ public final class SlotScheduler {
 
   private static final int STARTED_LIMIT_PER_CORE = 8;
 
+  /** Fewer waiting new statements, or fewer than the cores, are no backlog. */
+  private static final int MIN_BACKLOG_SIZE = 16;
+
   /** More would starve the event loop, which gets the same share of a core as each. */
   private static final int SPARE_CARRIER_THREADS = 2;
 
@@ -81,6 +84,9 @@ public final class SlotScheduler {
 
   /** The one waiter that looks for parked holders each quantum. */
   private volatile @Nullable Slot poller;
+
+  private volatile boolean hasBacklog;
+  private volatile Runnable releaseListener = () -> {};
 
   public SlotScheduler(int coreCount, MonotonicClock clock) {
     this.coreCount = coreCount;
@@ -142,6 +148,20 @@ public final class SlotScheduler {
     }
   }
 
+  int getCoreCount() {
+    return coreCount;
+  }
+
+  /** Returns whether enough new statements wait to keep every core busy. Takes no lock. */
+  boolean hasBacklog() {
+    return hasBacklog;
+  }
+
+  /** {@code listener} runs after each slot is closed, outside the scheduler's lock. */
+  void setReleaseListener(Runnable listener) {
+    releaseListener = listener;
+  }
+
   public boolean hasWaiters() {
     return poller != null;
   }
@@ -189,6 +209,7 @@ public final class SlotScheduler {
       slot.isGranted = true;
       slot.unparkThread();
     }
+    hasBacklog = newStatements.queue.size() >= Math.max(MIN_BACKLOG_SIZE, coreCount);
     Slot current = poller;
     if (current == null || current.isGranted) {
       electPoller();
@@ -420,6 +441,7 @@ public final class SlotScheduler {
     public void close() {
       isClosed = true;
       removeSlot(this);
+      releaseListener.run();
     }
   }
 }

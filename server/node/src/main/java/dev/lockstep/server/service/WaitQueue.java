@@ -59,6 +59,18 @@ final class WaitQueue<T> {
     this.lastRefusalNanos = lastDepartureNanos - INTERVAL.toNanos();
   }
 
+  /**
+   * Ends an overload if nothing has waited for {@code idleTime}. Refused clients retry together,
+   * and each such burst would otherwise be refused again, with idle cores in between.
+   */
+  void endOverloadIfIdle(Duration idleTime) {
+    if (isEmpty()
+        && clock.hasElapsed(lastDepartureNanos, idleTime)
+        && clock.hasElapsed(lastRefusalNanos, idleTime)) {
+      lastRefusalNanos = clock.getNanos() - INTERVAL.toNanos();
+    }
+  }
+
   /** Decides whether a new arrival is refused, and records that decision. */
   boolean refusesArrival() {
     long nowNanos = clock.getNanos();

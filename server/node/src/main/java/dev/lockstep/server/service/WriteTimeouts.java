@@ -19,7 +19,7 @@ public final class WriteTimeouts {
   private static final Duration MIN_STATEMENT_TIMEOUT = Duration.ofMinutes(5);
 
   /** A client that resumes reading within this time still receives its statement's error. */
-  private static final Duration CANCELLED_TIMEOUT = Duration.ofSeconds(2);
+  public static final Duration CANCELLED_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Set<BlockedWrite> WRITES = ConcurrentHashMap.newKeySet();
 

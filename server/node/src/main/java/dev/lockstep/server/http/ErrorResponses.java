@@ -1,0 +1,59 @@
+package dev.lockstep.server.http;
+
+import static com.google.common.net.HttpHeaders.RETRY_AFTER;
+import static com.google.common.net.HttpHeaders.WWW_AUTHENTICATE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.server.json.Json;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns exceptions into responses. */
+final class ErrorResponses {
+  private static final Logger LOG = LoggerFactory.getLogger(ErrorResponses.class);
+
+  private ErrorResponses() {}
+
+  static void setError(
+      Response response, Throwable cause, Function<ApiException, JsonNode> errorFormatter) {
+    ApiException error = toApiException(cause);
+    if (error.getCode().isRetryable()) {
+      response.setHeader(RETRY_AFTER, "1");
+    }
+    if (error.getCode() == ErrorCode.UNAUTHENTICATED) {
+      response.setHeader(WWW_AUTHENTICATE, "Bearer");
+    }
+    response.setStatus(error.getHttpStatus());
+    JsonNode body = Json.createObject().set("error", errorFormatter.apply(error));
+    response.setContent(Exchange.JSON_MEDIA_TYPE, body.toString().getBytes(UTF_8));
+  }
+
+  private static ApiException toApiException(Throwable exception) {
+    return switch (exception) {
+      case ApiException e -> e;
+      case LockstepException e -> {
+        if (e.getCode().getHttpStatus() == HttpURLConnection.HTTP_INTERNAL_ERROR) {
+          LOG.error("request failed", e);
+        }
+        yield new ApiException(e, Json.createObject());
+      }
+      case UncheckedIOException e -> {
+        LOG.error("request failed", e);
+        yield toApiException(LockstepException.createIoError(e));
+      }
+      default -> {
+        LOG.error("request failed", exception);
+        yield new ApiException(
+            new LockstepException(
+                ErrorCode.INTERNAL, "internal error; search the node's log for the X-Request-Id"),
+            Json.createObject());
+      }
+    };
+  }
+}

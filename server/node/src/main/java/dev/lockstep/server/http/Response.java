@@ -1,0 +1,159 @@
+package dev.lockstep.server.http;
+
+import static com.google.common.net.HttpHeaders.CONTENT_LENGTH;
+import static com.google.common.net.HttpHeaders.CONTENT_TYPE;
+import static com.google.common.net.HttpHeaders.TRANSFER_ENCODING;
+
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.query.Cancellation;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The response to one request. A small one is sent by {@link #finishResponse}, so its handler never
+ * waits for the client. Not thread-safe.
+ */
+final class Response {
+  static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final byte[] NO_CONTENT = {};
+
+  private final Request request;
+  private final HttpConnection connection;
+  private final HttpHeaders headers = new DefaultHttpHeaders();
+  private HttpResponseStatus status = HttpResponseStatus.OK;
+  private byte[] content = NO_CONTENT;
+  private @Nullable ResponseOutput output;
+  private boolean keepsAlive;
+
+  Response(Request request, HttpConnection connection) {
+    this.request = request;
+    this.connection = connection;
+  }
+
+  int getStatus() {
+    return status.code();
+  }
+
+  void setStatus(int code) {
+    status = HttpResponseStatus.valueOf(code);
+  }
+
+  void setHeader(CharSequence name, String value) {
+    headers.set(name, value);
+  }
+
+  /** Sets the whole body, without blocking. */
+  void setContent(String mediaType, byte[] body) {
+    headers.set(CONTENT_TYPE, mediaType);
+    content = body;
+  }
+
+  /** Like {@link #setContent}, but waits until the client has read most of a large body. */
+  void sendContent(String mediaType, byte[] body) {
+    if (body.length <= ResponseOutput.CHUNK_BYTES) {
+      setContent(mediaType, body);
+      return;
+    }
+    try {
+      headers.setInt(CONTENT_LENGTH, body.length);
+      OutputStream stream = openOutput(mediaType, WRITE_TIMEOUT, new Cancellation());
+      stream.write(body);
+      stream.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** See {@link Exchange#openStream}. */
+  OutputStream openStream(String mediaType, Duration pauseTimeout, Cancellation cancellation) {
+    if (!request.getHead().protocolVersion().equals(HttpVersion.HTTP_1_1)) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "a streamed response requires HTTP/1.1, which can tell its end from a failure");
+    }
+    headers.set(TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+    return openOutput(mediaType, pauseTimeout, cancellation);
+  }
+
+  /** Returns whether the status has been sent. */
+  boolean isStreaming() {
+    return output != null && output.hasStarted();
+  }
+
+  /** Returns whether the headers, once sent, allow another request on the connection. */
+  boolean keepsAlive() {
+    return keepsAlive;
+  }
+
+  /**
+   * Sends the rest without blocking, or closes the connection if a stream was not closed. {@code
+   * listener} runs when that has succeeded or failed.
+   */
+  void finishResponse(Runnable listener) {
+    HttpObject lastMessage = createLastMessage();
+    try {
+      connection
+          .getChannel()
+          .eventLoop()
+          .execute(() -> connection.finishRequest(this, lastMessage, listener));
+    } catch (RejectedExecutionException _) {
+      listener.run(); // The server has stopped.
+    }
+  }
+
+  private @Nullable HttpObject createLastMessage() {
+    if (output != null) {
+      output.releaseBuffer();
+      if (output.hasStarted()) {
+        return output.isClosed() ? LastHttpContent.EMPTY_LAST_CONTENT : null;
+      }
+    }
+    headers.remove(TRANSFER_ENCODING).setInt(CONTENT_LENGTH, content.length);
+    setConnectionHeader();
+    boolean isHead = request.getHead().method().equals(HttpMethod.HEAD);
+    return new DefaultFullHttpResponse(
+        HttpVersion.HTTP_1_1,
+        status,
+        Unpooled.wrappedBuffer(isHead ? NO_CONTENT : content),
+        headers,
+        EmptyHttpHeaders.INSTANCE);
+  }
+
+  private OutputStream openOutput(
+      String mediaType, Duration pauseTimeout, Cancellation cancellation) {
+    headers.set(CONTENT_TYPE, mediaType);
+    output =
+        new ResponseOutput(connection.getChannel(), this::createHead, pauseTimeout, cancellation);
+    return output;
+  }
+
+  private HttpResponse createHead() {
+    setConnectionHeader();
+    return new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, headers);
+  }
+
+  private void setConnectionHeader() {
+    keepsAlive = HttpUtil.isKeepAlive(request.getHead()) && request.getBody().allowsKeepAlive();
+    HttpUtil.setKeepAlive(headers, request.getHead().protocolVersion(), keepsAlive);
+  }
+}

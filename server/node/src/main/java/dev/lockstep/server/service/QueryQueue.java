@@ -1,0 +1,214 @@
+package dev.lockstep.server.service;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.Futures;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Where the queries of all protocols wait while the node is busy: unparsed, and without a thread. A
+ * query starts only while few others wait for a carrier thread or for a slot, so a backlog forms
+ * here, where a refusal is cheapest. See journal/event-loop.md. Thread-safe.
+ */
+public final class QueryQueue implements AutoCloseable {
+  /**
+   * Enough to keep the cores busy, and for the queries that start together to share a version
+   * check.
+   */
+  private static final int MIN_STARTING_LIMIT = 16;
+
+  /** A page is offered to two replicas, and its client expects a refusal within 5 s. */
+  static final Duration START_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration RECOVERY_TIME = Duration.ofMillis(200);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
+  private static final Duration LOCK_RETRY_INTERVAL = Duration.ofMillis(1);
+
+  /** Not a record, because the queue needs identity. */
+  private static final class Query {
+    final Runnable handler;
+    final Consumer<LockstepException> refusalHandler;
+
+    Query(Runnable handler, Consumer<LockstepException> refusalHandler) {
+      this.handler = handler;
+      this.refusalHandler = refusalHandler;
+    }
+  }
+
+  private final Executor threads;
+  private final BooleanSupplier hasSlotBacklog;
+
+  /** A query holds one from its admission until its thread runs. */
+  private final Semaphore startPermits;
+
+  private final Map<Query, Long> admissionNanos = new ConcurrentHashMap<>();
+  private final MonotonicClock clock;
+  private final Lock lock = new ReentrantLock();
+  private final WaitQueue<Query> queries;
+  private final LongAdder refusalCount = new LongAdder();
+  private final ScheduledExecutorService poller =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("query-queue").daemon().factory());
+  private volatile int queuedCount;
+
+  QueryQueue(
+      int startingLimit, Executor threads, BooleanSupplier hasSlotBacklog, MonotonicClock clock) {
+    this.threads = threads;
+    this.clock = clock;
+    this.hasSlotBacklog = hasSlotBacklog;
+    this.startPermits = new Semaphore(startingLimit);
+    this.queries = new WaitQueue<>(clock);
+  }
+
+  /**
+   * Starts the queue in front of {@code scheduler}. {@code threads} must give each task its own
+   * thread.
+   */
+  public static QueryQueue start(SlotScheduler scheduler, Executor threads) {
+    QueryQueue queue =
+        new QueryQueue(
+            Math.max(MIN_STARTING_LIMIT, scheduler.getCoreCount()),
+            threads,
+            scheduler::hasBacklog,
+            MonotonicClock.SYSTEM);
+    scheduler.setReleaseListener(queue::dispatchQueries);
+    var _ =
+        queue.poller.scheduleWithFixedDelay(
+            queue::pollQueries, 0, POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+    return queue;
+  }
+
+  /**
+   * Runs {@code handler} on a virtual thread, or else gives {@code OVERLOADED} to {@code
+   * refusalHandler}, which must not block. Event loops may call this.
+   */
+  public void submitQuery(Runnable handler, Consumer<LockstepException> refusalHandler) {
+    Query query = new Query(handler, refusalHandler);
+    if (queuedCount == 0 && tryReserveStart()) {
+      startQuery(query);
+    } else if (tryEnqueue(query)) {
+      dispatchQueries();
+    } else {
+      refuseQuery(query);
+    }
+  }
+
+  /**
+   * Like {@link #submitQuery} for a caller that has a thread: returns, or throws {@code
+   * OVERLOADED}.
+   */
+  public void awaitTurn() {
+    if (queuedCount > 0 || hasSlotBacklog.getAsBoolean()) {
+      CompletableFuture<Boolean> turn = new CompletableFuture<>();
+      submitQuery(() -> turn.complete(true), turn::completeExceptionally);
+      Futures.await(turn);
+    }
+  }
+
+  public int getQueuedCount() {
+    return queuedCount;
+  }
+
+  public long getRefusalCount() {
+    return refusalCount.sum();
+  }
+
+  void pollQueries() {
+    admissionNanos.forEach(
+        (query, startNanos) -> {
+          if (clock.hasElapsed(startNanos, START_TIMEOUT) && admissionNanos.remove(query) != null) {
+            refuseQuery(query);
+          }
+        });
+    dispatchQueries();
+  }
+
+  /** Refuses the queries that have waited too long, and starts those for which there is room. */
+  private void dispatchQueries() {
+    if (queuedCount == 0) {
+      return;
+    }
+    List<Query> expired;
+    List<Query> admitted = new ArrayList<>();
+    acquireLock();
+    try {
+      expired = queries.removeExpired(_ -> true);
+      while (!queries.isEmpty() && tryReserveStart()) {
+        admitted.add(queries.removeFirst());
+      }
+      queuedCount = queries.size();
+    } finally {
+      lock.unlock();
+    }
+    admitted.forEach(this::startQuery);
+    expired.forEach(this::refuseQuery);
+  }
+
+  private boolean tryEnqueue(Query query) {
+    acquireLock();
+    try {
+      queries.endOverloadIfIdle(RECOVERY_TIME);
+      if (queries.refusesArrival()) {
+        return false;
+      }
+      queries.addLast(query);
+      queuedCount = queries.size();
+      return true;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean tryReserveStart() {
+    return !hasSlotBacklog.getAsBoolean() && startPermits.tryAcquire();
+  }
+
+  private void startQuery(Query query) {
+    admissionNanos.put(query, clock.getNanos());
+    threads.execute(
+        () -> {
+          startPermits.release();
+          dispatchQueries();
+          if (admissionNanos.remove(query) != null) {
+            query.handler.run();
+          }
+        });
+  }
+
+  private void refuseQuery(Query query) {
+    refusalCount.increment();
+    query.refusalHandler.accept(
+        new LockstepException(
+            ErrorCode.OVERLOADED,
+            "queries arrive faster than this node can run them; retry later or add nodes"));
+  }
+
+  /** A release wakes only the first waiter, which may be a virtual thread that gets no carrier. */
+  private void acquireLock() {
+    while (!Uninterruptibles.tryLockUninterruptibly(lock, LOCK_RETRY_INTERVAL)) {
+      Thread.onSpinWait();
+    }
+  }
+
+  @Override
+  public void close() {
+    poller.shutdownNow();
+  }
+}

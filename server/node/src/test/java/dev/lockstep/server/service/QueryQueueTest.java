@@ -1,0 +1,105 @@
+package dev.lockstep.server.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.common.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+class QueryQueueTest {
+  private static final int STARTING_LIMIT = 4;
+
+  private final Queue<Runnable> startedThreads = new ArrayDeque<>();
+  private final List<Duration> answerDelays = new ArrayList<>();
+  private final List<Duration> refusalDelays = new ArrayList<>();
+  private long nanos;
+  private boolean hasSlotBacklog;
+  private final QueryQueue queue =
+      new QueryQueue(STARTING_LIMIT, startedThreads::add, () -> hasSlotBacklog, () -> nanos);
+
+  @Test
+  void refusesAFloodWithoutThreadsAndKeepsAnswering() {
+    for (int step = 0; step < 5000; step++) {
+      submitQueries(5);
+      assertThat(startedThreads).hasSize(STARTING_LIMIT);
+      nanos += Duration.ofMillis(1).toNanos();
+      startedThreads.remove().run();
+    }
+
+    assertThat(answerDelays).hasSize(5000).allMatch(delay -> delay.toMillis() <= 250);
+    assertThat(refusalDelays)
+        .hasSize(20_000 - STARTING_LIMIT - queue.getQueuedCount())
+        .allMatch(delay -> delay.toMillis() <= 250);
+  }
+
+  @Test
+  void startsABurstOnlyAfterTheBacklogOfTheScheduler() {
+    hasSlotBacklog = true;
+    submitQueries(100);
+    assertThat(startedThreads).isEmpty();
+
+    hasSlotBacklog = false;
+    queue.pollQueries();
+    runThreads();
+
+    assertThat(answerDelays).hasSize(100);
+    assertThat(refusalDelays).isEmpty();
+  }
+
+  @Test
+  void refusesEachQueryOnceIfNoThreadRuns() {
+    submitQueries(10);
+    nanos += QueryQueue.START_TIMEOUT.toNanos();
+    queue.pollQueries();
+    assertThat(refusalDelays).hasSize(STARTING_LIMIT);
+    assertThatThrownBy(queue::awaitTurn).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    queue.pollQueries();
+
+    runThreads();
+
+    assertThat(refusalDelays).hasSize(10);
+    assertThat(answerDelays).isEmpty();
+    submitQueries(1);
+    runThreads();
+    assertThat(answerDelays).hasSize(1);
+  }
+
+  @Test
+  void absorbsTheRetriesThatArriveTogetherAfterAnOverload() {
+    while (refusalDelays.isEmpty()) {
+      submitQueries(5);
+      nanos += Duration.ofMillis(1).toNanos();
+      startedThreads.remove().run();
+    }
+    while (!startedThreads.isEmpty()) {
+      nanos += Duration.ofMillis(1).toNanos();
+      startedThreads.remove().run();
+    }
+    refusalDelays.clear();
+    nanos += Duration.ofMillis(800).toNanos();
+
+    submitQueries(1000);
+
+    assertThat(refusalDelays).isEmpty();
+  }
+
+  private void runThreads() {
+    while (!startedThreads.isEmpty()) {
+      startedThreads.remove().run();
+    }
+  }
+
+  private void submitQueries(int queryCount) {
+    long startNanos = nanos;
+    for (int index = 0; index < queryCount; index++) {
+      queue.submitQuery(
+          () -> answerDelays.add(Duration.ofNanos(nanos - startNanos)),
+          _ -> refusalDelays.add(Duration.ofNanos(nanos - startNanos)));
+    }
+  }
+}
