@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the sequencer
-- Known issue: After a failover, a commit whose numeric base is minutes old loads the changes of a table from that base to its conflict, if it has one; on saturated cores with repeated failovers, it and other commits that need that table's history can take minutes, but their outcomes are right.
 
 ## Symptom
 
@@ -29,8 +28,8 @@ between them rule out a conflict. For a written key, the writer's node then load
 
 ## Fix
 
-None was tried. The screen would have to load only the versions of the summaries that may conflict, and pass these ranges to the exact check.
-`ChangeHistory` caches contiguous ranges, so separate ranges would evict each other without a change to it.
+[The conflict index](../conflict-index.md) names the last version that may conflict. The sequencer loads that one change, which usually proves the conflict or leaves it to the writer.
+The exact check uses the index too, and loads only the candidates. Small loads wait for no other load.
 
 ## Failed attempts
 
@@ -38,8 +37,8 @@ None.
 
 ## Cost
 
-None.
+See the index's entry.
 
 ## Tests
 
-`WriteSummaryTest.refusesOldBaseWithFarFewerRequestsThanChanges` is expected to fail: one conflict after 1,200 commits costs 1,215 GET requests.
+`ConflictIndexTest.refusesOldBaseWithFarFewerRequestsThanChanges` cost 1,215 GET requests for one conflict after 1,200 commits, and now requires fewer than 60.

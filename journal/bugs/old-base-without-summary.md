@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: a developer (a model), fixing [repeated failovers](repeated-failovers-on-saturated-cores.md)
-- Known issue: After a failover, a commit whose numeric base is minutes old loads every later change of its tables if those wrote more than 16 keys or partitions each and about 256 for a whole commit, or if it reads a range; on saturated cores that can take more than 30 s, but nothing is lost.
 
 ## Symptom
 
@@ -17,9 +16,10 @@ The writes of a commit share 256 hashes in a summary, and each has at least 16. 
 
 ## Fix
 
-Summaries would need bounds as well, and filters for large key sets. For random keys, any exact check grows with the keys written since the base.
+[The conflict index](../conflict-index.md) has ranges as well as hashes, at every level of a tree. They decide range reads, and large writes to other ranges or tenants.
+If metadata cannot rule out the last candidate, the sequencer loads no other, so such a check no longer delays other commits.
 
-Bounds were not tried: a summary has one union for each table, which excludes nothing if writers interleave, and it would store the values of deleted keys.
+Large writes of random keys in overlapping ranges still cost the writer's check one load of their changes. That is a stated limit: only their keys can decide.
 
 ## Failed attempts
 
@@ -38,9 +38,8 @@ The shared limit of 256 keeps the safe part: 160 requests for 256 keys in one ta
 
 ## Cost
 
-Each commit adds up to 2 KiB of hashes to the summaries, or 128 bytes for each write if that is more. The commit rate was not measured.
+See the index's entry.
 
 ## Tests
 
-`WriteSummaryTest.screensOldBaseOfOpaqueWritesWithFarFewerRequestsThanChanges` is expected to fail.
-`screensOldBaseOfUpsertsOfManyKeysWithFarFewerRequestsThanChanges` failed without the shared limit.
+`ConflictIndexTest.screensOldBaseOfOpaqueWritesWithFarFewerRequestsThanChanges` was expected to fail. `IndexWriterTest.clearsBaseOfOneHourWithoutRequestsAndAfterRestartWithFew` has a range read.

@@ -20,14 +20,14 @@ commit took 37 s. With a base of 2 minutes it took 165 s, and those writers had 
 
 ## Fix
 
-- Each pack holds a [write summary](../../docs/commit-protocol.md#write-summaries): hashes of the keys and values written since the last full summary, with
+- Each pack holds a write summary: hashes of the keys and values written since the last full summary, with
   links to earlier ones. The screen loads changes only up to the newest summary that may conflict, which is usually none.
   A summary never proves a conflict, and a missing one only costs the old load.
 - That load splits all tables at the same versions, reads a pack at its first miss, and is limited by its span instead of by four tables.
 - A node takes a dataset as soon as the compactors before it are unreachable, and checks that twice a second. For 30 s after it has lost a
   dataset, it still compacts it while a table has 512 entries.
 
-[Large writes have no summary](old-base-without-summary.md).
+[The conflict index](../conflict-index.md) has since replaced the summaries, and `ConflictIndexTest` their test.
 
 ## Failed attempts
 

@@ -1,11 +1,13 @@
 package dev.lockstep.commit;
 
 import dev.lockstep.catalog.Catalog;
+import dev.lockstep.commit.conflict.ConflictIndex;
 import dev.lockstep.commit.election.Lease;
 import dev.lockstep.commit.election.LeaseLocator;
 import dev.lockstep.commit.election.NodeIdentity;
 import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.intent.Intents;
+import dev.lockstep.commit.request.CandidateLoader;
 import dev.lockstep.commit.request.ChangeHistory;
 import dev.lockstep.commit.request.SequencerClient;
 import dev.lockstep.commit.request.SequencerService;
@@ -39,7 +41,7 @@ public final class CommitService implements AutoCloseable {
   private final LeaseLocator locator;
   private final HeadTracker headTracker;
   private final ClusterClock clusterClock;
-  private final ChangeHistory changeHistory;
+  private final CandidateLoader candidateLoader;
   private final Sequencer sequencer;
   private final AttemptRenewer renewer;
   private final ClockReporter clockReporter;
@@ -57,8 +59,11 @@ public final class CommitService implements AutoCloseable {
     this.clusterClock =
         new ClusterClock(
             identity.name(), scheduler, store::estimateServerTime, catalog::estimateServerTime);
-    this.changeHistory =
-        new ChangeHistory(nodeCache, store, MemoryBudget.CHANGE_HISTORY_BYTES, scheduler);
+    this.candidateLoader =
+        new CandidateLoader(
+            new ConflictIndex(nodeCache, MemoryBudget.CONFLICT_INDEX_BYTES, scheduler),
+            new ChangeHistory(nodeCache, store, MemoryBudget.CHANGE_HISTORY_BYTES, scheduler),
+            scheduler);
     this.locator = new LeaseLocator(catalog, scheduler);
     WitnessQuorum witnesses = new WitnessQuorum(config.witnesses(), nodeCache, store, scheduler);
     this.headTracker = new HeadTracker(catalog, witnesses, lowerBound, scheduler);
@@ -71,7 +76,7 @@ public final class CommitService implements AutoCloseable {
                 witnesses,
                 store,
                 nodeCache,
-                changeHistory,
+                candidateLoader,
                 scheduler,
                 clusterClock,
                 new DowntimeEstimator(catalog, witnesses, scheduler),
@@ -151,8 +156,8 @@ public final class CommitService implements AutoCloseable {
     return clusterClock.isDisputed();
   }
 
-  public ChangeHistory getChangeHistory() {
-    return changeHistory;
+  public CandidateLoader getCandidateLoader() {
+    return candidateLoader;
   }
 
   public HeadTracker getHeadTracker() {

@@ -15,8 +15,11 @@ public final class MemoryBudget {
 
   public static final long METADATA_CACHE_BYTES = HEAP_BYTES / 6;
 
-  /** A sequencer has one such share for its recent packs, and one for its recent changes. */
+  /** For the recent packs of a sequencer. */
   public static final long SEQUENCER_CACHE_BYTES = HEAP_BYTES / 16;
+
+  public static final long CONFLICT_INDEX_BYTES = HEAP_BYTES / 24;
+  public static final long WRITE_LOG_BYTES = HEAP_BYTES / 48;
 
   public static final long CHANGE_HISTORY_BYTES = HEAP_BYTES / 32;
   public static final long SEGMENT_CACHE_BYTES = HEAP_BYTES / 3;

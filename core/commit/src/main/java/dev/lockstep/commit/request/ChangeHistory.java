@@ -156,6 +156,35 @@ public final class ChangeHistory {
     return Optional.of(known.listChanges(span));
   }
 
+  /** Like {@link #listChanges}, but neither shares nor caches the load. */
+  public Optional<List<RecordedChange>> readChanges(
+      RootPointer published,
+      Table table,
+      long version,
+      long maxVersion,
+      Runnable cancellationCheck) {
+    NodeReader nodes =
+        reader.createReader(
+            Math.min(maxVersion - version, ChangeLoader.estimateChangeCount(table, version)));
+    NodeReader checkedNodes =
+        refs -> {
+          cancellationCheck.run();
+          return nodes.readNodes(refs);
+        };
+    ChangeLoader loader =
+        new ChangeLoader(
+            () -> new VersionIndex(checkedNodes, Head.read(checkedNodes, published)), scheduler);
+    Table latest = new Table(checkedNodes, table.getName(), table.getManifestRef());
+    return loader
+        .loadChanges(loader.rewindTable(latest, maxVersion), version, MAX_CHANGE_COUNT)
+        .map(
+            changes ->
+                changes.stream()
+                    .filter(change -> change.version() <= maxVersion)
+                    .map(RecordedChange::create)
+                    .toList());
+  }
+
   private void runLoad(Key key, Load load, @Nullable Segment known, Supplier<TableLoader> loader) {
     var _ =
         load.result.completeAsync(
@@ -221,32 +250,15 @@ public final class ChangeHistory {
     }
 
     private Optional<Segment> readSegment(Span span) {
-      NodeReader nodes = reader.createReader(ChangeLoader.estimateChangeCount(table, span.start));
-      NodeReader checkedNodes =
-          refs -> {
-            cancellationCheck.run();
-            return nodes.readNodes(refs);
-          };
-      ChangeLoader loader =
-          new ChangeLoader(
-              () -> new VersionIndex(checkedNodes, Head.read(checkedNodes, published)), scheduler);
-      Table latest = new Table(checkedNodes, table.getName(), table.getManifestRef());
-      return loader
-          .loadChanges(loader.rewindTable(latest, span.end), span.start, MAX_CHANGE_COUNT)
+      return readChanges(published, table, span.start, span.end, cancellationCheck)
           .map(
-              changes -> {
-                List<RecordedChange> recorded =
-                    changes.stream()
-                        .filter(change -> change.version() <= span.end)
-                        .map(RecordedChange::create)
-                        .toList();
-                return new Segment(
-                    span,
-                    recorded,
-                    Math.max(
-                        MIN_SEGMENT_BYTES,
-                        recorded.stream().mapToLong(RecordedChange::getHeapBytes).sum()));
-              });
+              changes ->
+                  new Segment(
+                      span,
+                      changes,
+                      Math.max(
+                          MIN_SEGMENT_BYTES,
+                          changes.stream().mapToLong(RecordedChange::getHeapBytes).sum())));
     }
   }
 }

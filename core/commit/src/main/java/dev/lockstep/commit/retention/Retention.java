@@ -116,6 +116,14 @@ public final class Retention {
     return getPolicy(requireNonNull(confirmed).record);
   }
 
+  /** Reads the policy from one catalog replica, for a caller that pins nothing. */
+  public static RetentionPolicy readPolicyStale(Catalog catalog) {
+    return catalog
+        .readStale(PATH)
+        .map(entry -> getPolicy(RetentionRecord.fromBytes(entry.value())))
+        .orElse(RetentionPolicy.DEFAULT);
+  }
+
   private static RetentionPolicy getPolicy(RetentionRecord record) {
     RetentionPolicy policy = record.settings().policy();
     return policy == null ? RetentionPolicy.DEFAULT : policy;

@@ -3,11 +3,12 @@ package dev.lockstep.commit.retention;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.HeadTracker;
-import dev.lockstep.commit.request.ChangeHistory;
+import dev.lockstep.commit.request.CandidateLoader;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.change.ReadDigest;
 import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.Head;
@@ -38,7 +39,7 @@ public final class SnapshotResolver implements AutoCloseable {
   private final Retention retention;
   private final HeadTracker heads;
   private final TimestampResolver timestamps;
-  private final ChangeHistory changeHistory;
+  private final CandidateLoader candidateLoader;
   private final NodeReader reader;
   private final Scheduler scheduler;
   private final Set<VersionLease> leases = ConcurrentHashMap.newKeySet();
@@ -49,7 +50,7 @@ public final class SnapshotResolver implements AutoCloseable {
     this.retention = retention;
     this.heads = commits.getHeadTracker();
     this.timestamps = new TimestampResolver(commits, reader, scheduler);
-    this.changeHistory = commits.getChangeHistory();
+    this.candidateLoader = commits.getCandidateLoader();
     this.reader = reader;
     this.scheduler = scheduler;
   }
@@ -104,14 +105,14 @@ public final class SnapshotResolver implements AutoCloseable {
     }
   }
 
-  /** Like {@link ChangeHistory#listChanges}, up to the version of {@code table}. */
-  public Optional<List<TableChange>> listChanges(Table table, long version, Duration timeout) {
-    return changeHistory
-        .listChanges(
-            getRecentPointer(table.getContentVersion()),
-            table,
-            version,
-            Long.MAX_VALUE,
+  /** Like {@link CandidateLoader#loadCandidates}, up to the version of {@code table}. */
+  public Optional<List<TableChange>> listCandidates(
+      Table table, ReadDigest read, long version, Duration timeout) {
+    RootPointer pointer = getRecentPointer(table.getContentVersion());
+    return candidateLoader
+        .loadCandidates(
+            new CandidateLoader.Search(pointer, table, read, version, Long.MAX_VALUE),
+            Integer.MAX_VALUE,
             Deadline.createAfter(scheduler, timeout),
             () -> {})
         .map(changes -> Lists.transform(changes, RecordedChange::getChange));

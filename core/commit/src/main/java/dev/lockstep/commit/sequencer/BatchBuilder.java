@@ -1,6 +1,7 @@
 package dev.lockstep.commit.sequencer;
 
 import com.google.common.collect.Lists;
+import dev.lockstep.commit.conflict.IndexWriter;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.outcome.OutcomeUpdate;
@@ -51,7 +52,7 @@ final class BatchBuilder {
   private final Publisher publisher;
 
   private final WriteLog writeLog;
-  private final WriteSummaryWriter summaryWriter;
+  private final IndexWriter indexWriter;
   private final CallerRunsPool pool;
   private final NodeReader cachedReader;
 
@@ -73,10 +74,10 @@ final class BatchBuilder {
       OutcomeWriter outcomeWriter,
       Reservations reservations,
       WriteLog writeLog,
-      WriteSummaryWriter summaryWriter,
+      IndexWriter indexWriter,
       Publisher publisher) {
     this.writeLog = writeLog;
-    this.summaryWriter = summaryWriter;
+    this.indexWriter = indexWriter;
     this.context = context;
     this.epoch = epoch;
     this.outcomeWriter = outcomeWriter;
@@ -250,8 +251,9 @@ final class BatchBuilder {
     OutcomeUpdate update =
         outcomeWriter.writeOutcomes(editor.getSharedWriter(), editor.getOutcomes(), outcomes);
     editor.setOutcomes(update.getRef());
-    editor.setWriteSummary(
-        summaryWriter.writeSummary(editor.getSharedWriter(), editor.getVersion()));
+    editor.setConflictIndex(
+        indexWriter.writeRoot(
+            editor.getSharedWriter(), editor.getVersion(), context.clusterClock().getTime()));
     editor.setPublishedVersion(publisher.getPublishedPointer().version());
     SealedPack pack = editor.seal();
     CompletableFuture<RootPointer> publication = batch.getPublication();
@@ -303,7 +305,7 @@ final class BatchBuilder {
   private CompletableFuture<SequencerResponse> recordCommit(
       OpenIntent intent, Proposal.Commit commit, long version) {
     writeLog.addCommit(version, commit.writes());
-    summaryWriter.addWrites(commit.changeSet(), commit.summarizedWrites());
+    commit.writes().forEach(write -> write.addToIndex(indexWriter));
     latestPublication = batch.getPublication();
     renewedRefusals.addAll(intent.getEarlierRefusals());
     return recordOutcome(intent, new Outcome.Committed(version));

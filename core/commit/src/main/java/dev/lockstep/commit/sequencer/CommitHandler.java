@@ -59,7 +59,7 @@ final class CommitHandler {
   private final SerialSection serialSection;
   private final Publisher publisher;
   private final Reservations reservations;
-  private final WriteSummaryWriter summaryWriter;
+  private final WriteDigester digester = new WriteDigester();
 
   CommitHandler(
       SequencerContext context,
@@ -68,9 +68,7 @@ final class CommitHandler {
       SerialSection serialSection,
       Publisher publisher,
       Reservations reservations,
-      WriteLog writeLog,
-      WriteSummaryWriter summaryWriter) {
-    this.summaryWriter = summaryWriter;
+      WriteLog writeLog) {
     this.nodeCache = context.nodeCache();
     this.scheduler = context.scheduler();
     this.store = context.store();
@@ -229,6 +227,11 @@ final class CommitHandler {
                 intent.getIntent().stagingPrefix().getDataPackKey(), request.getDataPack())
             : null;
     Set<String> datasets = changeSet.findIndependentDatasets().orElse(Set.of());
+    List<WriteLog.Write> writes =
+        digester.createWrites(
+            Snapshot.open(nodeCache, publisher.getPublishedPointer()),
+            changeSet,
+            probes == null ? List.of() : probes);
     PinnedNodes pinnedNodes = new PinnedNodes();
     for (int missCount = 0; ; missCount++) {
       // Users' tables are nearly always cached. A checkpoint skips what is not, without failing.
@@ -242,8 +245,7 @@ final class CommitHandler {
             new Proposal.Commit(
                 changeSet,
                 probes,
-                WriteLog.createWrites(changeSet, probes),
-                summaryWriter.summarizeWrites(changeSet, probes),
+                writes,
                 request.getValidatedVersion(),
                 screenedVersion,
                 request.getRecordsSchemaConflict(),

@@ -1,7 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
-import dev.lockstep.commit.proto.CommitProtos.TableWrites;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.edit.AttachedPack;
 import dev.lockstep.format.pack.PinnedNodes;
@@ -25,7 +24,6 @@ sealed interface Proposal {
       ChangeSet changeSet,
       @Nullable List<WriteLog.Probe> probes,
       List<WriteLog.Write> writes,
-      List<TableWrites> summarizedWrites,
       long validatedVersion,
       long screenedVersion,
       boolean recordsSchemaConflict,

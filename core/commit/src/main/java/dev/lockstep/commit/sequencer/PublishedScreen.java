@@ -1,7 +1,7 @@
 package dev.lockstep.commit.sequencer;
 
-import dev.lockstep.commit.request.ChangeHistory;
-import dev.lockstep.commit.request.ChangeLoader;
+import dev.lockstep.commit.conflict.ConflictIndex;
+import dev.lockstep.commit.request.CandidateLoader;
 import dev.lockstep.commit.runtime.ConcurrencyLimiter;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -11,6 +11,7 @@ import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ConflictProof;
 import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.change.TableRead;
+import dev.lockstep.format.pack.NodeNotCachedException;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
@@ -42,8 +43,8 @@ final class PublishedScreen {
     record Undecided(List<TableRead> reads) implements Verdict {}
   }
 
-  /** A base that is more versions behind the {@link WriteLog} is checked by its writer. */
-  private static final int MAX_LOADED_VERSION_COUNT = 16_384;
+  /** A read that more changes before the {@link WriteLog} may affect is checked by its writer. */
+  private static final int MAX_LOADED_CHANGE_COUNT = 16_384;
 
   /**
    * Half of a writer's timeout. After it, the writers' nodes load the same history again, which
@@ -56,7 +57,7 @@ final class PublishedScreen {
 
   private static final long MAX_COST = 16_000_000;
 
-  /** A probe, and the changes that signatures do not rule out. They are null if unknown. */
+  /** A probe, and the changes that digests do not rule out. They are null if unknown. */
   private record Comparison(WriteLog.Probe probe, @Nullable List<RecordedChange> changes) {
     long estimateCost() {
       return changes == null ? 0 : probe.estimateCost(changes);
@@ -64,8 +65,7 @@ final class PublishedScreen {
   }
 
   private final NodeReader reader;
-  private final ChangeHistory history;
-  private final WriteSummaryReader summaries;
+  private final CandidateLoader loader;
   private final Scheduler scheduler;
   private final TermFence fence;
   private final WriteLog writeLog;
@@ -75,9 +75,9 @@ final class PublishedScreen {
 
   PublishedScreen(SequencerContext context, TermFence fence, WriteLog writeLog) {
     this.reader = context.nodeCache();
-    this.history = context.changeHistory();
+    this.loader = context.candidateLoader();
     this.scheduler = context.scheduler();
-    this.summaries = new WriteSummaryReader(reader, scheduler);
+
     this.fence = fence;
     this.writeLog = writeLog;
 
@@ -171,9 +171,21 @@ final class PublishedScreen {
       return snapshot;
     }
 
-    private List<Comparison> listComparisons(List<WriteLog.Probe> probes) {
+    /** Omits the probes that the cached part of the index clears, which are nearly all. */
+    private List<WriteLog.Probe> removeCleared(List<WriteLog.Probe> probes) {
+      try {
+        ConflictIndex.View view = loader.index().openCachedView(published, checkedVersion);
+        return probes.stream()
+            .filter(probe -> view.findLastCandidate(probe.digest()) > checkedVersion)
+            .toList();
+      } catch (NodeNotCachedException _) {
+        return probes;
+      }
+    }
+
+    private List<Comparison> listComparisons(List<WriteLog.Probe> allProbes) {
+      List<WriteLog.Probe> probes = removeCleared(allProbes);
       Snapshot snapshot = null;
-      WriteSummaryReader.Chain chain = null;
       List<CompletableFuture<Comparison>> comparisons = new ArrayList<>();
       for (WriteLog.Probe probe : probes) {
         WriteLog.Lookup logged = writeLog.findChanges(probe, checkedVersion, published.version());
@@ -181,20 +193,15 @@ final class PublishedScreen {
           comparisons.add(
               CompletableFuture.completedFuture(new Comparison(probe, logged.changes())));
         } else {
-          if (snapshot == null || chain == null) {
-
-            snapshot = openSnapshot();
-            chain = readSummaries(snapshot, probes);
-          }
+          snapshot = snapshot == null ? openSnapshot() : snapshot;
           Optional<Table> table = probe.read().findTable(snapshot);
-          WriteSummaryReader.Chain knownChain = chain;
           comparisons.add(
               scheduler.startTask(
                   () ->
                       new Comparison(
                           probe,
                           table
-                              .flatMap(found -> loadChanges(probe, found, logged, knownChain))
+                              .flatMap(found -> tryLoadChanges(probe, found, logged))
                               .orElse(null))));
         }
       }
@@ -209,40 +216,43 @@ final class PublishedScreen {
       return results;
     }
 
-    /** Reads no more summaries than the changes that they would save. */
-    private WriteSummaryReader.Chain readSummaries(Snapshot snapshot, List<WriteLog.Probe> probes) {
-      long changeCount =
-          probes.stream()
-              .flatMap(probe -> probe.read().findTable(snapshot).stream())
-              .mapToLong(table -> ChangeLoader.estimateChangeCount(table, checkedVersion))
-              .sum();
-      return summaries.readChain(
-          published, checkedVersion, changeCount, deadline, fence::checkActive);
-    }
-
     /**
-     * Prepends the changes before the start of the log that {@code chain} does not rule out, or
-     * returns empty if that is too costly.
+     * Prepends the changes before the start of the log that the index does not rule out, or returns
+     * empty if that is too costly. If metadata cannot rule out the last of them, it returns no
+     * earlier one, because the read is then undecided or in conflict whatever they are.
      */
     private Optional<List<RecordedChange>> loadChanges(
-        WriteLog.Probe probe, Table table, WriteLog.Lookup logged, WriteSummaryReader.Chain chain) {
-      long endVersion =
-          chain.findLastCandidateVersion(
-              WriteSummary.Query.create(changeSet, probe, table),
-              Math.min(logged.startVersion(), table.getContentVersion()));
-      if (endVersion - checkedVersion > MAX_LOADED_VERSION_COUNT) {
-        return Optional.empty();
+        WriteLog.Probe probe, Table table, WriteLog.Lookup logged) {
+      ConflictIndex.View view =
+          loader.index().openView(published, checkedVersion, fence::checkActive);
+      view.prefetchBlocks(probe.digest());
+      long lastVersion =
+          Math.min(view.findLastCandidate(probe.digest()), table.getContentVersion());
+      if (lastVersion <= checkedVersion) {
+        return Optional.of(List.of());
       }
+      List<RecordedChange> last =
+          loader
+              .history()
+              .readChanges(published, table, lastVersion - 1, lastVersion, fence::checkActive)
+              .orElseThrow();
+      if (probe.estimateCost(last) <= MAX_UNQUEUED_COST
+          && !probe.findConflictCandidates(last).isEmpty()) {
+        return Optional.of(last);
+      }
+      var search =
+          new CandidateLoader.Search(
+              published, table, probe.digest(), checkedVersion, logged.startVersion());
+      // A load is shared between attempts, so only the end of the term cancels it.
+      return loader
+          .loadCandidates(search, MAX_LOADED_CHANGE_COUNT, deadline, fence::checkActive)
+          .map(older -> Stream.concat(older.stream(), logged.changes().stream()).toList());
+    }
+
+    private Optional<List<RecordedChange>> tryLoadChanges(
+        WriteLog.Probe probe, Table table, WriteLog.Lookup logged) {
       try {
-        // A load is shared between attempts, so only the end of the term cancels it.
-        return history
-            .listChanges(published, table, checkedVersion, endVersion, deadline, fence::checkActive)
-            .map(
-                older ->
-                    Stream.concat(
-                            older.stream().filter(probe::sharesSignature),
-                            logged.changes().stream())
-                        .toList());
+        return loadChanges(probe, table, logged);
       } catch (LockstepException e) {
         if (e.getCode() != ErrorCode.OVERLOADED) {
           throw e;

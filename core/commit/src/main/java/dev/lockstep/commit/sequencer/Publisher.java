@@ -263,6 +263,7 @@ final class Publisher {
   private void cacheNodes(SealedPack pack) {
     context.nodeCache().add(pack.getNodes());
     context.nodeCache().releaseUnpublished(pack.getPackId());
+    context.candidateLoader().index().refreshCache(pack.getPointer());
   }
 
   private synchronized void releasePipeline() {

@@ -2,7 +2,7 @@ package dev.lockstep.commit.sequencer;
 
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.outcome.OutcomePolicy;
-import dev.lockstep.commit.request.ChangeHistory;
+import dev.lockstep.commit.request.CandidateLoader;
 import dev.lockstep.commit.runtime.ClusterClock;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.witness.WitnessQuorum;
@@ -15,7 +15,7 @@ public record SequencerContext(
     WitnessQuorum witnesses,
     ObjectStore store,
     NodeCache nodeCache,
-    ChangeHistory changeHistory,
+    CandidateLoader candidateLoader,
     Scheduler scheduler,
     ClusterClock clusterClock,
     DowntimeEstimator downtimeEstimator,
@@ -27,7 +27,7 @@ public record SequencerContext(
         witnesses,
         newStore,
         nodeCache,
-        changeHistory,
+        candidateLoader,
         scheduler,
         clusterClock,
         downtimeEstimator,

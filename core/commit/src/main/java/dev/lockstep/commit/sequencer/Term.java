@@ -1,5 +1,7 @@
 package dev.lockstep.commit.sequencer;
 
+import dev.lockstep.catalog.Catalog;
+import dev.lockstep.commit.conflict.IndexWriter;
 import dev.lockstep.commit.outcome.FilterCache;
 import dev.lockstep.commit.outcome.OutcomeIndex;
 import dev.lockstep.commit.proto.CommitProtos.AttemptReference;
@@ -8,6 +10,7 @@ import dev.lockstep.commit.proto.CommitProtos.SequencerRequest;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.proto.CommitProtos.SubmitRequest;
 import dev.lockstep.commit.request.Responses;
+import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.Signal;
 import dev.lockstep.commit.warehouse.LaterPacks;
@@ -24,12 +27,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The sequencer during one epoch. It loads its state after the epoch has fenced all predecessors,
  * and is the only writer of the root pointer and the intents until it ends. Thread-safe.
  */
 final class Term {
+  private static final Logger LOG = LoggerFactory.getLogger(Term.class);
+  private static final Duration RETENTION_POLL_INTERVAL = Duration.ofSeconds(1);
+
   private final TermFence fence;
   private final IntentTable intents;
   private final OutcomeIndex outcomes;
@@ -99,9 +107,9 @@ final class Term {
 
     Reservations reservations = new Reservations(scheduler);
     WriteLog writeLog =
-        new WriteLog(adoption.root().version(), MemoryBudget.SEQUENCER_CACHE_BYTES, scheduler);
-    WriteSummaryWriter summaryWriter =
-        new WriteSummaryWriter(store.callWithRetries(() -> Head.read(nodeCache, adoption.root())));
+        new WriteLog(adoption.root().version(), MemoryBudget.WRITE_LOG_BYTES, scheduler);
+    IndexWriter indexWriter =
+        store.callWithRetries(() -> openIndexWriter(context, fence, adoption.root()));
     Publisher publisher = new Publisher(context, fence, root, adoption.root(), intents, outcomes);
     BatchBuilder builder =
         new BatchBuilder(
@@ -110,7 +118,7 @@ final class Term {
             adoption.outcomeWriter(),
             reservations,
             writeLog,
-            summaryWriter,
+            indexWriter,
             publisher);
     fence.startDedicatedTask("publication", publisher::runPublications);
     // From here on, the object store alone shows that the packs that were not adopted are void.
@@ -132,8 +140,7 @@ final class Term {
     SerialSection serial =
         new SerialSection(fence, builder, publisher, reservations, admission, scheduler);
     CommitHandler commitHandler =
-        new CommitHandler(
-            context, fence, intents, serial, publisher, reservations, writeLog, summaryWriter);
+        new CommitHandler(context, fence, intents, serial, publisher, reservations, writeLog);
     Term term =
         new Term(fence, intents, outcomes, serial, commitHandler, publisher, admission, scheduler);
     IntentRecovery recovery =
@@ -148,6 +155,28 @@ final class Term {
 
   List<OpenIntent> listIntents() {
     return intents.listAll();
+  }
+
+  private static IndexWriter openIndexWriter(
+      SequencerContext context, TermFence fence, RootPointer root) {
+    IndexWriter writer =
+        context.candidateLoader().index().openWriter(Head.read(context.nodeCache(), root));
+    fence.startTask(
+        "following the retention period",
+        () -> followRetentionPeriod(context.catalog(), fence, writer));
+    return writer;
+  }
+
+  /** Blocks until the term ends. */
+  private static void followRetentionPeriod(
+      Catalog catalog, TermFence fence, IndexWriter indexWriter) {
+    do {
+      try {
+        indexWriter.setRetentionPolicy(Retention.readPolicyStale(catalog));
+      } catch (LockstepException e) {
+        LOG.debug("cannot read the retention period", e);
+      }
+    } while (!fence.waitForEnd(RETENTION_POLL_INTERVAL));
   }
 
   boolean hasEnded() {

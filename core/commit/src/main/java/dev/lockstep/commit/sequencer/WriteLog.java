@@ -1,13 +1,16 @@
 package dev.lockstep.commit.sequencer;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.lockstep.commit.conflict.IndexWriter;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ConflictScreen;
+import dev.lockstep.format.change.ReadDigest;
 import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.change.TableRead;
-import dev.lockstep.format.change.ValueSignature;
+import dev.lockstep.format.change.WriteDigest;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Snapshot;
@@ -24,9 +27,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All recent row writes of one term by table, unpublished ones included. With W writers of a table,
- * each commit is screened against W writes. Here most of them cost one comparison of signatures,
- * and none costs a manifest. See journal/sequencer-load.md.
+ * The row writes of the last seconds by table, unpublished ones included. The serial section checks
+ * them, and they spare the screen of a recent base the manifests. Most cost a check one test of a
+ * digest. See journal/sequencer-load.md.
  *
  * <p>Only the serial section adds commits. Lookups are thread-safe.
  */
@@ -40,7 +43,7 @@ final class WriteLog {
       TableRead read,
       List<Change.WriteRows> writes,
       List<Integer> primaryKey,
-      @Nullable ValueSignature signature,
+      ReadDigest digest,
       long costPerTerm) {
     private static final int COST_PER_FILE = 8;
     private static final int KEY_HASHES_PER_COST_UNIT = 4;
@@ -55,13 +58,13 @@ final class WriteLog {
           read.readsWrittenKeys() ? writes : List.<Change.WriteRows>of()) {
         KeyHashes hashes = write.keyHashes();
         cost += (long) COST_PER_FILE * write.contents().size();
-        cost += hashes == null ? 0 : hashes.stream().count() / KEY_HASHES_PER_COST_UNIT;
+        cost += hashes == null ? 0 : hashes.countHashes() / KEY_HASHES_PER_COST_UNIT;
       }
       return new Probe(
           read,
           writes,
           table.getSchema().primaryKey(),
-          ValueSignature.findForReads(changeSet, table).orElse(null),
+          ReadDigest.create(read, writes, table.getSchema().primaryKey()),
           cost);
     }
 
@@ -73,11 +76,6 @@ final class WriteLog {
               read ->
                   read.findTable(snapshot).stream().map(table -> create(changeSet, read, table)))
           .toList();
-    }
-
-    /** Returns false only if {@code change} cannot conflict. */
-    boolean sharesSignature(RecordedChange change) {
-      return signature == null || change.getSignature(signature.columnId()).intersects(signature);
     }
 
     /** Bounds the work of {@link #findConflictCandidates}, in comparisons of two filter terms. */
@@ -106,18 +104,22 @@ final class WriteLog {
    */
   record Lookup(long startVersion, List<RecordedChange> changes) {}
 
-  private static final Duration MAX_AGE = Duration.ofMinutes(5);
+  private static final Duration MAX_AGE = Duration.ofSeconds(30);
 
   /** One table's part of a commit. Its request creates it, and {@link #addCommit} links it. */
   static final class Write {
     private final long tableId;
+    private final WriteDigest digest;
+    private final ByteString encodedDigest;
     private RecordedChange change;
     private long version;
     private long addedAtNanos;
     private volatile @Nullable Write older;
     private @Nullable Write newer;
 
-    private Write(Change.WriteRows rows) {
+    Write(Change.WriteRows rows, WriteDigest digest) {
+      this.digest = digest;
+      this.encodedDigest = digest.toBytes();
       this.tableId = rows.target().tableId();
       // Conflict checks use only the content of an entry.
       this.change =
@@ -127,6 +129,11 @@ final class WriteLog {
                   false,
                   Lists.transform(rows.contents(), content -> new FileEntry(0, 0, 0, 0, content)),
                   rows.keyHashes()));
+    }
+
+    /** Call it after {@link #addCommit}. */
+    void addToIndex(IndexWriter index) {
+      index.addWrite(tableId, version, encodedDigest);
     }
   }
 
@@ -143,23 +150,6 @@ final class WriteLog {
     this.startVersion = startVersion;
     this.clock = clock;
     this.maxHeapBytes = maxHeapBytes;
-  }
-
-  /** Computes signatures for the columns of {@code probes}, which other writers likely share. */
-  static List<Write> createWrites(ChangeSet changeSet, @Nullable List<Probe> probes) {
-    List<Write> writes = new ArrayList<>();
-    for (Change change : changeSet.changes()) {
-      if (change instanceof Change.WriteRows rows) {
-        Write write = new Write(rows);
-        for (Probe probe : probes == null ? List.<Probe>of() : probes) {
-          if (probe.signature != null && probe.read.target().tableId() == rows.target().tableId()) {
-            var _ = write.change.getSignature(probe.signature.columnId());
-          }
-        }
-        writes.add(write);
-      }
-    }
-    return writes;
   }
 
   void addCommit(long version, List<Write> commitWrites) {
@@ -187,13 +177,13 @@ final class WriteLog {
     }
   }
 
-  /** Finds the writes in (version, maxVersion] that share the signature of probe, oldest first. */
+  /** Finds the writes in (version, maxVersion] that may conflict with probe, oldest first. */
   Lookup findChanges(Probe probe, long version, long maxVersion) {
     List<RecordedChange> changes = new ArrayList<>();
     for (Write write = newestByTableId.get(probe.read.target().tableId());
         write != null && write.version > version;
         write = write.older) {
-      if (write.version <= maxVersion && probe.sharesSignature(write.change)) {
+      if (write.version <= maxVersion && write.digest.findCandidateAge(probe.digest).isPresent()) {
         changes.add(write.change);
       }
     }

@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.commit.testing.TestCommits;
 import dev.lockstep.format.change.Change;
-import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ReadDigest;
 import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.change.TableRead;
+import dev.lockstep.format.change.WriteDigest;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
@@ -19,13 +20,11 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class WriteLogTest {
+  private static final TableRead READ =
+      new TableRead(TestCommits.getTarget(0), List.of(RowPredicate.ALL_ROWS), false);
   private static final WriteLog.Probe PROBE =
       new WriteLog.Probe(
-          new TableRead(TestCommits.getTarget(0), List.of(RowPredicate.ALL_ROWS), false),
-          List.of(),
-          List.of(),
-          null,
-          1);
+          READ, List.of(), List.of(), ReadDigest.create(READ, List.of(), List.of()), 1);
 
   private long nanos;
   private final WriteLog log = new WriteLog(10, 10_000_000, () -> nanos);
@@ -47,10 +46,10 @@ class WriteLogTest {
   @Test
   void keepsWritesThatNoProbeNeedsUntilMaxAgeAndSaysSo() {
     addWrite(11, 0);
-    nanos += Duration.ofMinutes(4).toNanos();
+    nanos += Duration.ofSeconds(24).toNanos();
     addWrite(12, 0);
     assertThat(log.findChanges(PROBE, 10, 12).changes()).hasSize(2);
-    nanos += Duration.ofMinutes(2).toNanos();
+    nanos += Duration.ofSeconds(12).toNanos();
     addWrite(13, 0);
 
     WriteLog.Lookup lookup = log.findChanges(PROBE, 10, 13);
@@ -72,7 +71,7 @@ class WriteLogTest {
             List.of(new EntryContent.PredicateDelete(new RowPredicate(ids, Map.of()))),
             null);
     for (int version = 11; version <= 20; version++) {
-      log.addCommit(version, WriteLog.createWrites(ChangeSet.of(delete), null));
+      log.addCommit(version, createWrites(delete));
     }
 
     assertThat(log.findChanges(PROBE, 10, 20).startVersion()).isEqualTo(18);
@@ -81,7 +80,15 @@ class WriteLogTest {
   private void addWrite(long version, int tableIndex) {
     log.addCommit(
         version,
-        WriteLog.createWrites(
-            TestCommits.appendFiles(tableIndex).apply(new DataPack("data/0.pack")), null));
+        createWrites(
+            TestCommits.appendFiles(tableIndex)
+                .apply(new DataPack("data/0.pack"))
+                .changes()
+                .getFirst()));
+  }
+
+  private static List<WriteLog.Write> createWrites(Change change) {
+    Change.WriteRows rows = (Change.WriteRows) change;
+    return List.of(new WriteLog.Write(rows, WriteDigest.create(rows, List.of(1), 16)));
   }
 }

@@ -6,7 +6,6 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.TableChange;
-import org.jspecify.annotations.Nullable;
 
 /** A change that is kept in memory for the conflict checks of many commits. Thread-safe. */
 public final class RecordedChange {
@@ -16,9 +15,6 @@ public final class RecordedChange {
   private final TableChange change;
   private final long termCount;
   private final long heapBytes;
-
-  /** For the column of the last lookup. */
-  private volatile @Nullable ValueSignature signature;
 
   private RecordedChange(TableChange change, long termCount, long heapBytes) {
     this.change = change;
@@ -31,7 +27,7 @@ public final class RecordedChange {
     long termCount = 0;
     long heapBytes =
         HEAP_BYTES_PER_ENTRY * Math.max(1L, change.entries().size())
-            + (hashes == null ? 0 : Integer.BYTES * hashes.stream().count());
+            + (hashes == null ? 0 : (long) Integer.BYTES * hashes.countHashes());
     for (FileEntry entry : change.entries()) {
       if (entry.content() instanceof EntryContent.PredicateDelete(RowPredicate predicate)) {
         termCount += predicate.filter().countTerms();
@@ -48,13 +44,10 @@ public final class RecordedChange {
   }
 
   public RecordedChange withVersion(long version) {
-    RecordedChange copy =
-        new RecordedChange(
-            new TableChange(version, change.schemaChanged(), change.entries(), change.keyHashes()),
-            termCount,
-            heapBytes);
-    copy.signature = signature;
-    return copy;
+    return new RecordedChange(
+        new TableChange(version, change.schemaChanged(), change.entries(), change.keyHashes()),
+        termCount,
+        heapBytes);
   }
 
   public TableChange getChange() {
@@ -72,14 +65,5 @@ public final class RecordedChange {
 
   public long getHeapBytes() {
     return heapBytes;
-  }
-
-  public ValueSignature getSignature(int columnId) {
-    ValueSignature known = signature;
-    if (known == null || known.columnId() != columnId) {
-      known = ValueSignature.computeForChange(change, columnId);
-      signature = known;
-    }
-    return known;
   }
 }

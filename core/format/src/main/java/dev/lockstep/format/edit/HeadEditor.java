@@ -61,7 +61,7 @@ public final class HeadEditor {
   private final List<ChangeSet> changeSets = new ArrayList<>();
   private final List<EmbeddedFile> files = new ArrayList<>();
   private BatchState state;
-  private @Nullable NodeRef writeSummary;
+  private @Nullable NodeRef conflictIndex;
   private OptionalLong publishedVersion = OptionalLong.empty();
 
   private HeadEditor(
@@ -288,9 +288,9 @@ public final class HeadEditor {
     state = state.withOutcomes(outcomes);
   }
 
-  /** {@code summary} must end at {@link #getVersion}, so a later pack does not inherit it. */
-  public void setWriteSummary(NodeRef summary) {
-    writeSummary = summary;
+  /** {@code root} must cover {@link #getVersion}, so a later pack does not inherit it. */
+  public void setConflictIndex(NodeRef root) {
+    conflictIndex = root;
   }
 
   /** Records in the pack that a catalog restore must not discard {@code version}. */
@@ -319,7 +319,7 @@ public final class HeadEditor {
             ledger.writeTree(writer),
             state.droppedTables(),
             state.outcomes(),
-            writeSummary);
+            conflictIndex);
     if (basePointer != null) {
       writer.supersede(basePointer.head());
     }

@@ -3,6 +3,7 @@ package dev.lockstep.format.filter;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
@@ -135,16 +136,23 @@ public final class Bounds {
     return columnIds;
   }
 
-  /** Returns the bounds of one column. It retains no decoded form, which would be promoted. */
-  public Bounds selectColumn(int selectedId) {
+  /** Keeps only {@code columnIds}. It retains no decoded form, which would be promoted. */
+  public Bounds selectColumns(List<Integer> columnIds) {
+    Map<Integer, ColumnBounds> decoded = columns;
     Map<Integer, ColumnBounds> selected = new HashMap<>();
-    forEachColumn(
-        (columnId, bounds) -> {
-          if (columnId == selectedId) {
-            selected.put(columnId, bounds);
-          }
-        });
+    for (int columnId : columnIds) {
+      ColumnBounds bounds =
+          decoded == null ? decodeColumn(requireNonNull(encoded), columnId) : decoded.get(columnId);
+      if (bounds != null) {
+        selected.put(columnId, bounds);
+      }
+    }
     return new Bounds(selected);
+  }
+
+  /** Returns these bounds without their lists of values. */
+  public Bounds toRanges() {
+    return new Bounds(Maps.transformValues(columns(), bounds -> bounds.union(bounds)));
   }
 
   /** Returns bounds that cover the rows of both. */

@@ -64,6 +64,15 @@ public final class KeyHashes {
     return Arrays.stream(sortedHashes);
   }
 
+  public int countHashes() {
+    return sortedHashes.length;
+  }
+
+  /** Returns the hash at {@code index}, in ascending order. */
+  public int getHash(int index) {
+    return sortedHashes[index];
+  }
+
   public boolean contains(int hash) {
     return Arrays.binarySearch(sortedHashes, hash) >= 0;
   }

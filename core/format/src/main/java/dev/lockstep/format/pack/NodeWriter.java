@@ -6,4 +6,11 @@ public interface NodeWriter extends NodeReader {
 
   /** Notes that later versions no longer use {@code ref}, so that caches evict it first. */
   void supersede(NodeRef ref);
+
+  /** Writes a node that later packs reference only weakly, so that caches evict it first. */
+  default <T> NodeRef writeUnreferenced(NodeCodec<T> codec, T value) {
+    NodeRef ref = write(codec, value);
+    supersede(ref);
+    return ref;
+  }
 }

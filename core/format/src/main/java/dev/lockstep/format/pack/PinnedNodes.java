@@ -6,7 +6,16 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Nodes that stay readable for one operation, whatever the cache evicts meanwhile. Thread-safe. */
 public final class PinnedNodes {
-  private final Map<NodeRef, Node> nodes = new ConcurrentHashMap<>();
+  private final Map<NodeRef, Node> nodes;
+
+  public PinnedNodes() {
+    this(new ConcurrentHashMap<>());
+  }
+
+  /** Pins into {@code nodes}, which must be thread-safe. */
+  public PinnedNodes(Map<NodeRef, Node> nodes) {
+    this.nodes = nodes;
+  }
 
   /** Returns a reader of the pinned nodes, which reads all others from {@code source}. */
   public NodeReader createReader(NodeReader source) {

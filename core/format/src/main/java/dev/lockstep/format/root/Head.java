@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param droppedTables tables whose files have yet to be released in the ledger
  * @param outcomes the idempotency outcomes, whose layout the commit protocol defines
- * @param writeSummary the commit protocol's summary of the latest writes, always in the head's pack
+ * @param conflictIndex the root of the commit protocol's index of writes, always in the head's pack
  */
 public record Head(
     long version,
@@ -20,7 +20,7 @@ public record Head(
     NodeRef ledger,
     @Nullable NodeRef droppedTables,
     @Nullable NodeRef outcomes,
-    @Nullable NodeRef writeSummary) {
+    @Nullable NodeRef conflictIndex) {
   public static final NodeCodec<Head> CODEC = new HeadCodec();
 
   public static Head read(NodeReader reader, RootPointer pointer) {

@@ -25,7 +25,7 @@ final class HeadCodec implements NodeCodec<Head> {
     refs.put(ChildKind.LEDGER, head.ledger());
     refs.put(ChildKind.DROPPED_TABLES, head.droppedTables());
     refs.put(ChildKind.OUTCOMES, head.outcomes());
-    refs.put(ChildKind.WRITE_SUMMARY, head.writeSummary());
+    refs.put(ChildKind.CONFLICT_INDEX, head.conflictIndex());
     var proto =
         RootProtos.Head.newBuilder()
             .setVersion(head.version())
@@ -60,7 +60,7 @@ final class HeadCodec implements NodeCodec<Head> {
         getRequiredChild(refs, ChildKind.LEDGER),
         refs.get(ChildKind.DROPPED_TABLES),
         refs.get(ChildKind.OUTCOMES),
-        refs.get(ChildKind.WRITE_SUMMARY));
+        refs.get(ChildKind.CONFLICT_INDEX));
   }
 
   /** Format versions 1 and 2 have flags instead, and any further child is the write summary. */

@@ -82,11 +82,6 @@ public final class Checkpointer {
     packsBefore = Math.max(packsBefore, old.getSequence() + 1);
     checkpointsBefore = Math.max(checkpointsBefore, old.getSequence() + 1);
     RootPointer pointer = commitCheckpoint();
-    // Each pack up to this commit has repeated the hashes of the last writes. After a later change
-    // of data, the next erasure retires them.
-    if (!erasure.hasDataCommit(old.version(), pointer.version(), pointer)) {
-      packsBefore = pointer.getSequence() + 1;
-    }
     erasure.recordStart(old.version());
     return pointer;
   }

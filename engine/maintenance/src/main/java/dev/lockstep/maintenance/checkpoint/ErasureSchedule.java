@@ -69,7 +69,7 @@ final class ErasureSchedule {
   /**
    * Tests the versions after {@code startVersion}. One that has expired counts as such a commit.
    */
-  boolean hasDataCommit(long startVersion, long endVersion, RootPointer latest) {
+  private boolean hasDataCommit(long startVersion, long endVersion, RootPointer latest) {
     VersionIndex index = new VersionIndex(context.nodes(), Head.read(context.nodes(), latest));
     return !LongStream.rangeClosed(startVersion + 1, endVersion)
         .allMatch(

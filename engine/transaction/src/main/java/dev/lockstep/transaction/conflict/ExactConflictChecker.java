@@ -12,6 +12,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ConflictScreen;
+import dev.lockstep.format.change.ReadDigest;
 import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Snapshot;
@@ -86,7 +87,7 @@ public final class ExactConflictChecker implements ConflictChecker {
                   snapshot
                       .findTable(read.target().name())
                       .filter(table -> table.getId() == read.target().tableId())
-                      .map(table -> listChanges(table, validatedVersion))
+                      .map(table -> listCandidates(changeSet, read, table, validatedVersion))
                       .orElse(List.of()));
       for (int index = 0; index < reads.size(); index++) {
         Optional<String> conflict =
@@ -161,14 +162,18 @@ public final class ExactConflictChecker implements ConflictChecker {
     }
   }
 
-  private List<TableChange> listChanges(Table table, long version) {
+  private List<TableChange> listCandidates(
+      ChangeSet changeSet, TableRead read, Table table, long version) {
+    ReadDigest digest =
+        ReadDigest.create(
+            read, changeSet.listWrites(table.getId()), table.getSchema().primaryKey());
     return resolver
-        .listChanges(table, version, HISTORY_TIMEOUT)
+        .listCandidates(table, digest, version, HISTORY_TIMEOUT)
         .orElseThrow(
             () ->
                 new LockstepException(
                     ErrorCode.VERSION_EXPIRED,
-                    "table %s has had more than %d commits since version %d; read it again"
+                    "table %s has had more than %d possibly conflicting commits since version %d; read it again"
                         .formatted(table.getName(), ChangeHistory.MAX_CHANGE_COUNT, version)));
   }
 }

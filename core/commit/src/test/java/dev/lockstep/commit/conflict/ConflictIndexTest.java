@@ -1,4 +1,4 @@
-package dev.lockstep.commit.sequencer;
+package dev.lockstep.commit.conflict;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,10 +40,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits whose base precedes the term of a sequencer with an empty cache. */
-class WriteSummaryTest {
+class ConflictIndexTest {
   private static final int TABLE_COUNT = 4;
   private static final TableSchema SCHEMA =
       TableSchema.create(
@@ -112,17 +111,11 @@ class WriteSummaryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/old-base-without-summary.md",
-      withExceptions = AssertionError.class)
   void screensOldBaseOfOpaqueWritesWithFarFewerRequestsThanChanges() {
     screensOldBaseWithFarFewerRequestsThanChanges(WriteKind.OPAQUE_UPSERT);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/old-base-with-conflict-loads-history.md",
-      withExceptions = AssertionError.class)
   void refusesOldBaseWithFarFewerRequestsThanChanges() {
     for (int key = 0; key < 1200; key++) {
       submitWrite(0, WriteKind.UPSERT_WITH_KEY_HASH, key, latestVersion);
@@ -133,8 +126,7 @@ class WriteSummaryTest {
 
     submitWrite(0, WriteKind.UPSERT_WITH_KEY_HASH, 1199, /* baseVersion= */ 1);
 
-    // The one summary that has the key covers at most 256 of the 1,200 changes.
-    assertThat(cluster.getStore().getRequestCount(RequestType.GET)).isLessThan(600);
+    assertThat(cluster.getStore().getRequestCount(RequestType.GET)).isLessThan(60);
   }
 
   /** Each of the first tables has writes that one kind of hash describes, and the last has all. */

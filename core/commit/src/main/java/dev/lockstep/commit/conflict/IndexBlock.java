@@ -1,0 +1,64 @@
+package dev.lockstep.commit.conflict;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.lockstep.commit.proto.CommitProtos.IndexBlockRecord;
+import dev.lockstep.format.Messages;
+import dev.lockstep.format.pack.NodeCodec;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Entries, sorted by table id and version. They stay encoded, so a cached block is a few arrays.
+ */
+record IndexBlock(IndexBlockRecord proto) {
+  static final NodeCodec<IndexBlock> CODEC =
+      NodeCodec.ofLeaf(
+          block -> block.proto.toByteString(),
+          bytes -> new IndexBlock(Messages.parseWithoutCopying(IndexBlockRecord.parser(), bytes)));
+
+  static IndexBlock of(List<IndexEntry> sortedEntries) {
+    IndexBlockRecord.Builder proto = IndexBlockRecord.newBuilder();
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    for (IndexEntry entry : sortedEntries) {
+      content.writeBytes(entry.toProto().toByteArray());
+      proto.addTableIds(entry.tableId()).addEndOffsets(content.size());
+    }
+    return new IndexBlock(
+        proto.setEntries(UnsafeByteOperations.unsafeWrap(content.toByteArray())).build());
+  }
+
+  long getFirstTableId() {
+    return proto.getTableIds(0);
+  }
+
+  Stream<IndexEntry> streamEntries() {
+    return IntStream.range(0, proto.getTableIdsCount()).mapToObj(this::getEntry);
+  }
+
+  /** Returns the entries of {@code tableId}, oldest first. */
+  List<IndexEntry> listEntries(long tableId) {
+    int index = Collections.binarySearch(proto.getTableIdsList(), tableId);
+    if (index < 0) {
+      return List.of();
+    }
+    while (index > 0 && proto.getTableIds(index - 1) == tableId) {
+      index--;
+    }
+    List<IndexEntry> entries = new ArrayList<>();
+    for (; index < proto.getTableIdsCount() && proto.getTableIds(index) == tableId; index++) {
+      entries.add(getEntry(index));
+    }
+    return entries;
+  }
+
+  private IndexEntry getEntry(int index) {
+    int startOffset = index == 0 ? 0 : proto.getEndOffsets(index - 1);
+    return IndexEntry.fromBytes(
+        proto.getTableIds(index),
+        proto.getEntries().substring(startOffset, proto.getEndOffsets(index)));
+  }
+}

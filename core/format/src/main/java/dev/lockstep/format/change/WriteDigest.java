@@ -1,0 +1,109 @@
+package dev.lockstep.format.change;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.lockstep.format.Messages;
+import dev.lockstep.format.filter.Bounds;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.KeyHashes;
+import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.proto.ChangeProtos;
+import dev.lockstep.format.table.EntryContent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+
+/**
+ * What one or more writes to a table added or deleted: hashes of their primary keys, hashes of
+ * their values in one column, and the ranges of a few columns. It can only rule conflicts out.
+ * Immutable.
+ */
+public final class WriteDigest {
+  private final HashAges keys;
+  private final int columnId;
+  private final HashAges values;
+
+  /** Encoded, because the hashes decide most checks. */
+  private final List<ByteString> ranges;
+
+  private WriteDigest(HashAges keys, int columnId, HashAges values, List<ByteString> ranges) {
+    this.keys = keys;
+    this.columnId = columnId;
+    this.values = values;
+    this.ranges = ranges;
+  }
+
+  /**
+   * Describes one write.
+   *
+   * @param columnIds the columns with ranges; the values of the first are hashed too
+   * @param maxHashCount a larger set of keys or values is omitted
+   */
+  public static WriteDigest create(
+      Change.WriteRows write, List<Integer> columnIds, int maxHashCount) {
+    int columnId = columnIds.getFirst();
+    List<Filter> rows = new ArrayList<>();
+    List<Bounds> bounds = new ArrayList<>();
+    boolean hasOnlyFiles = true;
+    for (EntryContent content : write.contents()) {
+      bounds.add(content.getBounds().selectColumns(columnIds));
+      if (content instanceof EntryContent.PredicateDelete(RowPredicate predicate)) {
+        hasOnlyFiles = false;
+        rows.add(predicate.filter());
+      } else {
+        rows.add(bounds.getLast().toFilter(List.of(columnId)));
+      }
+    }
+    return new WriteDigest(
+        HashAges.of(hasOnlyFiles ? write.keyHashes() : null, maxHashCount),
+        columnId,
+        HashAges.of(ValueHashes.findHashes(Filter.or(rows), columnId).orElse(null), maxHashCount),
+        bounds.isEmpty() ? List.of() : Bounds.unionAll(bounds).toRanges().toProto());
+  }
+
+  /** Unites {@code digests}, oldest first, whose last writes are {@code ages} versions old. */
+  public static WriteDigest mergeAll(List<WriteDigest> digests, int[] ages) {
+    int columnId = digests.getLast().columnId;
+    return new WriteDigest(
+        HashAges.mergeAll(Lists.transform(digests, digest -> digest.keys), ages),
+        columnId,
+        HashAges.mergeAll(
+            Lists.transform(
+                digests, digest -> digest.columnId == columnId ? digest.values : HashAges.UNKNOWN),
+            ages),
+        Bounds.unionAll(Lists.transform(digests, digest -> Bounds.fromProto(digest.ranges)))
+            .toProto());
+  }
+
+  /**
+   * Returns by how many versions the last write that may conflict with {@code read} precedes the
+   * last write of this digest, or empty if none can conflict.
+   */
+  public OptionalInt findCandidateAge(ReadDigest read) {
+    KeyHashes readKeys = read.getKeyHashes();
+    int age = readKeys == null ? 0 : keys.findLastAge(readKeys);
+    KeyHashes readValues = age == HashAges.NEVER ? null : read.getValueHashes(columnId);
+    if (readValues != null) {
+      age = Math.max(age, values.findLastAge(readValues));
+    }
+    return age != HashAges.NEVER && read.mayMatch(Bounds.fromProto(ranges))
+        ? OptionalInt.of(age)
+        : OptionalInt.empty();
+  }
+
+  public ByteString toBytes() {
+    var proto = ChangeProtos.WriteDigest.newBuilder().setColumnId(columnId).addAllBounds(ranges);
+    keys.toProto().ifPresent(proto::setKeys);
+    values.toProto().ifPresent(proto::setValues);
+    return proto.build().toByteString();
+  }
+
+  public static WriteDigest fromBytes(ByteString bytes) {
+    var proto = Messages.parseWithoutCopying(ChangeProtos.WriteDigest.parser(), bytes);
+    return new WriteDigest(
+        proto.hasKeys() ? HashAges.fromProto(proto.getKeys()) : HashAges.UNKNOWN,
+        proto.getColumnId(),
+        proto.hasValues() ? HashAges.fromProto(proto.getValues()) : HashAges.UNKNOWN,
+        proto.getBoundsList());
+  }
+}
