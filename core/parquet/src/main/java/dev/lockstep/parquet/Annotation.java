@@ -62,14 +62,15 @@ sealed interface Annotation {
   static @Nullable Annotation find(SchemaElement element) {
     Annotation annotation =
         element.isSetLogicalType()
-            ? fromLogicalType(element.getLogicalType())
+            ? fromLogicalType(element)
             : element.isSetConverted_type()
                 ? fromConvertedType(element)
                 : fromPhysicalType(element.getType());
     return annotation != null && isStoredAs(annotation, element) ? annotation : null;
   }
 
-  private static @Nullable Annotation fromLogicalType(LogicalType type) {
+  private static @Nullable Annotation fromLogicalType(SchemaElement element) {
+    LogicalType type = element.getLogicalType();
     return switch (type.getSetField()) {
       case STRING, ENUM -> Simple.STRING;
       case JSON -> Simple.JSON;
@@ -83,8 +84,10 @@ sealed interface Annotation {
               toChronoUnit(type.getTIMESTAMP().getUnit()), type.getTIMESTAMP().isIsAdjustedToUTC());
       case TIME -> new Time(toChronoUnit(type.getTIME().getUnit()));
       case FLOAT16 -> Simple.FLOAT16;
-      case BSON -> Simple.BINARY;
-      case null, default -> null;
+      case BSON, GEOMETRY, GEOGRAPHY -> Simple.BINARY;
+      // A type that is newer than this reader. Bytes stay bytes, but a number would lose its unit.
+      case null -> element.getType() == Type.BYTE_ARRAY ? Simple.BINARY : null;
+      default -> null;
     };
   }
 

@@ -16,7 +16,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
-import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Type;
@@ -65,7 +64,8 @@ public final class ColumnInspector {
   public Optional<ColumnBounds> inspectValues() {
     if (!fileColumn.canCastTo(column.type())
         || fileColumn.hasNanosecondUnit()
-        || fileColumn.getElement().getConverted_type() == ConvertedType.BSON) {
+        || fileColumn.isAnnotatedBinary()
+        || footer.omitsDictionaryHeaderSizes()) {
       return Optional.empty();
     }
     ColumnBounds total = null;
@@ -76,7 +76,9 @@ public final class ColumnInspector {
         return Optional.empty();
       }
       ColumnBounds actual = computeBounds(rowGroup);
-      if (!hasValidStatistics(rowGroup, actual) || mayBeRebased(actual)) {
+      if (!hasValidStatistics(rowGroup, actual)
+          || mayBeRebased(actual)
+          || mayHaveOverflowed(actual)) {
         return Optional.empty();
       }
       total = total == null ? actual : total.union(actual);
@@ -157,6 +159,12 @@ public final class ColumnInspector {
   /** Returns the heap that the decoding of this column needs. */
   public long measureHeapBytes() {
     return PageMemory.measureColumn(file, footer, fileColumn) + 2L * BUFFER_BYTES;
+  }
+
+  private boolean mayHaveOverflowed(ColumnBounds bounds) {
+    return fileColumn.getAnnotation() == Annotation.Simple.INT96
+        && !bounds.onlyNulls()
+        && bounds.max().compareTo(Value.ofLong(ParquetColumn.MAX_PLAIN_INT96_MICROS)) > 0;
   }
 
   private boolean mayBeRebased(ColumnBounds bounds) {

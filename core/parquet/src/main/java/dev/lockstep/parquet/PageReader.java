@@ -290,7 +290,7 @@ final class PageReader {
               new SnappyDecompressor().decompress(input, inputOffset, length, output, 0, size);
           case LZ4_RAW ->
               new Lz4Decompressor().decompress(input, inputOffset, length, output, 0, size);
-          case LZ4 -> decompressHadoopLz4(ByteBuffer.wrap(input, inputOffset, length), output);
+          case LZ4 -> DeprecatedLz4.decompressPage(input, inputOffset, length, output);
           case GZIP ->
               readAndClose(
                   new GZIPInputStream(new ByteArrayInputStream(input, inputOffset, length)),
@@ -314,28 +314,5 @@ final class PageReader {
       checkState(input.read() < 0, "a page has more than %s bytes", size);
       return size;
     }
-  }
-
-  /**
-   * Each frame is its decompressed size, then LZ4 blocks that each follow their compressed size.
-   */
-  private static int decompressHadoopLz4(ByteBuffer input, byte[] output) {
-    int size = 0;
-    while (input.hasRemaining()) {
-      int frameEnd = size + input.getInt();
-      while (size < frameEnd) {
-        ByteBuffer block = PageBytes.readSlice(input, input.getInt());
-        size +=
-            new Lz4Decompressor()
-                .decompress(
-                    block.array(),
-                    block.arrayOffset(),
-                    block.remaining(),
-                    output,
-                    size,
-                    output.length - size);
-      }
-    }
-    return size;
   }
 }

@@ -22,6 +22,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.RowGroup;
@@ -32,6 +33,18 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("NullAway") // Thrift marks every getter nullable, even for a required field.
 public final class ParquetColumn {
   private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
+
+  /**
+   * Spark counts an INT96's microseconds from Julian day 0 in 64 bits, which overflow after this.
+   */
+  static final long MAX_PLAIN_INT96_MICROS =
+      Long.MAX_VALUE - TimeUnit.DAYS.toMicros(JULIAN_DAY_OF_EPOCH);
+
+  private static final Instant MIN_INSTANT = Instant.EPOCH.plus(Long.MIN_VALUE, ChronoUnit.MICROS);
+  private static final Instant MIN_OVERFLOWED_INT96 =
+      MIN_INSTANT.minus(Duration.ofDays(JULIAN_DAY_OF_EPOCH));
+  private static final Duration TIMESTAMP_RANGE =
+      Duration.between(MIN_INSTANT, Instant.EPOCH).multipliedBy(2);
 
   private final int index;
   private final SchemaElement element;
@@ -49,17 +62,25 @@ public final class ParquetColumn {
     Annotation found = Annotation.find(element);
     if (found == null) {
       throw new InvalidInputException(
-          "column '%s' has the unsupported Parquet type %s; convert it to text"
-              .formatted(
-                  element.getName(),
-                  element.isSetLogicalType()
-                      ? element.getLogicalType().getSetField()
-                      : element.getConverted_type()));
+          "column '%s' has the unsupported Parquet type %s; it is stored as %s; convert it to text"
+              .formatted(element.getName(), describeLogicalType(element), element.getType()));
     }
     this.index = index;
     this.element = element;
     this.annotation = found;
     this.legacyCalendar = LegacyCalendar.find(fileProperties, found);
+  }
+
+  private static String describeLogicalType(SchemaElement element) {
+    return element.isSetLogicalType()
+        ? Objects.toString(element.getLogicalType().getSetField(), "of a newer format version")
+        : element.getConverted_type().toString();
+  }
+
+  /** Returns whether other readers may interpret these bytes, such as BSON or a geometry. */
+  boolean isAnnotatedBinary() {
+    return annotation == Simple.BINARY
+        && (element.isSetLogicalType() || element.isSetConverted_type());
   }
 
   public String getName() {
@@ -187,13 +208,20 @@ public final class ParquetColumn {
         ByteBuffer bytes = ByteBuffer.wrap((byte[]) stored);
         yield new UUID(bytes.getLong(), bytes.getLong());
       }
-      case INT96 -> {
-        ByteBuffer bytes = ByteBuffer.wrap((byte[]) stored).order(ByteOrder.LITTLE_ENDIAN);
-        yield Instant.EPOCH
+      case INT96 -> decodeInt96((byte[]) stored);
+    };
+  }
+
+  private static Instant decodeInt96(byte[] stored) {
+    ByteBuffer bytes = ByteBuffer.wrap(stored).order(ByteOrder.LITTLE_ENDIAN);
+    Instant instant =
+        Instant.EPOCH
             .plusNanos(bytes.getLong())
             .plus(bytes.getInt() - JULIAN_DAY_OF_EPOCH, ChronoUnit.DAYS);
-      }
-    };
+    // Overflowed values precede every 64-bit timestamp, so they have no other meaning.
+    return instant.isBefore(MIN_INSTANT) && !instant.isBefore(MIN_OVERFLOWED_INT96)
+        ? instant.plus(TIMESTAMP_RANGE)
+        : instant;
   }
 
   private static Object decodeUnsigned(Object stored) {

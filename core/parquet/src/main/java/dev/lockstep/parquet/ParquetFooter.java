@@ -20,6 +20,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
@@ -31,6 +33,13 @@ import org.apache.parquet.format.SchemaElement;
 public final class ParquetFooter {
   private static final int MAX_FOOTER_BYTES = 64 << 20;
   private static final long HEAP_BYTES_PER_FOOTER_BYTE = 8;
+  private static final int MAX_DICTIONARY_HEADER_BYTES = 100;
+  private static final Pattern EARLY_PARQUET_MR =
+      Pattern.compile("parquet-mr( version 1\\.([01]\\.\\d+|2\\.[0-8])\\b.*)?");
+
+  /** Thrift reports an enum value that it does not know as an absent field. */
+  private static final Pattern UNKNOWN_ENUM_ERROR =
+      Pattern.compile("Required field '(encoding|codec)'");
 
   private final FileMetaData metadata;
   private final List<ParquetColumn> columns = new ArrayList<>();
@@ -57,6 +66,25 @@ public final class ParquetFooter {
       rowCount += rowGroup.getNum_rows();
     }
     checkFooter(rowCount == metadata.getNum_rows(), "its row counts disagree");
+    if (omitsDictionaryHeaderSizes()) {
+      getRowGroups().forEach(rowGroup -> extendChunks(rowGroup, bodyLength));
+    }
+  }
+
+  /** parquet-mr before 1.2.9 left the header of a dictionary page out of its chunk's size. */
+  boolean omitsDictionaryHeaderSizes() {
+    return EARLY_PARQUET_MR.matcher(Strings.nullToEmpty(metadata.getCreated_by())).matches();
+  }
+
+  /** Readers stop at the last value of a chunk, so a size that is too large is harmless. */
+  private static void extendChunks(RowGroup rowGroup, long bodyLength) {
+    for (ColumnChunk column : rowGroup.getColumns()) {
+      ColumnMetaData chunk = column.getMeta_data();
+      chunk.setTotal_compressed_size(
+          Math.min(
+              chunk.getTotal_compressed_size() + MAX_DICTIONARY_HEADER_BYTES,
+              bodyLength - getChunkOffset(chunk)));
+    }
   }
 
   private static void checkChunk(ColumnChunk chunk, RowGroup rowGroup, long bodyLength) {
@@ -131,6 +159,13 @@ public final class ParquetFooter {
     try {
       ThriftStructs.readStruct(tail, metadata);
     } catch (IOException e) {
+      Matcher unknownEnum = UNKNOWN_ENUM_ERROR.matcher(String.valueOf(e.getCause()));
+      if (unknownEnum.find()) {
+        throw new InvalidInputException(
+            "a column has an unknown Parquet %s; write the file with the default one"
+                .formatted(unknownEnum.group(1)),
+            e);
+      }
       throw new InvalidInputException("not a valid Parquet file: its footer is malformed", e);
     }
     return new ParquetFooter(metadata, bodyLength);
