@@ -12,13 +12,13 @@ An integer column of the type `arrow.opaque` was refused in Arrow and Parquet fi
 The name was taken to mean that the numbers are codes. It only records the type that a value had in its source database.
 
 ## Fix
-`ExtensionNumber.appliesTo` leaves such a number plain.
+The refusal is intended: the producer itself could not interpret the type, so its unit is unknown.
 
 ## Failed attempts
-None.
+1439f83f loaded such numbers as plain. PostgreSQL's `money` stores 12.34 as 1234, which became 1234.00.
 
 ## Cost
-None.
+The column must be cast to its storage type first.
 
 ## Tests
-The case `arrow.opaque` of `ArrowExtensionTest.loadsAnAnnotatedPlainNumber` failed without the fix.
+`ArrowExtensionTest.refusesAnOpaqueNumber`.

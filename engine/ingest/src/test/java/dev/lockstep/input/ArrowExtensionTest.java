@@ -63,6 +63,13 @@ class ArrowExtensionTest {
   }
 
   @Test
+  void refusesAnOpaqueNumber() {
+    assertThatThrownBy(
+            () -> TestInput.readRows(openStream(createField("id", "arrow.opaque")), SCHEMA))
+        .hasMessageContainingAll("arrow.opaque", "meaning would be lost");
+  }
+
+  @Test
   void refusesAPeriodByRow() {
     assertThatThrownBy(() -> TestInput.readRows(openStream(PERIOD_ID), SCHEMA))
         .isInstanceOf(InvalidInputException.class)
@@ -109,7 +116,7 @@ class ArrowExtensionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"google:sqlType:integer", "arrow.opaque", ""})
+  @ValueSource(strings = {"google:sqlType:integer", ""})
   void loadsAnAnnotatedPlainNumber(String extensionName, @TempDir Path directory) throws Exception {
     Field field = createField("id", extensionName);
     String recordedSchema =

@@ -10,10 +10,8 @@ public record ExtensionNumber(String extensionName, Number storedValue) {
   /** Returns whether the numbers of the type {@code extensionName} are such codes. */
   public static boolean appliesTo(String extensionName) {
     // BigQuery annotates plain numbers with their SQL type, such as google:sqlType:integer.
-    // arrow.opaque only names the type that a value had in its source database.
     return !(extensionName.isEmpty()
         || extensionName.equals("arrow.bool8")
-        || extensionName.equals("arrow.opaque")
         || extensionName.startsWith("google:sqlType:"));
   }
 
