@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
 import dev.lockstep.cli.option.TextFiles;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.transaction.sql.SqlStatements;
@@ -30,6 +31,8 @@ import picocli.CommandLine.Parameters;
       "Consecutive queries read one version. Consecutive writes form one atomic commit."
     })
 public final class SqlCommand extends ClientCommand {
+  private static final int MAX_QUOTED_LENGTH = 100;
+
   @Parameters(
       paramLabel = "SQL",
       description = "Statements, separated by semicolons. Default: standard input.")
@@ -111,6 +114,15 @@ public final class SqlCommand extends ClientCommand {
           .contains(kind)) {
         throw createUsageError(
             "Remove %s: consecutive writes already form one commit.".formatted(kind));
+      }
+      // The node explains a lone statement. Among others, it must fail before they commit.
+      if (kind == StatementKind.UNSUPPORTED && statements.size() > 1) {
+        String text = sql.substring(Lexer.tokenize(sql).getFirst().offset());
+        throw createUsageError(
+            "Syntax error or unsupported statement: %s"
+                .formatted(
+                    Ascii.truncate(
+                        text.lines().findFirst().orElseThrow(), MAX_QUOTED_LENGTH, "...")));
       }
       if (batches.isEmpty() || batches.getLast().isWrite() != kind.isWrite()) {
         batches.add(new Batch(kind.isWrite(), new ArrayList<>()));

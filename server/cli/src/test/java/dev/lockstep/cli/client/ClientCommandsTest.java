@@ -103,6 +103,17 @@ class ClientCommandsTest {
   }
 
   @Test
+  void namesStrayTextInAScriptAndCommitsNothing() {
+    String create = "CREATE TABLE fleet.stray (id BIGINT);";
+
+    for (String suffix : List.of("", "DROP TABLE fleet.stray")) {
+      assertThat(run("sql", create + "\n-- comment\nPage 2 of 3;" + suffix).errors())
+          .contains("Syntax error or unsupported statement: Page 2 of 3");
+    }
+    runSuccessfully("sql", create);
+  }
+
+  @Test
   void commitsFilesInTheOrderGivenAndOnlyOncePerKey() throws IOException {
     String[] command = {
       "commit",
