@@ -14,3 +14,35 @@ The CSV reader, the pandas conversion and the check of a transaction's rerun eac
 | **Skip a line only if the table cannot hold it** | Chosen: the schema decides, and the layout does not. |
 
 A line above the header is also refused if it has a column's name under any delimiter, because the lines below it are then the rows of another file. `Report,` above `name,city` is the one ordinary title that now needs an option: it has the bytes of a row.
+
+The 53 saved forms of `examples/fleet/events.csv` give the same results before and after: 32 load, and 21 are refused with their cause.
+
+## pandas object columns
+
+Listing pyarrow's coercions failed twice. The client now classifies each value first, so pyarrow never gets a mixture. Mixed numbers become one type only if that is exact. Mixed dates, zones and nanoseconds become ISO 8601 text, which the node converts singly under its usual rules. Other mixtures are refused.
+
+CPU milliseconds to encode one column of a million rows, in three alternating runs on a loaded machine:
+
+| Column | Before | After |
+|---|--:|--:|
+| dtype `str` or `int64` | 0 to 1 | 0 to 1 |
+| `str` objects | 40 to 101 | 50 to 58 |
+| `str` objects with `None` | 37 to 41 | 43 to 47 |
+| `int` objects | 39 to 42 | 99 to 103 |
+| `date` objects | 538 to 543 | 72 to 75 |
+| `datetime` objects | 609 to 633 | 257 to 261 |
+| `Decimal` objects | 1,001 to 1,037 | 855 to 895 |
+
+## Reruns of a transaction function
+
+The old check excused an omitted write after a read, an empty one after an emptied query, and any omission beside a new write. It ignored deletes and SQL. Consumed input can cause each of these, so now every omitted or emptied operation needs `allowEmptyWrites`.
+
+A partly consumed iterator gives other rows instead of none:
+
+| Option | Result |
+|---|---|
+| Refuse fewer rows | Misses `next(batches)`, whose batches have one size, and refuses a rollup after a concurrent delete. |
+| Refuse any other rows | Refuses every counter, which is what reruns are for. |
+| **Refuse other rows if no read precedes them** | Chosen: a concurrent commit cannot explain them. A function that reads the clock needs `allowChangedWrites`. |
+
+That comparison covers the runs of one call. A second call may bring corrected rows under the unused key, so it is exempt. [The remaining case](bugs/partly-consumed-iterator-after-read.md) is invisible to a client.

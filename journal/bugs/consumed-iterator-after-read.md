@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of the clients and file readers
-- Known issue: If a Java or Python transaction function reads from the cluster and also consumes an iterator that was opened outside it, a rerun after a conflict can commit without those rows; open the input inside the function.
 
 ## Symptom
 
@@ -12,11 +11,11 @@ A function ran a query, deleted all rows, and appended each batch of an iterator
 
 ## Cause
 
-The [check for consumed input](rewrapped-iterator-taken-for-empty.md) lets a run omit a write if it has read, and lets a write be empty if a query has become empty. Both manuals say to open the input in each run.
+The [check for consumed input](rewrapped-iterator-taken-for-empty.md) let a run omit a write if it had read, and let a write be empty if a query had become empty. Both manuals say to open the input in each run.
 
 ## Fix
 
-The client sees the same calls from a function that finds its work done, so no check can pass one and refuse the other. Refusing both would need `allowEmptyWrites` in every such function.
+The client sees the same calls from a function that finds its work done, so it [refuses both](../ambiguous-input.md). Deletes and SQL statements count as writes too.
 
 ## Failed attempts
 
@@ -24,8 +23,8 @@ None.
 
 ## Cost
 
-Not measured.
+A function that can find its work done must call `allowEmptyWrites` or `allow_empty_writes`.
 
 ## Tests
 
-`OneShotInputTest.neverOmitsWritesOfAConsumedIteratorAfterARead` is expected to fail.
+`OneShotInputTest.neverOmitsWritesOfAConsumedIteratorAfterARead`, `refusesRerunThatOmitsAStatement` and `test_refuses_rerun_that_omits_a_write`.

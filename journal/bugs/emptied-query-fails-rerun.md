@@ -15,16 +15,16 @@ The [check for consumed input](rewrapped-iterator-taken-for-empty.md) exempted o
 
 ## Fix
 
-A write may be empty if a query before it had rows in the earlier run and has none now. Queries are matched by their ordinal; `queryArrow` is not counted. A function that filters its rows away in its own code still needs `allowEmptyWrites`.
+The refusal is [intended](../ambiguous-input.md), and its message names `allowEmptyWrites`.
 
 ## Failed attempts
 
-None.
+Permitting an empty write after a query that had become empty [hid consumed iterators](consumed-iterator-after-read.md).
 
 ## Cost
 
-A consumed iterator [goes unnoticed](consumed-iterator-after-read.md) in such a run.
+One call in such a function.
 
 ## Tests
 
-`OneShotInputTest.commitsRerunWhoseQueryHasBecomeEmpty` and `test_commits_rerun_that_finds_its_work_done[converted]` failed without the fix. `refusesConsumedIteratorThatEmptiesALaterQuery` is their control.
+`test_requires_opt_in_for_rerun_that_finds_its_work_done`.

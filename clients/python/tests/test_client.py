@@ -9,9 +9,11 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass, field
+from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from typing import Any
 
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
@@ -160,19 +162,6 @@ def test_sends_values_of_named_pandas_index_only(node: ScriptedNode) -> None:
     ]
 
 
-def test_rejects_time_of_day_in_a_column_of_dates(node: ScriptedNode) -> None:
-    node.responses += [COMMITTED, COMMITTED]
-    client = lockstep.Client(node.url, "t")
-    dates = [datetime.date(2027, 1, 1), pd.NaT, datetime.datetime(2027, 1, 2)]
-    mixed = [*dates, datetime.datetime(2027, 1, 2, 12, 30)]
-
-    client.commit("dates", [lockstep.Append("d.t", pd.DataFrame({"day": dates}))])
-    with pytest.raises(ValueError, match="column 'day' mixes dates with 2027-01-02 12:30"):
-        client.commit("mixed", [lockstep.Append("d.t", pd.DataFrame({"day": mixed}))])
-
-    assert len(node.requests) == 1
-
-
 @pytest.mark.parametrize("dtype", ["object", "category"])
 @pytest.mark.parametrize(
     "values",
@@ -181,6 +170,10 @@ def test_rejects_time_of_day_in_a_column_of_dates(node: ScriptedNode) -> None:
         [pd.Timestamp("2027-01-01"), None, 0],
         [datetime.date(2027, 1, 1), 20270102],
         [datetime.time(1, 2), 7],
+        [2.5, True],
+        [0.5, Decimal("0.1")],
+        [7, np.timedelta64(5, "s")],
+        ["YQ==", b"a"],
         [datetime.time(1, 2, tzinfo=datetime.timezone(datetime.timedelta(hours=5)))],
     ],
 )
@@ -194,17 +187,6 @@ def test_rejects_value_that_pyarrow_would_alter(
         lockstep.Client(node.url, "t").commit("k", [lockstep.Append("d.t", frame)])
 
     assert node.requests == []
-
-
-@pytest.mark.parametrize("zone", [None, "Asia/Tokyo"])
-def test_sends_nanoseconds_of_an_object_column(zone: str | None) -> None:
-    values = [pd.Timestamp(1, tz=zone), None, pd.Timestamp(2, tz=zone)]
-    frame = pd.DataFrame({"at": pd.Series(values, dtype=object)})
-
-    commit = encode_commit({}, [lockstep.Upsert("d.t", frame)])
-
-    stream = b"".join(commit.body_chunks).split(ARROW_STREAM.encode() + b"\r\n\r\n")[1]
-    assert pa.ipc.open_stream(stream).read_all()["at"].to_pylist() == values
 
 
 @pytest.mark.parametrize(("zone", "suffix"), [(None, ""), ("UTC", "+00:00")])

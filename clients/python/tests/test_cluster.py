@@ -9,6 +9,7 @@ from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
@@ -210,51 +211,151 @@ def test_never_takes_iterator_that_each_run_wraps_for_empty(
     assert read_rows(client, table) == [(9,)]
 
 
-def test_refuses_rerun_that_omits_a_write_without_having_read(client: lockstep.Client) -> None:
+@pytest.mark.parametrize("has_query", [False, True])
+@pytest.mark.parametrize("kind", ["append", "delete", "sql"])
+def test_refuses_rerun_that_omits_a_write(
+    client: lockstep.Client, kind: str, has_query: bool
+) -> None:
     table = create_table(client, "id BIGINT")
-    batches = iter(pa.table({"id": [1, 2]}).to_batches())
+    writes = {
+        "append": Append(table, pa.table({"id": [1]})),
+        "delete": Delete(table, "id = 1"),
+        "sql": Sql(f"INSERT INTO {table} VALUES (1)"),
+    }
+    iterator = iter([writes[kind]])
 
-    with pytest.raises(ValueError, match=f"a write to {table} has no rows"):
-        run_with_conflict(
-            client, table, lambda _: [Delete(table, "true"), *(Append(table, b) for b in batches)]
-        )
+    def reload_table(snapshot: lockstep.Snapshot) -> list[object]:
+        if has_query:
+            snapshot.query(f"FROM {table}")
+        return [Delete(table, "true"), *iterator]
+
+    with pytest.raises(ValueError, match=r"is omitted.*allow_empty_writes"):
+        run_with_conflict(client, table, reload_table)
 
     assert read_rows(client, table) == [(9,)]
 
 
-def test_commits_corrected_function_under_its_unused_key(client: lockstep.Client) -> None:
-    table = create_table(client, "id BIGINT")
+def test_refuses_rerun_that_replaces_a_write_with_another(client: lockstep.Client) -> None:
+    table, idle_log = create_table(client, "id BIGINT"), create_table(client, "id BIGINT")
     rows = pa.table({"id": [1]})
+    writes: Any = iter([Overwrite(table, "true", rows)])
 
-    with pytest.raises(lockstep.LockstepError, match="TABLE_NOT_FOUND"):
-        client.run_transaction(f"reload-{table}", lambda _: [Append("fleet.missing", rows)])
-    run_with_conflict(client, table, lambda _: [Overwrite(table, "true", rows)])
-
-    assert read_rows(client, table) == [(1,)]
+    with pytest.raises(ValueError, match=f"a write to {table} has no rows"):
+        run_with_conflict(client, table, lambda _: list(writes) or [Append(idle_log, rows)])
 
 
-@pytest.mark.parametrize("style", ["query result", "converted", "omitted", "allowed"])
-def test_commits_rerun_that_finds_its_work_done(client: lockstep.Client, style: str) -> None:
+def test_refuses_rerun_that_takes_the_next_batch(client: lockstep.Client) -> None:
+    table = create_table(client, "id BIGINT")
+    batches = iter(pa.table({"id": [1, 2]}).to_batches(max_chunksize=1))
+
+    with pytest.raises(ValueError, match=r"has other rows.*allow_changed_writes"):
+        run_with_conflict(client, table, lambda _: [Overwrite(table, "true", next(batches))])
+
+    assert read_rows(client, table) == [(9,)]
+
+
+@pytest.mark.parametrize("has_query", [False, True])
+def test_commits_other_rows_after_read_or_opt_in(client: lockstep.Client, has_query: bool) -> None:
+    table = create_table(client, "id BIGINT")
+    run_numbers = iter([1, 2])
+
+    def write_run_number(snapshot: lockstep.Snapshot) -> list[lockstep.Operation]:
+        if has_query:
+            snapshot.query(f"FROM {table}")
+        else:
+            snapshot.allow_changed_writes()
+        return [Overwrite(table, "true", pa.table({"id": [next(run_numbers)]}))]
+
+    run_with_conflict(client, table, write_run_number)
+
+    assert read_rows(client, table) == [(2,)]
+
+
+@pytest.mark.parametrize("style", ["query result", "converted", "omitted"])
+def test_requires_opt_in_for_rerun_that_finds_its_work_done(
+    client: lockstep.Client, style: str
+) -> None:
     table = create_table(client, "id BIGINT")
 
     def add_missing_row(snapshot: lockstep.Snapshot) -> list[lockstep.Operation]:
-        sql = f"SELECT 9::BIGINT AS id EXCEPT FROM {table}"
-        if style == "allowed":
-            snapshot.allow_empty_writes()
-            # The rows come from an untracked query, so only the call above permits the rerun.
-            snapshot.declare_read(table)
-            missing = client.query(sql, version=snapshot.version).table
-        else:
-            missing = snapshot.query(sql)
+        missing = snapshot.query(f"SELECT 9::BIGINT AS id EXCEPT FROM {table}")
         if style == "converted":
             missing = missing.to_pandas()
         writes = [] if style == "omitted" and missing.num_rows == 0 else [Append(table, missing)]
         return [*writes, Sql(f"INSERT INTO {table} VALUES (1)")]
 
-    run_with_conflict(client, table, add_missing_row)
+    def add_with_opt_in(snapshot: lockstep.Snapshot) -> list[lockstep.Operation]:
+        snapshot.allow_empty_writes()
+        return add_missing_row(snapshot)
+
+    with pytest.raises(ValueError, match="allow_empty_writes"):
+        run_with_conflict(client, table, add_missing_row)
+    run_with_conflict(client, table, add_with_opt_in)
 
     assert client.find_outcome(f"reload-{table}#0").state == "refused"
     assert read_rows(client, table) == [(1,), (9,)]
+
+
+DAY = datetime.date(2027, 1, 1)
+MIDNIGHT = datetime.datetime(2027, 1, 1)
+NEW_YORK_MIDNIGHT = datetime.datetime.fromisoformat("2027-01-01T00:00-05:00")
+NANOSECOND = pd.Timestamp("2027-01-01 00:00:00.000000001")
+
+
+@pytest.mark.parametrize(
+    ("column_type", "values", "expected"),
+    [
+        ("DOUBLE", [1, np.float16(2.5)], [1.0, 2.5]),
+        ("DOUBLE", [np.float16(0.5), np.float32(2.5)], [0.5, 2.5]),
+        ("BIGINT", [np.int8(-1), np.uint64(2**53 + 1)], [-1, 2**53 + 1]),
+        ("DECIMAL(30,1)", [-1, 2**64], [-1, 2**64]),
+        ("DECIMAL(30,1)", [Decimal("0.1"), 1000], [Decimal("0.1"), 1000]),
+        ("BOOLEAN", [np.False_, True], [False, True]),
+        ("VARCHAR", ["a", np.str_("b")], ["a", "b"]),
+        ("DATE", [DAY, MIDNIGHT], [DAY, DAY]),
+        ("TIMESTAMP", [DAY, NEW_YORK_MIDNIGHT], [MIDNIGHT, MIDNIGHT.replace(hour=5)]),
+        ("TIMESTAMP", [MIDNIGHT, NEW_YORK_MIDNIGHT], [MIDNIGHT, MIDNIGHT.replace(hour=5)]),
+        ("TIMESTAMP", [NANOSECOND, np.datetime64("2027-01-01T00:00:00")], [MIDNIGHT] * 2),
+    ],
+)
+def test_stores_each_value_of_an_object_column(
+    client: lockstep.Client, column_type: str, values: list[object], expected: list[object]
+) -> None:
+    table = create_table(client, f"id BIGINT, v {column_type}")
+    column = pd.Series([None, values[0], pd.NaT, values[1], np.nan], dtype=object)
+
+    client.commit(f"{table}-rows", [Append(table, pd.DataFrame({"id": range(5), "v": column}))])
+
+    assert read_rows(client, table) == list(enumerate([None, expected[0], None, expected[1], None]))
+
+
+@pytest.mark.parametrize("dtype", ["object", "category"])
+@pytest.mark.parametrize(
+    ("column_type", "values", "message"),
+    [
+        ("TIMESTAMP", [NANOSECOND, datetime.datetime(9999, 12, 31)], "microsecond"),
+        ("TIMESTAMP", [DAY, NANOSECOND], "microsecond"),
+        ("TIMESTAMPTZ", [NANOSECOND.tz_localize("Asia/Tokyo")], "microsecond"),
+        ("DATE", [DAY, MIDNIGHT.replace(hour=12)], "time of day"),
+    ],
+)
+def test_refuses_object_key_that_would_lose_precision(
+    client: lockstep.Client, column_type: str, values: list[object], message: str, dtype: str
+) -> None:
+    table = create_table(client, f"id {column_type} PRIMARY KEY")
+    frame = pd.DataFrame({"id": pd.Series(values, dtype=object).astype(dtype)})
+
+    with pytest.raises(lockstep.LockstepError, match=message):
+        client.commit(f"{table}-rows", [Upsert(table, frame)], base_version="latest")
+
+
+def test_ignores_unused_category(client: lockstep.Client) -> None:
+    table = create_table(client, "id BIGINT, day DATE")
+    frame = pd.DataFrame({"id": [1, 2], "day": pd.Categorical([DAY, None], categories=[DAY, 0])})
+
+    client.commit(f"{table}-rows", [Append(table, frame)])
+
+    assert read_rows(client, table) == [(1, DAY), (2, None)]
 
 
 def test_requires_base_version_to_replace_rows(client: lockstep.Client) -> None:

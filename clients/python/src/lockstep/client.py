@@ -18,9 +18,22 @@ from urllib.parse import quote
 import pyarrow as pa
 
 from lockstep.errors import ConflictError, LockstepError, OutcomeUnknownError
-from lockstep.history import Write, WriteHistory
+from lockstep.history import (
+    WriteHistory,
+    WriteId,
+    copy_streams,
+    find_changed_write,
+    identify_writes,
+)
 from lockstep.nodes import guess_dataset
-from lockstep.operations import ARROW_STREAM, EncodedCommit, Operation, Read, encode_commit
+from lockstep.operations import (
+    ARROW_STREAM,
+    EncodedCommit,
+    EncodedWrite,
+    Operation,
+    Read,
+    encode_commit,
+)
 from lockstep.transport import Attempts, RetriesExhaustedError, Transport, compute_backoff
 
 # Well within the 24 hours for which a refusal is kept after it was last read.
@@ -63,9 +76,8 @@ class Snapshot:
     client: "Client"
     version: int
     reads: list[Read | _QueryRead] = field(default_factory=list)
-    empty_results: list[pa.Table] = field(default_factory=list)
-    query_row_counts: list[int] = field(default_factory=list)
     allows_empty_writes: bool = False
+    allows_changed_writes: bool = False
 
     def query(self, sql: str, parameters: Sequence[object] = ()) -> pa.Table:
         """In ``run_transaction``, a concurrent change to what it reads is a conflict."""
@@ -73,9 +85,6 @@ class Snapshot:
         try:
             table = self.client.query(sql, parameters, version=self.version).table
             read.failed = False
-            self.query_row_counts.append(table.num_rows)
-            if table.num_rows == 0:
-                self.empty_results.append(table)
             return table
         finally:
             if read not in self.reads:
@@ -86,8 +95,12 @@ class Snapshot:
         self.reads.append(Read(table, where))
 
     def allow_empty_writes(self) -> None:
-        """In ``run_transaction``, lets a write have no rows although an earlier run's had some."""
+        """In ``run_transaction``, lets this run omit an earlier run's operation, or its rows."""
         self.allows_empty_writes = True
+
+    def allow_changed_writes(self) -> None:
+        """In ``run_transaction``, lets a rerun write other rows although it has read nothing."""
+        self.allows_changed_writes = True
 
 
 class Client:
@@ -137,9 +150,10 @@ class Client:
         """
         fields = {"base_version": base_version, "message": message}
         commit = _encode_request(key, operations, reads, fields)
-        writes = [Write(write.table, count) for write, count in commit.row_counts]
-        if tables := self._commit_history.record_run(key, writes, may_omit_writes=True):
-            raise _create_consumed_error(key, tables, "omit the write, or use Delete")
+        writes = identify_writes(commit.writes)
+        if emptied := self._commit_history.record_run(key, writes) & writes.keys():
+            problem = f"{min(emptied)[0]} has no rows"
+            raise _create_consumed_error(key, problem, "omit the write, or use Delete")
         result = self._send_commit(key, commit)
         self._commit_history.remove_key(key)
         return result
@@ -183,11 +197,12 @@ class Client:
 
         Raises:
             LockstepError: with ``IDEMPOTENCY_KEY_REUSED`` if the key committed other operations.
-            ValueError: a write has no rows, but had some in an earlier run of this key. See
-                ``Snapshot.allow_empty_writes``.
+            ValueError: an earlier run of this key may have consumed the input. See
+                ``Snapshot.allow_empty_writes`` and ``Snapshot.allow_changed_writes``.
         """
         run_index = 0
         conflict_count = 0
+        earlier_streams: dict[WriteId, bytes] = {}
         start_time = time.monotonic()
         while True:
             run_key = f"{key}#{run_index}"
@@ -199,12 +214,14 @@ class Client:
             operations = build_operations(snapshot)
             fields = {"base_version": snapshot.version, "compare": "operations"}
             commit = _encode_request(run_key, operations, snapshot.reads, fields)
+            writes = identify_writes(commit.writes)
             if outcome.state != "committed":
-                self._check_run(key, snapshot, commit)
+                self._check_run(key, snapshot, writes, earlier_streams)
                 is_late = time.monotonic() - start_time > _REFUSAL_RECHECK_AGE_S
                 if is_late and not self._are_runs_refused(key, run_index):
                     # A repeat of the job would stop at the expired key, and miss this run's commit.
                     run_index = 0
+                    earlier_streams = {} if snapshot.reads else copy_streams(writes)
                     continue
             try:
                 result = self._send_commit(run_key, commit)
@@ -219,27 +236,30 @@ class Client:
                 conflict_count += 1
                 if conflict_count >= max_runs:
                     raise
+            earlier_streams = {} if snapshot.reads else copy_streams(writes)
             time.sleep(compute_backoff(conflict_count - 1))
 
     def _are_runs_refused(self, key: str, run_count: int) -> bool:
         states = (self.find_outcome(f"{key}#{index}").state for index in range(run_count))
         return all(state == "refused" for state in states)
 
-    def _check_run(self, key: str, snapshot: Snapshot, commit: EncodedCommit) -> None:
-        writes = [
-            Write(
-                write.table,
-                count,
-                any(write.data is table for table in snapshot.empty_results),
-                tuple(snapshot.query_row_counts),
-            )
-            for write, count in commit.row_counts
-        ]
-        # A function that has read may have found its work done.
-        has_read = bool(snapshot.reads)
-        tables = self._transaction_history.record_run(key, writes, may_omit_writes=has_read)
-        if tables and not snapshot.allows_empty_writes:
-            raise _create_consumed_error(key, tables, "call snapshot.allow_empty_writes()")
+    def _check_run(
+        self,
+        key: str,
+        snapshot: Snapshot,
+        writes: dict[WriteId, EncodedWrite],
+        earlier_streams: dict[WriteId, bytes],
+    ) -> None:
+        lost = self._transaction_history.record_run(key, writes)
+        if lost and not snapshot.allows_empty_writes:
+            problem = f"{min(lost)[0]} has no rows or is omitted"
+            raise _create_consumed_error(key, problem, "call snapshot.allow_empty_writes()")
+        # A concurrent commit cannot change the rows of a function that reads nothing.
+        if snapshot.reads or snapshot.allows_changed_writes:
+            return
+        if description := find_changed_write(earlier_streams, writes):
+            problem = f"{description} has other rows"
+            raise _create_consumed_error(key, problem, "call snapshot.allow_changed_writes()")
 
     def _open_snapshot_before(self, version: int | None) -> Snapshot:
         """Returns the predecessor of ``version`` if it is retained, or else the latest version."""
@@ -316,10 +336,10 @@ def _encode_request(
     return encode_commit(_drop_none_values(fields), operations)
 
 
-def _create_consumed_error(key: str, tables: set[str], remedy: str) -> ValueError:
+def _create_consumed_error(key: str, problem: str, remedy: str) -> ValueError:
     return ValueError(
-        f"a write to {min(tables)} has no rows, but an earlier run with key={key!r} had some and "
-        f"may have consumed them; open the input again for each run, or if it is empty, {remedy}"
+        f"{problem} in this run of key={key!r}, so an earlier run may have consumed its input; "
+        f"open the input again for each run, or if the difference is intended, {remedy}"
     )
 
 

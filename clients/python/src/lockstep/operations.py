@@ -1,8 +1,6 @@
 """The operations of a commit, and their encoding as a multipart request body."""
 
-import datetime
 import json
-import numbers
 import secrets
 import threading
 import weakref
@@ -96,21 +94,32 @@ class _Body:
 
 
 @dataclass(frozen=True)
+class EncodedWrite:
+    operation: Operation
+    chunks: Sequence[Any] = ()
+    row_count: int | None = None
+    """None for an operation that takes no data."""
+
+
+@dataclass(frozen=True)
 class EncodedCommit:
     content_type: str
     body_chunks: list[Any]
-    row_counts: list[tuple[Append | Upsert | Overwrite, int]]
+    writes: list[EncodedWrite]
 
 
 def encode_commit(fields: Mapping[str, Any], operations: Sequence[Operation]) -> EncodedCommit:
     """Encodes a commit with the top-level ``fields``."""
     descriptions = []
     data_parts = []
+    writes = []
     for index, operation in enumerate(operations):
         description = _describe_operation(operation)
         if isinstance(operation, Append | Upsert | Overwrite):
             description["part"] = f"operation-{index}"
             data_parts.append((description["part"], operation))
+        else:
+            writes.append(EncodedWrite(operation))
         descriptions.append(description)
     commit = json.dumps({**fields, "operations": descriptions}).encode()
 
@@ -125,16 +134,15 @@ def encode_commit(fields: Mapping[str, Any], operations: Sequence[Operation]) ->
 
     start_part("commit", "application/json")
     body.write(commit + b"\r\n")
-    row_counts = []
     for name, operation in data_parts:
         start_part(name, ARROW_STREAM)
         chunks, row_count = _encode_data(operation)
-        row_counts.append((operation, row_count))
+        writes.append(EncodedWrite(operation, chunks, row_count))
         for chunk in chunks:
             body.write(chunk)
         body.write(b"\r\n")
     body.write(f"--{boundary}--\r\n".encode())
-    return EncodedCommit(f"multipart/form-data; boundary={boundary}", body.chunks, row_counts)
+    return EncodedCommit(f"multipart/form-data; boundary={boundary}", body.chunks, writes)
 
 
 def _describe_operation(operation: Operation) -> dict[str, str]:
@@ -152,65 +160,15 @@ def _describe_operation(operation: Operation) -> dict[str, str]:
     raise TypeError(f"expected Append, Upsert, Overwrite, Delete or Sql, got {operation!r}")
 
 
-def _convert_frame(frame: Any) -> pa.Table:
-    """pyarrow infers one temporal type for an object column, and silently coerces its values."""
-    table = pa.Table.from_pandas(frame, preserve_index=False)
-    for index, column in enumerate(table.schema):
-        values, value_type = frame.iloc[:, index], column.type
-        if pa.types.is_dictionary(value_type):
-            values = values.cat.categories if hasattr(values, "cat") else values
-            value_type = value_type.value_type
-        if values.dtype != object or not pa.types.is_temporal(value_type):
-            continue
-        has_nanoseconds = False
-        for value in values.dropna():
-            _check_temporal_value(column.name, value_type, value)
-            has_nanoseconds |= getattr(value, "nanosecond", 0) != 0
-        if has_nanoseconds and pa.types.is_timestamp(column.type):
-            # The node refuses to round a primary key, which could merge rows.
-            exact = _convert_nanosecond_values(values, value_type.tz)
-            table = table.set_column(index, column.name, exact)
-    return table
-
-
-def _convert_nanosecond_values(values: Any, zone: str | None) -> pa.Array:
-    """Returns ISO 8601 text if a year is outside the range of timestamp[ns], 1677 to 2262."""
-    try:
-        return pa.array(values, pa.timestamp("ns", zone), from_pandas=True)
-    except (OverflowError, pa.ArrowInvalid):
-        texts = values.map(lambda value: value.isoformat(), na_action="ignore")
-        return pa.array(texts, pa.string(), from_pandas=True)
-
-
-def _check_temporal_value(column_name: str, value_type: pa.DataType, value: object) -> None:
-    is_truncated = (
-        pa.types.is_date(value_type)
-        and isinstance(value, datetime.datetime)
-        and value.time() != datetime.time.min
-    )
-    if is_truncated:
-        raise ValueError(
-            f"column {column_name!r} mixes dates with {value}; convert it with pandas.to_datetime"
-        )
-    if isinstance(value, numbers.Number):
-        raise ValueError(
-            f"column {column_name!r} mixes dates or times with the number {value}; "
-            "convert that value, or replace it with None"
-        )
-    if isinstance(value, datetime.time) and value.tzinfo is not None:
-        raise ValueError(
-            f"column {column_name!r} has the time {value}, whose zone would be lost; "
-            "convert it to text"
-        )
-
-
 def _encode_data(operation: Append | Upsert | Overwrite) -> tuple[list[Any], int]:
     data: Any = operation.data
     if hasattr(data, "iloc"):
+        from lockstep.frames import convert_frame
+
         # A named pandas index level holds data, often the key.
         named_levels = [name for name in data.index.names if name is not None]
         frame = data.reset_index(level=named_levels) if named_levels else data
-        data = _convert_frame(frame)
+        data = convert_frame(frame)
         # pyarrow drops the row count of such a frame, so the node could not refuse it.
         if data.num_columns == 0 and len(frame) > 0:
             raise ValueError(

@@ -9,6 +9,7 @@ import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storage.ObjectStore;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -126,12 +127,13 @@ public final class LockstepClient implements AutoCloseable {
    *
    * @throws LockstepException with {@code OUTCOME_UNKNOWN} if the cluster is unreachable; calling
    *     again is safe. With {@code IDEMPOTENCY_KEY_REUSED} if the key has committed other changes.
-   *     With {@code INVALID_DATA} if a write has no rows, but had some in an earlier run; see
-   *     {@link Transaction#allowEmptyWrites}
+   *     With {@code INVALID_DATA} if an earlier run may have consumed the input; see {@link
+   *     Transaction#allowEmptyWrites} and {@link Transaction#allowChangedWrites}
    */
   public Committed runTransaction(String key, Consumer<Transaction> body) {
     int keyIndex = 0;
     int runCount = 0;
+    Map<WriteHistory.WriteId, WriteHistory.Write> previousWrites = new HashMap<>();
     long startNanos = clock.getNanos();
     while (true) {
       switch (beginTransaction(key + "#" + keyIndex)) {
@@ -144,6 +146,7 @@ public final class LockstepClient implements AutoCloseable {
         case Transaction transaction -> {
           try (transaction) {
             runBody(key, body, transaction);
+            WriteHistory.checkSameRows(key, previousWrites, transaction);
             if (clock.hasElapsed(startNanos, REFUSAL_RECHECK_AGE)
                 && !areRunsRefused(key, keyIndex)) {
               // A repeat of the job would stop at the expired key, and miss this run's commit.
@@ -157,6 +160,8 @@ public final class LockstepClient implements AutoCloseable {
             if (!RERUN_CODES.contains(e.getCode()) || ++runCount == MAX_RUN_COUNT) {
               throw e;
             }
+          } finally {
+            previousWrites.putAll(transaction.getWrites());
           }
           ClusterHttpClient.sleep(CONFLICT_BACKOFF.getDelay(runCount - 1, random));
         }

@@ -16,7 +16,6 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ObjectStore;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -51,9 +50,8 @@ public final class Transaction implements BeginResult, AutoCloseable {
   private final ObjectNode request = Json.createObject();
   private final ArrayNode operations = request.putArray("operations");
   private final Set<JsonNode> queryReads = new HashSet<>();
-  private final Multiset<String> writtenTables = HashMultiset.create();
+  private final Multiset<String> writeDescriptions = HashMultiset.create();
   private final Map<WriteHistory.WriteId, WriteHistory.Write> writes = new HashMap<>();
-  private final List<Integer> queryRowCounts = new ArrayList<>();
 
   /** Holds the small files of all tables that are not uploaded yet, so that they share one PUT. */
   private @Nullable Stager stager;
@@ -64,6 +62,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
   private boolean hasStagedRows;
   private boolean hasRead;
   private boolean allowsEmptyWrites;
+  private boolean allowsChangedWrites;
   private boolean finished;
 
   Transaction(
@@ -149,7 +148,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
   }
 
   /**
-   * Lets a write have no rows although it had some in an earlier run of {@link
+   * Lets this run omit an operation, or the rows of an operation, of an earlier run of {@link
    * LockstepClient#runTransaction}. Without this call, its input counts as consumed.
    */
   public void allowEmptyWrites() {
@@ -160,8 +159,16 @@ public final class Transaction implements BeginResult, AutoCloseable {
     return allowsEmptyWrites;
   }
 
-  boolean hasRead() {
-    return hasRead;
+  /**
+   * Lets a rerun of {@link LockstepClient#runTransaction} write other rows although it has read
+   * nothing. Without this call, its input counts as partly consumed.
+   */
+  public void allowChangedWrites() {
+    allowsChangedWrites = true;
+  }
+
+  boolean allowsChangedWrites() {
+    return allowsChangedWrites;
   }
 
   Map<WriteHistory.WriteId, WriteHistory.Write> getWrites() {
@@ -179,10 +186,8 @@ public final class Transaction implements BeginResult, AutoCloseable {
    * concurrent change to the rows or definitions that it reads is a conflict.
    */
   public QueryResult query(Query query) {
-    QueryResult result =
-        runQuery(query, queryRequest -> QueryResult.fromJson(transport.sendRequest(queryRequest)));
-    result.results().forEach(statement -> queryRowCounts.add(statement.rows().size()));
-    return result;
+    return runQuery(
+        query, queryRequest -> QueryResult.fromJson(transport.sendRequest(queryRequest)));
   }
 
   public ArrowResult queryArrow(Query query, BufferAllocator allocator) {
@@ -342,14 +347,21 @@ public final class Transaction implements BeginResult, AutoCloseable {
     ArrayNode fields = content.addArray();
     CONTENT_FIELDS.forEach(name -> fields.add(operation.get(name)));
     parts.forEach(part -> fields.add(part.getContentDigest()));
-    if (!parts.isEmpty()) {
-      String table = operation.required("table").asText();
-      writes.put(
-          new WriteHistory.WriteId(table, writtenTables.add(table, 1)),
-          new WriteHistory.Write(
-              parts.stream().mapToLong(StagedRows::getRowCount).sum(),
-              List.copyOf(queryRowCounts)));
-    }
+    recordWrite(operation, parts);
+  }
+
+  private void recordWrite(ObjectNode operation, List<StagedRows> parts) {
+    String description =
+        switch (operation.required("op").asText()) {
+          case "sql" -> "a SQL statement";
+          case "delete" -> "a delete from " + operation.required("table").asText();
+          default -> "a write to " + operation.required("table").asText();
+        };
+    boolean isEmpty = !parts.isEmpty() && parts.stream().allMatch(part -> part.getRowCount() == 0);
+    writes.put(
+        new WriteHistory.WriteId(description, writeDescriptions.add(description, 1)),
+        new WriteHistory.Write(
+            isEmpty, parts.stream().map(StagedRows::getContentDigest).toList(), hasRead));
   }
 
   private String computeContentDigest() {

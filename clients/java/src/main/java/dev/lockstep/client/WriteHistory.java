@@ -3,71 +3,79 @@ package dev.lockstep.client;
 import com.google.common.collect.Maps;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * The writes that had rows, for each transaction key that has not committed. A new source around a
- * consumed iterator looks like any other empty input, so only a comparison with the earlier runs
- * reveals it. Thread-safe.
+ * The writes that were not empty, for each transaction key that has not committed. A new source
+ * around a consumed iterator looks like any other empty input, so only a comparison with the
+ * earlier runs reveals it. Thread-safe.
  */
 final class WriteHistory {
   private static final int MAX_KEY_COUNT = 10_000;
 
-  /** An append, upsert or overwrite, by its ordinal among a run's writes to {@code table}. */
-  record WriteId(String table, int ordinal) {}
+  /** An operation, by its ordinal among a run's operations with the same {@code description}. */
+  record WriteId(String description, int ordinal) {}
 
-  /** The rows of a write, and of each result that its run had queried before it. */
-  record Write(long rowCount, List<Integer> queryRowCounts) {
-    /**
-     * Returns whether a result that had rows in {@code earlier} has none, which explains an empty
-     * write.
-     */
-    boolean followsEmptiedQuery(Write earlier) {
-      return IntStream.range(0, Math.min(queryRowCounts.size(), earlier.queryRowCounts.size()))
-          .anyMatch(
-              index -> queryRowCounts.get(index) == 0 && earlier.queryRowCounts.get(index) > 0);
-    }
-  }
+  /**
+   * The content of an operation.
+   *
+   * @param rowDigests empty for an operation that takes no rows
+   * @param followsRead whether its run had read, so that a concurrent commit can change the rows
+   */
+  record Write(boolean isEmpty, List<String> rowDigests, boolean followsRead) {}
 
-  private final SequencedMap<String, Map<WriteId, Write>> nonEmptyWrites = new LinkedHashMap<>();
+  private final SequencedMap<String, Set<WriteId>> nonEmptyWrites = new LinkedHashMap<>();
 
   synchronized void recordRun(String key, Transaction run) {
-    Map<WriteId, Write> earlier = nonEmptyWrites.computeIfAbsent(key, _ -> new HashMap<>());
-    Map<WriteId, Write> nonEmpty =
-        Maps.filterValues(run.getWrites(), write -> write.rowCount() > 0);
-    // Consumed input adds no write, so a new one means a changed job, such as a corrected table.
-    if (!earlier.keySet().containsAll(nonEmpty.keySet())) {
-      earlier.keySet().retainAll(run.getWrites().keySet());
-    }
-    earlier.putAll(nonEmpty);
+    nonEmptyWrites
+        .computeIfAbsent(key, _ -> new HashSet<>())
+        .addAll(Maps.filterValues(run.getWrites(), write -> !write.isEmpty()).keySet());
     if (nonEmptyWrites.size() > MAX_KEY_COUNT) {
       nonEmptyWrites.pollFirstEntry();
     }
   }
 
-  /** Throws if a write of an earlier run had rows, and has none in {@code run}. */
+  /** Throws if {@code run} omits a write of an earlier run, or has no rows for it. */
   synchronized void checkRun(String key, Transaction run) {
     if (run.allowsEmptyWrites()) {
       return;
     }
-    for (Map.Entry<WriteId, Write> earlier :
-        nonEmptyWrites.getOrDefault(key, Map.of()).entrySet()) {
-      Write write = run.getWrites().get(earlier.getKey());
-      // A body that has read may have found its work done, and then omits the write.
-      if (write == null
-          ? !run.hasRead()
-          : write.rowCount() == 0 && !write.followsEmptiedQuery(earlier.getValue())) {
-        throw new LockstepException(
-            ErrorCode.INVALID_DATA,
-            "a write to %s has no rows, but an earlier run with key '%s' had some and may have consumed them; open the input again for each run, or if it is empty, call transaction.allowEmptyWrites()"
-                .formatted(earlier.getKey().table(), key));
+    for (WriteId id : nonEmptyWrites.getOrDefault(key, Set.of())) {
+      Write write = run.getWrites().get(id);
+      if (write == null || write.isEmpty()) {
+        throw createConsumedError(key, id, "has no rows or is omitted", "allowEmptyWrites");
       }
     }
+  }
+
+  /** Throws if a write that depends on no read has other rows than in {@code previousWrites}. */
+  static void checkSameRows(String key, Map<WriteId, Write> previousWrites, Transaction run) {
+    if (run.allowsChangedWrites()) {
+      return;
+    }
+    previousWrites.forEach(
+        (id, previous) -> {
+          Write write = run.getWrites().get(id);
+          if (write != null
+              && Stream.of(previous, write).noneMatch(each -> each.isEmpty() || each.followsRead())
+              && !write.rowDigests().equals(previous.rowDigests())) {
+            throw createConsumedError(key, id, "has other rows", "allowChangedWrites");
+          }
+        });
+  }
+
+  private static LockstepException createConsumedError(
+      String key, WriteId id, String problem, String methodName) {
+    return new LockstepException(
+        ErrorCode.INVALID_DATA,
+        "%s %s in this run of key '%s', so an earlier run may have consumed its input; open the input again for each run, or if the difference is intended, call transaction.%s()"
+            .formatted(id.description(), problem, key, methodName));
   }
 
   synchronized void removeKey(String key) {

@@ -138,10 +138,10 @@ class OneShotInputTest extends JavaClientTestBase {
     runWithConflict(
         table,
         transaction -> {
+          transaction.allowEmptyWrites();
           if (transaction.query(Query.of("FROM " + table)).getRows().isEmpty()) {
             transaction.append(table, createOneShotRows(9L));
           } else if (!omitsWrite) {
-            transaction.allowEmptyWrites();
             transaction.append(table, createOneShotRows());
           }
           transaction.executeSql("INSERT INTO " + table + " VALUES (1)");
@@ -151,20 +151,77 @@ class OneShotInputTest extends JavaClientTestBase {
   }
 
   @Test
-  void commitsRerunWhoseQueryHasBecomeEmpty() {
+  void refusesConsumedIteratorAfterAQueryThatHasBecomeEmpty() {
     String table = createTable("id BIGINT");
-    Query missingIds = Query.of("SELECT 9::BIGINT EXCEPT FROM " + table);
+    Iterator<Long> ids = List.of(1L, 2L).iterator();
+    Consumer<Transaction> body =
+        transaction -> {
+          transaction.query(Query.of("SELECT 9::BIGINT EXCEPT FROM " + table));
+          transaction.overwrite(table, "true", wrapIterator(ids));
+        };
+
+    assertThatThrownBy(() -> runWithConflict(table, body)).hasMessageContaining("allowEmptyWrites");
+    assertThat(readRows(table)).containsExactly(List.of(9L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/partly-consumed-iterator-after-read.md",
+      withExceptions = AssertionError.class)
+  void neverTakesTheNextRowsOfAnIteratorAfterARead() {
+    String table = createTable("id BIGINT");
+    Iterator<Long> ids = List.of(1L, 2L).iterator();
+    Consumer<Transaction> body =
+        transaction -> {
+          transaction.query(Query.of("FROM " + table));
+          transaction.overwrite(table, "true", createOneShotRows(ids.next()));
+        };
+
+    assertThatThrownBy(() -> runWithConflict(table, body)).isInstanceOf(LockstepException.class);
+  }
+
+  @Test
+  void refusesRerunThatOmitsAStatement() {
+    String table = createTable("id BIGINT");
+    Iterator<String> statements = List.of("INSERT INTO " + table + " VALUES (1)").iterator();
+    Consumer<Transaction> body =
+        transaction -> {
+          transaction.delete(table, "true");
+          statements.forEachRemaining(transaction::executeSql);
+        };
+
+    assertThatThrownBy(() -> runWithConflict(table, body)).hasMessageContaining("a SQL statement");
+    assertThat(readRows(table)).containsExactly(List.of(9L));
+  }
+
+  @Test
+  void refusesRerunThatTakesTheNextRowsOfAnIterator() {
+    String table = createTable("id BIGINT");
+    Iterator<Long> ids = List.of(1L, 2L).iterator();
+
+    assertThatThrownBy(() -> overwriteWithConflict(table, () -> createOneShotRows(ids.next())))
+        .hasMessageContainingAll("has other rows", "allowChangedWrites");
+    assertThat(readRows(table)).containsExactly(List.of(9L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsOtherRowsAfterAReadOrAnOptIn(boolean hasQuery) {
+    String table = createTable("id BIGINT");
+    AtomicInteger runCount = new AtomicInteger();
 
     runWithConflict(
         table,
         transaction -> {
-          List<Object[]> rows =
-              transaction.query(missingIds).getRows().stream().map(row -> row.toArray()).toList();
-          transaction.append(table, MemoryRows.of(List.of("id"), rows));
-          transaction.executeSql("INSERT INTO " + table + " VALUES (1)");
+          if (hasQuery) {
+            transaction.query(Query.of("FROM " + table));
+          } else {
+            transaction.allowChangedWrites();
+          }
+          transaction.overwrite(table, "true", createOneShotRows(runCount.incrementAndGet()));
         });
 
-    assertThat(readRows(table)).containsExactly(List.of(1L), List.of(9L));
+    assertThat(readRows(table)).containsExactly(List.of(2L));
   }
 
   @Test
@@ -182,9 +239,6 @@ class OneShotInputTest extends JavaClientTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/consumed-iterator-after-read.md",
-      withExceptions = AssertionError.class)
   void neverOmitsWritesOfAConsumedIteratorAfterARead() {
     String table = createTable("id BIGINT");
     Iterator<Long> ids = List.of(1L, 2L).iterator();

@@ -165,6 +165,7 @@ final class CompactionFaults implements AutoCloseable {
         transaction -> {
           // The client runs the body again after a refusal.
           pendingLengths.clear();
+          transaction.allowChangedWrites(); // The rows have the current time.
           body.accept(transaction);
         });
     pendingLengths.forEach((name, length) -> expectedLengths.merge(name, length, Long::sum));
