@@ -184,6 +184,13 @@ public final class Execution implements AutoCloseable {
     execute("SET SESSION enable_optimizer = false");
   }
 
+  /**
+   * Makes ordered aggregates on the current connection sort one group at a time, which is slower.
+   */
+  public void sortGroupsSeparately() {
+    execute("SET SESSION ordered_aggregate_threshold = 1");
+  }
+
   /** Starts a query and returns its first rows. The next statement discards unread rows. */
   public RowBatch startQuery(String sql) {
     RowBatch batch =

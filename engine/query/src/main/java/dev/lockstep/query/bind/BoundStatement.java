@@ -1,5 +1,6 @@
 package dev.lockstep.query.bind;
 
+import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.TableScan;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.function.Function;
  * @param readsNow whether it depends on {@code now()}
  * @param hasRandomFilter whether an ON condition calls a random function; the optimizer would move
  *     it to one side of the join
+ * @param hasSortedWindow whether a window aggregates whole partitions in an order
  * @param usesVariant whether it can convert a value to VARIANT
  */
 public record BoundStatement(
@@ -26,6 +28,7 @@ public record BoundStatement(
     boolean hasVolatileValue,
     boolean readsNow,
     boolean hasRandomFilter,
+    boolean hasSortedWindow,
     boolean usesVariant) {
   /** Produces SQL, given the subquery for each scan. */
   @FunctionalInterface
@@ -35,5 +38,15 @@ public record BoundStatement(
 
   public List<TableScan> listTableScans() {
     return scans.stream().map(BoundScan::toTableScan).toList();
+  }
+
+  /** Applies the settings that DuckDB needs for a right result to the current connection. */
+  public void configureConnection(Execution execution) {
+    if (hasRandomFilter) {
+      execution.disableOptimizer();
+    }
+    if (hasSortedWindow) {
+      execution.sortGroupsSeparately();
+    }
   }
 }

@@ -51,7 +51,7 @@ public final class StatementBinder {
   private final QueryContext context;
   private final Instant now;
   private final FilterBinder filters;
-  private final Set<String> exposedRelations = new HashSet<>();
+  private final ExposedRelations exposedRelations;
   private long reservedLength;
   private boolean hasShadowedKeywords;
   private boolean hasRewrittenCounts;
@@ -71,6 +71,7 @@ public final class StatementBinder {
     boolean hasVolatileValue;
     boolean readsNow;
     boolean hasRandomFilter;
+    boolean hasSortedWindow;
     boolean usesVariant;
     int relationCount;
     long expansionLength;
@@ -84,13 +85,14 @@ public final class StatementBinder {
     this.compiler = compiler;
     this.execution = execution;
     this.context = context;
+    this.exposedRelations = new ExposedRelations(execution);
     this.now = compiler.resolveNow(context);
     this.filters = new FilterBinder(compiler.constants, execution);
   }
 
   /** Lets statements read the connection's temporary relation {@code name}. */
   public void exposeRelation(String name) {
-    exposedRelations.add(Identifiers.normalize(name));
+    exposedRelations.addName(name);
   }
 
   /** Returns a folder that has the same {@code now()} as the statements. */
@@ -117,7 +119,11 @@ public final class StatementBinder {
         !narrowed.equals(parameters)
             && compiler.integerParameters.lacksOverload(
                 execution, statement.renderer().render(BoundScan::renderEmpty));
-    return hasNarrowedParameters ? bindExactly(parsed, narrowed) : statement;
+    BoundStatement bound = hasNarrowedParameters ? bindExactly(parsed, narrowed) : statement;
+    JsonComparisons.checkStatement(
+        execution,
+        exposedRelations.replaceWithStubs(bound.renderer().render(BoundScan::renderEmpty)));
+    return bound;
   }
 
   /** Returns whether the last statement needed {@link IntegerParameters#narrowAll}. */
@@ -138,6 +144,7 @@ public final class StatementBinder {
         findings.hasVolatileValue,
         findings.readsNow,
         findings.hasRandomFilter,
+        findings.hasSortedWindow,
         findings.usesVariant);
   }
 
@@ -289,6 +296,7 @@ public final class StatementBinder {
     findings.readsNow |= template.readsNow();
     reserveExpansion(template.body().countRepeatedCharacters(arguments), findings);
     findings.hasRandomFilter |= template.hasRandomFilter();
+    findings.hasSortedWindow |= template.hasSortedWindow();
     findings.usesVariant |= template.usesVariant();
     prefetchTables(template, defaultDataset, context);
     List<BoundStatement.Renderer> relations = new ArrayList<>();
@@ -352,9 +360,8 @@ public final class StatementBinder {
     }
     for (Scan scan : template.scans()) {
       if (isExposed(scan, findings)) {
-        execution
-            .startQuery("FROM %s LIMIT 0".formatted(renderExposed(scan)))
-            .columns()
+        exposedRelations
+            .describeColumns(scan.name())
             .forEach(column -> columnNames.add(Identifiers.normalize(column.name())));
       }
     }
@@ -386,11 +393,7 @@ public final class StatementBinder {
   private boolean isExposed(Scan scan, Findings findings) {
     return scan.dataset() == null
         && findings.openViews.isEmpty()
-        && exposedRelations.contains(Identifiers.normalize(scan.name()));
-  }
-
-  private static String renderExposed(Scan scan) {
-    return "temp.main." + Identifiers.quote(scan.name());
+        && exposedRelations.containsName(scan.name());
   }
 
   private BoundStatement.Renderer bindScan(
@@ -400,7 +403,7 @@ public final class StatementBinder {
       Findings findings) {
     if (isExposed(scan, findings)) {
       findings.deterministic = false;
-      return _ -> renderExposed(scan);
+      return _ -> ExposedRelations.renderName(scan.name());
     }
     TableName name = qualifyName(scan, defaultDataset);
     if (scan.describe() || InformationSchema.contains(name)) {

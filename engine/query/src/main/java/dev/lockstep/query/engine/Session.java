@@ -98,9 +98,7 @@ final class Session implements InternalSession {
     deterministic &= statement.deterministic();
     hasVolatileValue |= statement.hasVolatileValue();
     readsNow |= statement.readsNow();
-    if (statement.hasRandomFilter()) {
-      execution.disableOptimizer();
-    }
+    statement.configureConnection(execution);
     return "(" + sources.renderStatement(statement, List.of()) + ")";
   }
 

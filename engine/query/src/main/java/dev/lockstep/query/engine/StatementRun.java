@@ -77,9 +77,7 @@ final class StatementRun {
     if (sources.isLarge()) {
       execution.switchToParallel();
     }
-    if (statement.hasRandomFilter()) {
-      execution.disableOptimizer();
-    }
+    statement.configureConnection(execution);
     return runTask(() -> opener.apply(sql));
   }
 

@@ -159,6 +159,7 @@ final class TablePlaceholders {
         shared.hasVolatileValue(),
         shared.readsNow(),
         shared.hasRandomFilter(),
+        shared.hasSortedWindow(),
         shared.usesVariant(),
         shared.hasAliasedSeries(),
         shared.hasSimplifiableCondition(),

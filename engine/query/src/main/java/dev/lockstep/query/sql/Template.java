@@ -11,6 +11,7 @@ import java.util.Optional;
  * @param hasVolatileValue whether it can differ between runs with the same rows and {@code now()}
  * @param readsNow whether it depends on {@code now()}
  * @param hasRandomFilter whether an ON condition calls a random function
+ * @param hasSortedWindow whether it has one of the {@link SortedWindows}
  * @param usesVariant whether it names the type VARIANT or one of its functions
  * @param hasAliasedSeries whether the alias of a table function also names its column
  * @param hasSimplifiableCondition whether {@link ConditionSimplifier} may change it
@@ -25,6 +26,7 @@ public record Template(
     boolean hasVolatileValue,
     boolean readsNow,
     boolean hasRandomFilter,
+    boolean hasSortedWindow,
     boolean usesVariant,
     boolean hasAliasedSeries,
     boolean hasSimplifiableCondition,

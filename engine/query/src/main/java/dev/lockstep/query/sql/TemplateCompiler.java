@@ -74,6 +74,7 @@ final class TemplateCompiler {
         hasVolatileValue,
         readsNow,
         Ast.containsNode(query, RandomFilters::hasRandomJoinCondition),
+        Ast.containsNode(query, SortedWindows::appliesTo),
         Ast.containsNode(query, TemplateCompiler::usesVariant),
         Ast.containsNode(query, TemplateCompiler::isAliasedSeries),
         Ast.containsNode(query, ConditionSimplifier::appliesTo),

@@ -14,6 +14,8 @@ public enum Counter {
   FORCED_FALLBACKS,
   /** Statements that both sides refused. */
   SHARED_ERRORS,
+  /** Statements that the cluster refused because they order JSON values. */
+  JSON_ORDER_REFUSALS,
   /** Statements that the cluster refused, and that have an expression that fails on a live row. */
   ORDER_DEPENDENT_ERRORS
 }

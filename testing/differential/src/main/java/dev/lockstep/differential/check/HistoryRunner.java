@@ -168,6 +168,10 @@ final class HistoryRunner {
 
   private static Optional<Mismatch> compareOutcome(
       Expectation expectation, Outcome outcome, Multiset<Counter> counters) {
+    if (refusesJsonOrder(outcome)) {
+      counters.add(Counter.JSON_ORDER_REFUSALS);
+      return Optional.empty();
+    }
     if (isEvaluationError(outcome)
         && outcome instanceof Outcome.Failure failure
         && (expectation.mayFail()
@@ -194,6 +198,10 @@ final class HistoryRunner {
     boolean mayFail = write.referenceStatements().stream().anyMatch(reference::hasFailingRow);
     Outcome actual =
         dataset.commitOperations(write.operations().stream().map(this::addRestoreVersion).toList());
+    if (refusesJsonOrder(actual)) {
+      counters.add(Counter.JSON_ORDER_REFUSALS);
+      return Optional.empty();
+    }
     if (mayFail && isEvaluationError(actual)) {
       counters.add(Counter.ORDER_DEPENDENT_ERRORS);
       return Optional.empty();
@@ -232,5 +240,12 @@ final class HistoryRunner {
     return outcome instanceof Outcome.Failure(String message, boolean isRefusal)
         && isRefusal
         && (message.contains("Conversion Error") || message.contains("Out of Range Error"));
+  }
+
+  /** DuckDB orders JSON values as text, which the cluster refuses on purpose. */
+  private static boolean refusesJsonOrder(Outcome outcome) {
+    return outcome instanceof Outcome.Failure(String message, boolean isRefusal)
+        && isRefusal
+        && message.contains("a JSON value has no order");
   }
 }

@@ -45,6 +45,9 @@ public final class HistoryGenerator {
       generator.growLargeTables();
     }
     generator.addRewritableStatements();
+    if (seed % LARGE_TABLE_PERIOD == 0) {
+      generator.addManyGroupQueries();
+    }
     return List.copyOf(generator.steps);
   }
 
@@ -61,6 +64,11 @@ public final class HistoryGenerator {
       RewritableStatements generator = new RewritableStatements(choices, schema, features);
       steps.addAll(choices.generateList(20, 20, () -> generator.generateRead(table)));
     }
+  }
+
+  private void addManyGroupQueries() {
+    ManyGroupQueries generator = new ManyGroupQueries(choices);
+    steps.addAll(choices.generateList(3, 3, () -> new Step.Read(generator.generateQuery())));
   }
 
   private void addRewritableStatements() {

@@ -1,0 +1,207 @@
+package dev.lockstep.query.bind;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.duckdb.Execution;
+import dev.lockstep.duckdb.RowBatch;
+import dev.lockstep.sql.SqlLiterals;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Refuses a statement in which DuckDB would round a JSON value or order it as text, so that 50.4
+ * equals 50 and exceeds 100.8. Only the binder knows the types, so this inspects the bound plan.
+ */
+final class JsonComparisons {
+  /** DuckDB limits the depth of a statement, and its plan has several levels for each of those. */
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper(
+          JsonFactory.builder()
+              .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(2_500).build())
+              .build());
+
+  private static final Pattern JSON_SYNTAX = Pattern.compile("(?i)json|->");
+  private static final Pattern ROUNDING_TYPE =
+      Pattern.compile("U?(TINY|SMALL|BIG|HUGE)?INT(EGER)?|BIGNUM|DECIMAL|FLOAT");
+  private static final Pattern ORDERS_FIRST_ARGUMENT =
+      Pattern.compile(
+          "[<>]=?|min|max|least|greatest|median|quantile(_disc)?"
+              + "|(list|array)_(sort|reverse_sort|grade_up)");
+  private static final Pattern ORDERS_SECOND_ARGUMENT =
+      Pattern.compile("arg_?(min|max).*|(min|max)_by");
+
+  /** These pass on or store a number that has become JSON, and compare nothing. */
+  private static final Pattern ACCEPTS_CONVERTED_NUMBER =
+      Pattern.compile(
+          "LOGICAL_(PROJECTION|EXPRESSION_GET)|CASE_EXPR|OPERATOR_COALESCE|.*json.*"
+              + "|(list|array)_(value|concat)");
+
+  private static final Set<String> EXTRACTIONS =
+      Set.of("json_extract", "json_extract_path", "json_each", "json_tree");
+
+  /** SUMMARIZE reports the least and the greatest text of every column. */
+  private final boolean hasSummary;
+
+  private boolean sortsJson;
+  private boolean hasExtractedValue;
+
+  private JsonComparisons(boolean hasSummary) {
+    this.hasSummary = hasSummary;
+  }
+
+  /** {@code sql} must read no table, not even a temporary one. */
+  static void checkStatement(Execution execution, String sql) {
+    List<Token> tokens = JSON_SYNTAX.matcher(sql).find() ? Lexer.tokenize(sql) : List.of();
+    // A statement that still has parameters is only being described.
+    if (!hasJsonSyntax(tokens)
+        || tokens.stream().anyMatch(token -> token.kind() == Token.Kind.PARAMETER)) {
+      return;
+    }
+    RowBatch result =
+        execution.queryAll(
+            "SELECT json_serialize_plan(%s, optimize := false, skip_default := true) AS plan"
+                .formatted(SqlLiterals.quote(JsonProbe.renderProbe(tokens))));
+    JsonNode plans = parsePlans(String.valueOf(result.getScalar()));
+    if (plans.isEmpty()) {
+      var _ = execution.describeColumns(sql); // Reports the error of an invalid statement.
+      throw new LockstepException(
+          ErrorCode.INVALID_SQL, "the statement uses syntax that is not supported beside JSON");
+    }
+    new JsonComparisons(tokens.stream().anyMatch(token -> token.matches("SUMMARIZE")))
+        .checkPlans(plans);
+  }
+
+  private static boolean hasJsonSyntax(List<Token> tokens) {
+    String withoutStrings =
+        tokens.stream()
+            .filter(token -> token.kind() != Token.Kind.STRING)
+            .map(Token::text)
+            .collect(joining());
+    return JSON_SYNTAX.matcher(withoutStrings).find();
+  }
+
+  private static JsonNode parsePlans(String json) {
+    try {
+      return MAPPER.readTree(json).path("plans");
+    } catch (JsonProcessingException e) {
+      throw new LockstepException(
+          ErrorCode.LIMIT_EXCEEDED, "the statement is nested too deeply", e);
+    }
+  }
+
+  private void checkPlans(JsonNode plans) {
+    visitNode(plans, plans);
+    // Sorting whole documents only makes an order repeatable, as in ORDER BY ALL.
+    if (sortsJson && hasExtractedValue) {
+      throw createOrderError();
+    }
+  }
+
+  /** {@code consumer} is the nearest expression or operator above {@code node}. */
+  private void visitNode(JsonNode node, JsonNode consumer) {
+    String name = getName(node);
+    JsonNode arguments = node.path("children");
+    if (name.equals("__cast") && !node.at("/function_data/try_cast").asBoolean()) {
+      checkImplicitCast(node, consumer);
+    } else if ((ORDERS_FIRST_ARGUMENT.matcher(name).matches() && returnsJson(arguments.path(0)))
+        || (ORDERS_SECOND_ARGUMENT.matcher(name).matches() && returnsJson(arguments.path(1)))) {
+      if (!hasSummary || !node.has("aggregate_type")) {
+        throw createOrderError();
+      }
+    } else if (node.has("null_order")) {
+      sortsJson |= returnsJson(node.path("expression"));
+    } else if (node.path("comparison").asText().contains("THAN")
+        && returnsJson(node.path("left"))) {
+      throw createOrderError();
+    } else if (EXTRACTIONS.contains(name)) {
+      hasExtractedValue |= !consumer.has("return_type") || returnsJson(consumer);
+    }
+    boolean isConsumer =
+        node.has("expression_class") || node.has("null_order") || name.startsWith("LOGICAL_");
+    for (JsonNode child : node) {
+      if (child.isContainerNode()) {
+        visitNode(child, isConsumer ? node : consumer);
+      }
+    }
+  }
+
+  private static void checkImplicitCast(JsonNode cast, JsonNode consumer) {
+    JsonNode operand = cast.path("children").path(0);
+    JsonNode source = getType(operand);
+    JsonNode target = getType(cast);
+    boolean isJsonText = getName(operand).matches("->>|json_extract_(string|path_text)|json_value");
+    if ((isJsonText && isNumber(target, false))
+        || pairsJsonWithNumber(source, target, false)
+        || (pairsJsonWithNumber(target, source, true)
+            && !ACCEPTS_CONVERTED_NUMBER.matcher(getName(consumer)).matches())) {
+      throw new LockstepException(
+          ErrorCode.INVALID_SQL,
+          "a JSON value cannot be compared with a number; cast it, as in (doc ->> 'key')::DOUBLE");
+    }
+  }
+
+  /** Returns whether {@code jsonType} has JSON in a position where {@code other} has a number. */
+  private static boolean pairsJsonWithNumber(
+      JsonNode jsonType, JsonNode other, boolean includesDouble) {
+    if (isJson(jsonType)) {
+      return isNumber(other, includesDouble);
+    }
+    List<JsonNode> elements = listElementTypes(jsonType);
+    List<JsonNode> otherElements = listElementTypes(other);
+    return IntStream.range(0, Math.min(elements.size(), otherElements.size()))
+        .anyMatch(i -> pairsJsonWithNumber(elements.get(i), otherElements.get(i), includesDouble));
+  }
+
+  private static List<JsonNode> listElementTypes(JsonNode type) {
+    JsonNode info = type.path("type_info");
+    return info.has("child_type")
+        ? List.of(info.path("child_type"))
+        : info.path("child_types").valueStream().map(field -> field.path("second")).toList();
+  }
+
+  private static boolean isNumber(JsonNode type, boolean includesDouble) {
+    String id = type.path("id").asText();
+    return ROUNDING_TYPE.matcher(id).matches() || (includesDouble && id.equals("DOUBLE"));
+  }
+
+  private static boolean isJson(JsonNode type) {
+    return type.at("/type_info/alias").asText().equals("JSON");
+  }
+
+  private static boolean containsJson(JsonNode type) {
+    return isJson(type) || listElementTypes(type).stream().anyMatch(JsonComparisons::containsJson);
+  }
+
+  private static boolean returnsJson(JsonNode expression) {
+    return containsJson(getType(expression));
+  }
+
+  private static JsonNode getType(JsonNode expression) {
+    return expression.has("return_type")
+        ? expression.path("return_type")
+        : expression.at("/value/type");
+  }
+
+  /** Returns the name of a function, or else the type of the expression or operator. */
+  private static String getName(JsonNode node) {
+    JsonNode path = node.path("qname").path("path");
+    return path.isEmpty() ? node.path("type").asText() : path.path(path.size() - 1).asText();
+  }
+
+  private static LockstepException createOrderError() {
+    return new LockstepException(
+        ErrorCode.INVALID_SQL,
+        "a JSON value has no order; cast it, as in (doc ->> 'key')::DOUBLE, or use doc ->> 'key' for text");
+  }
+}

@@ -1,0 +1,151 @@
+package dev.lockstep.transaction;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.common.LockstepException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** DuckDB would round a JSON value that meets a number, or compare the two as text. */
+class JsonComparisonTest extends WarehouseTestBase {
+  @BeforeEach
+  void createTable() {
+    warehouse.execute(
+        "CREATE SCHEMA d",
+        "CREATE TABLE d.r (id INT PRIMARY KEY, s JSON, raw VARCHAR)",
+        "INSERT INTO d.r SELECT id, s, s FROM (VALUES (1, '{\"t\":50.4}'), (2, '{\"t\":100.8}'), (3, '{\"t\":9}')) v(id, s)",
+        "CREATE VIEW d.v AS SELECT id, s.t FROM d.r");
+  }
+
+  private static void assertRefused(String sql, Runnable statement) {
+    assertThatThrownBy(statement::run, "%s", sql)
+        .isInstanceOf(LockstepException.class)
+        .hasMessageContainingAll("a JSON value", "cast it");
+  }
+
+  private void assertQueriesRefused(String format, String lines) {
+    Assertions.assertAll(
+        lines
+            .lines()
+            .map(format::formatted)
+            .map(sql -> () -> assertRefused(sql, () -> warehouse.query(sql))));
+  }
+
+  @Test
+  void refusesAComparisonWithANumber() {
+    assertQueriesRefused(
+        "SELECT count(*) FROM d.r WHERE %s",
+        """
+        s.t = 50
+        50 <> s.t
+        s.t > 50
+        s.t <= 50.35
+        s.t > '50'
+        s['t'] = id
+        s = 1
+        (s -> 't') BETWEEN 9 AND 50
+        s.t BETWEEN '9' AND '50'
+        (s ->> 't') = 50
+        (raw ->> 't') IN (9, 50)
+        json_extract_string(raw, 't') = 50
+        s.t IS NOT DISTINCT FROM 50
+        s.t NOT IN (50, 101)
+        s.t IN (SELECT 50)
+        (s.t, 1) IN (SELECT 50, 1)
+        50 IN (SELECT t FROM d.v)
+        s.t > ANY (SELECT 50)
+        s.t > ALL (SELECT t FROM d.v)
+        s.t = ANY ([50])
+        s.t IN [50]
+        (s.t, 1) = (50, 1)
+        [s.t] > [50]
+        CASE s.t WHEN 50 THEN true END
+        nullif(s.t, 50) IS NULL
+        coalesce(s.t, 0) > 50
+        greatest(s.t, 50)::DOUBLE > 60
+        raw::JSON = 5
+        EXISTS (FROM d.v WHERE t = r.id)
+        EXISTS (FROM d.v JOIN (SELECT 50 AS t) USING (t))
+        EXISTS (FROM json_each(s) WHERE value > 50)
+        """);
+  }
+
+  @Test
+  void refusesToOrderValuesAsText() {
+    assertQueriesRefused(
+        "SELECT %s",
+        """
+        max(s.t)::DOUBLE FROM d.r
+        min(s) FROM d.r
+        median(t) FROM d.v
+        arg_max(id, t) FROM d.v
+        max(t) OVER () FROM d.v
+        list_sort(list(t)) FROM d.v
+        list_max(list(t)) FROM d.v
+        id FROM d.r ORDER BY s.t DESC LIMIT 1
+        id FROM d.v ORDER BY t
+        rank() OVER (ORDER BY s.t) FROM d.r
+        first(id ORDER BY s.t) FROM d.r
+        a.id FROM d.v a JOIN d.v b ON a.t < b.t
+        """);
+  }
+
+  @Test
+  void refusesAComparisonInAWrite() {
+    Assertions.assertAll(
+        """
+        DELETE FROM d.r WHERE s.t = 50
+        UPDATE d.r SET raw = NULL WHERE s.t > 50
+        INSERT INTO d.r (id) SELECT 10 + id FROM d.v WHERE t = 50
+        INSERT INTO d.r (id) VALUES (1) ON CONFLICT DO UPDATE SET raw = NULL WHERE r.s.t = 50
+        MERGE INTO d.r USING d.v ON r.id = v.id WHEN MATCHED AND v.t = 50 THEN DELETE
+        CREATE TABLE d.c AS SELECT max(t) AS t FROM d.v
+        """
+            .lines()
+            .map(sql -> () -> assertRefused(sql, () -> warehouse.execute(sql))));
+
+    assertThat(warehouse.query("SELECT count(*), count(raw) FROM d.r")).containsExactly("3|3");
+  }
+
+  @Test
+  void acceptsCastsAndStatementsThatCompareNoNumber() {
+    Assertions.assertAll(
+        """
+        SELECT id FROM d.r WHERE s.t::DOUBLE BETWEEN 50 AND 51
+        SELECT id FROM d.r WHERE s.t::INTEGER = 50
+        SELECT id FROM d.r WHERE (s ->> 't')::DECIMAL(9, 1) = 50.4
+        SELECT id FROM d.r WHERE (s ->> 't') = '50.4'
+        SELECT id FROM d.r WHERE coalesce(s.t, 0)::DOUBLE = 50.4
+        SELECT id FROM d.r WHERE json_contains(s, '50.4')
+        SELECT id FROM (FROM d.r WHERE s.t IS NOT NULL ORDER BY ALL LIMIT 1)
+        SELECT id FROM d.r ORDER BY s.t::DOUBLE LIMIT 1 OFFSET 1
+        SELECT count(*) FROM (SUMMARIZE d.r) WHERE column_name = 's'
+        """
+            .lines()
+            .map(sql -> () -> assertThat(warehouse.query(sql)).as(sql).containsExactly("1")));
+  }
+
+  @Test
+  void checksAStatementWithALongList() {
+    String ids = IntStream.range(2, 60_000).mapToObj(Integer::toString).collect(joining(","));
+    String sql = "SELECT count(s) FROM d.r WHERE id IN (%s)".formatted(ids);
+
+    assertThat(warehouse.query(sql)).containsExactly("2");
+    assertRefused("long list", () -> warehouse.query(sql + " AND s.t = 101"));
+  }
+
+  @Test
+  void acceptsAMergeWhoseSourceHasUnusualTypes() {
+    warehouse.execute(
+        """
+        MERGE INTO d.r USING (SELECT 1 AS k, NULL AS a, 'x'::ENUM('x') AS b, {"c d": [1]} AS c, \
+        (1, 2) AS e, MAP {1: 2} AS f, [1]::INT[1] AS g, union_value(n := 1) AS h, [] AS i) \
+        ON id = k WHEN MATCHED AND c."c d"[1] = 1 AND b = 'x' THEN DELETE""");
+
+    assertThat(warehouse.query("SELECT count(*) FROM d.r")).containsExactly("2");
+  }
+}

@@ -1,0 +1,34 @@
+# A JSON number is rounded, or ordered as text
+
+- Ids: none
+- Rank: 1
+- Status: fixed
+- Finder: an independent tester (a model), trying faults reported against other engines
+
+## Symptom
+
+For `{"t": 50.4}` and `{"t": 100.8}`, `doc.t = 50` matched the first row, `doc.t > 50` missed it, and `max(doc.t)` was 50.4.
+
+## Cause
+
+DuckDB's JSON is text. A comparison casts it to the other operand's type, which rounds; `ANY`, `greatest` and lists cast the number to JSON instead.
+
+## Fix
+
+`JsonComparisons` inspects the bound plan of each statement that has JSON, and refuses those implicit casts, and functions that order JSON values.
+`ORDER BY` is refused only if the statement also extracts a value, so that `ORDER BY ALL` works on whole documents.
+
+## Failed attempts
+
+Inserting a cast was rejected: `DOUBLE` merges integers above 2^53, `DECIMAL` overflows, and `max` cannot know whether numbers or strings are meant.
+
+The first version took a missing plan for an invalid statement. DuckDB cannot serialize a row source, so `MERGE` went unchecked. Temporary relations are now replaced, and a missing plan is an error.
+
+## Cost
+
+One more planning call for a statement with JSON, unless its plan is cached. `MERGE` and `ON CONFLICT` describe each temporary relation once.
+`doc.id = 5` needs a cast even if all values are integers. Text that `->>` returned in a subquery is an ordinary `VARCHAR`, which DuckDB rounds when it is compared with an integer.
+
+## Tests
+
+Four tests of `JsonComparisonTest` failed without the fix.
