@@ -17,22 +17,17 @@ In the second query, [a lone name could denote two tables](duplicate-table-row-r
 
 ## Fix
 
-- `ColumnShadowing` finds the column names that the text of an inner FROM item, or of its CTEs, may define. If one is the name of the outer table, that table is renamed.
-- The columns of tables and views are known only when binding. There, `Scan.checkShadowing` refuses a column of that name if its type has fields, such as a struct or JSON.
-- If a lone name could denote several tables, those of subqueries keep it, so it cannot reach an outer column.
-- `TableRenamer` refuses a qualifier that an inner name could capture before or after renaming. A lambda parameter with the table's name is refused too.
+The table gets a [reserved alias](generated-column-captures-table.md). If a lone name could denote several tables, those of subqueries keep it, so it cannot reach an outer column.
 
 ## Failed attempts
 
-None.
+The table was at first renamed only if the text of an inner FROM item could define a column of its name, and a stored column with fields was refused.
 
 ## Cost
 
-The refused statements need an alias. The checks overestimate: a subquery that only mentions a column `t` cannot also write `t.id` for a renamed outer table, nor read its whole row.
-A generated column name shows the new alias of a renamed table. Compile time was not measured.
+See the fix.
 
 ## Tests
 
 `ShadowedTableTest.prefersAQualifiedTableToAnInnerStruct` and `prefersAnInnerRowToAnOuterColumn` were the expected failures.
 `ColumnNamedLikeTableTest` compares further forms with DuckDB, including tables with a column of their own name; 11 of its cases failed without the fix.
-A [generated column](generated-column-captures-table.md) has a separate fix.

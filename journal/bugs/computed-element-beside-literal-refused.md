@@ -19,12 +19,11 @@ NULL and integer literals of up to 7 digits do not count, since rounding does no
 
 ## Failed attempts
 
-None.
-
+At first, `unnest([5, id - 1])` then stored 5 as true. Every value for a `BOOLEAN` column is now checked, whatever its origin.
 ## Cost
 
-Such a literal other than 0 and 1 becomes true in a `BOOLEAN` column, as it does beside a computed branch of a `CASE`.
+A computed number other than 0 and 1 needs a cast for a `BOOLEAN` column.
 
 ## Tests
 
-`CopiedValueTest.roundsAComputedListElementBesideAnIntegerOrNull` failed without the fix.
+`CopiedValueTest.roundsAComputedListElementBesideAnIntegerOrNull` and `storesNoOtherNumberThanZeroAndOneAsABoolean` failed without the fix.

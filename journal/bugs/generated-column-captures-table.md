@@ -15,17 +15,20 @@
 
 ## Fix
 
-`checkShadowedTables` also renames the table if an inner item, or one of its CTEs, generates column names (`ColumnShadowing.mayGenerateColumns`).
-`FROM unnest(list)` is exempt, since its column has a fixed name. `TableRenamer.checkShadowing` does not use that test, so `t.id` stays valid in a subquery on `unnest`.
+A table that a subquery names as `a.t` always gets a reserved alias, which no column can have.
+The statement's other uses of `t` are `ShortName`s, and DuckDB's binder decides them: since the table has lost its name, a use that still binds as written denotes something else.
+A lone `t` that does not bind is the table's row. A `t.id` in a subquery that does bind is refused as ambiguous.
 
 ## Failed attempts
 
-None.
+The table was at first renamed only if the subquery had `PIVOT`, `COLUMNS` or `unnest`. That list missed `s.*` of a struct and `* SIMILAR TO ... AS`,
+and refused valid statements beside `unnest` or a scalar column `t`.
 
 ## Cost
 
-The check overestimates. If such a subquery writes `a.t.id`, the statement needs an alias to name the outer table as plain `t`, or to read its whole row as `t`.
+A statement that mixes both spellings is bound once more for each short one in a subquery. One that also reads the whole row runs in DuckDB.
+`t.field`, for a struct column `t` of the renamed table itself, must be written `t.t.field`.
 
 ## Tests
 
-`ColumnNamedLikeTableTest.prefersAQualifiedTableToAGeneratedColumn` was the expected failure. That class compares six further forms with DuckDB, and `ShadowedTableTest` covers a table without its dataset.
+`ColumnNamedLikeTableTest` compares these forms with DuckDB, and `ShadowedTableTest` covers a table without its dataset.

@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the fixes of SQL answers
-- Known issue: A join whose `OR` spells its key both `k` and `t.k` is refused if one of its tables has a JSON column `t`; qualify the key in every branch.
 
 ## Symptom
 
@@ -16,11 +15,11 @@
 
 ## Fix
 
-Binding could instead require that the table `t` has the column `k`, which DuckDB prefers to a field.
+Binding instead requires that the table `t` has the column `k` (`Scan.requiredColumns`), which DuckDB prefers to a field.
 
 ## Failed attempts
 
-That requirement was written as a field of `Scan`, and withdrawn without a test run: binding does not check the columns of a session's temporary relations or of `information_schema`, so a wrong key could have replaced the refusal.
+A first version did not check temporary relations and `information_schema`, so a wrong key could have replaced the refusal. It was withdrawn.
 
 ## Cost
 
@@ -28,4 +27,4 @@ None.
 
 ## Tests
 
-`JoinPlanTest.acceptsAKeyOfATableThatHasAJsonColumnOfItsName` is expected to fail.
+`JoinPlanTest.acceptsAKeyOfATableThatHasAJsonColumnOfItsName` was the expected failure. `refusesAKeyThatItsTableLacks` is its control.

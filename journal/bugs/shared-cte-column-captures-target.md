@@ -17,7 +17,7 @@ A CTE that both the source and a clause read is stored in a temporary table. Tha
 
 ## Fix
 
-`SharedCtes` gives the stored CTE an explicit column list.
+The target has a [reserved alias](generated-column-captures-table.md), which replaced an explicit column list for the stored CTE.
 
 ## Failed attempts
 

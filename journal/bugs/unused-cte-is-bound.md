@@ -2,9 +2,8 @@
 
 - Ids: none
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: the cluster differential test, seed 4100372
-- Known issue: A query is refused if a CTE that it never references names a missing table or an invalid view, where DuckDB ignores that CTE; remove the CTE.
 
 ## Symptom
 
@@ -17,17 +16,16 @@ The minimized history lacks the view and gets `TABLE_NOT_FOUND`, for the same re
 
 ## Fix
 
-Mark the scans that the main query cannot reach, and check only the right to read them.
-Removing the CTE is not enough: `SandboxTest` requires that an unused CTE on an unreadable dataset is refused.
+A scan that the main query cannot reach (`Scan.isUnused`) may be missing or invalid. The right to read it is still checked.
 
 ## Failed attempts
 
-None; no fix was tried.
+None.
 
 ## Cost
 
-None.
+Such a statement runs in DuckDB if a table is missing.
 
 ## Tests
 
-`UnusedCteTest.ignoresAnInvalidViewInAnUnusedCte` is expected to fail. `bin/test-differential` still reports the seed.
+`UnusedCteTest.ignoresAnInvalidViewInAnUnusedCte` was the expected failure.

@@ -50,6 +50,17 @@ class ColumnNamedLikeTableTest extends WarehouseTestBase {
         "SELECT (SELECT a.t.id FROM unnest(from_json('[{\"t\":{\"id\":44}}]', '[{\"t\":{\"id\":\"INT\"}}]'))) FROM a.t",
         "SELECT t::VARCHAR, (SELECT a.t.id + t.id + x FROM unnest([1]) u(x)) FROM a.t",
         "SELECT t.*, (SELECT a.t.id + t.id + x FROM (SELECT unnest([1]) AS x)) FROM a.t",
+        "SELECT (SELECT a.t.id FROM a.structs) FROM a.t",
+        "SELECT (SELECT a.t.id FROM a.documents) FROM a.t",
+        "WITH q AS (FROM a.structs) SELECT (SELECT a.t.id FROM q) FROM a.t",
+        "SELECT list_transform([{id: 44}], lambda t: a.t.id)[1] FROM a.t",
+        "SELECT list_transform([{id: 44}], lambda t, i: a.t.id + t.id)[1] FROM a.t",
+        "SELECT (SELECT a.t.id FROM (SELECT s.* FROM (SELECT from_json('{\"t\":{\"id\":9}}', '{\"t\":{\"id\":\"INT\"}}') s))) FROM a.t",
+        "SELECT (SELECT a.t.id FROM (SELECT * SIMILAR TO 'x(.)' AS '\\1' FROM (SELECT {id: 9} xt))) FROM a.t",
+        "SELECT t, (SELECT a.t.id) FROM a.t WHERE id > 5",
+        "SELECT to_json(t)::VARCHAR, (SELECT b.t.id FROM a.structs) FROM b.t",
+        "SELECT t.id, (SELECT count(*) FROM a.scalars WHERE k < t.id AND k <= b.t.id) FROM b.t GROUP BY t.id",
+        "SELECT \"(t.id + 1)\" FROM (SELECT t.id + 1, (SELECT a.t.id) FROM a.t)",
         "SELECT a.t.id FROM a.t, a.structs",
         "SELECT (SELECT t.id FROM a.structs) FROM a.t",
         "SELECT t, (SELECT t::VARCHAR FROM b.t WHERE b.t.id = c.t.id) FROM c.t",
@@ -76,11 +87,8 @@ class ColumnNamedLikeTableTest extends WarehouseTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT (SELECT a.t.id FROM a.structs) FROM a.t",
-        "SELECT (SELECT a.t.id FROM a.documents) FROM a.t",
-        "WITH q AS (FROM a.structs) SELECT (SELECT a.t.id FROM q) FROM a.t",
         "SELECT (SELECT a.t.id + t.id FROM (SELECT {id: 44} AS t)) FROM a.t",
-        "SELECT list_transform([{id: 44}], lambda t: a.t.id)[1] FROM a.t",
+        "SELECT (SELECT a.t.id + t.id FROM (SELECT * SIMILAR TO 'x(.)' AS '\\1' FROM (SELECT {id: 9} xt))) FROM a.t",
         "SELECT (SELECT t::VARCHAR || (SELECT t::VARCHAR FROM b.t WHERE b.t.id = a.t.id) FROM a.t WHERE id = k) FROM a.scalars"
       })
   void refusesAnAmbiguousName(String sql) {
@@ -124,5 +132,12 @@ class ColumnNamedLikeTableTest extends WarehouseTestBase {
 
     assertThat(warehouse.query("SELECT (SELECT a.t.id FROM %s) FROM a.t".formatted(item)))
         .containsExactlyInAnyOrder("1", "2");
+  }
+
+  /** DuckDB refuses this, and PostgreSQL accepts it. */
+  @Test
+  void acceptsBothSpellingsBesideAScalarColumn() {
+    assertThat(warehouse.query("SELECT (SELECT a.t.id + t.id + t FROM (SELECT 7 AS t)) FROM a.t"))
+        .containsExactlyInAnyOrder("9", "11");
   }
 }

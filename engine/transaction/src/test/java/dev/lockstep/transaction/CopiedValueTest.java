@@ -209,4 +209,22 @@ class CopiedValueTest extends WarehouseTestBase {
     assertThat(warehouse.query("SELECT n FROM fleet.t WHERE id = 9 AND n IS NOT NULL ORDER BY n"))
         .containsExactly("-100", "0", "8");
   }
+
+  @Test
+  void storesNoOtherNumberThanZeroAndOneAsABoolean() {
+    warehouse.execute("CREATE TABLE fleet.flags (v BOOLEAN)");
+    String insert = "INSERT INTO fleet.flags SELECT %s FROM range(1, 3) r(id)";
+    for (String value : List.of("unnest([5, id - 1])", "if(id = 1, 5, id - 1)", "id * 5")) {
+      warehouse.assertRefused(
+          ErrorCode.INVALID_DATA, () -> warehouse.execute(insert.formatted(value)));
+    }
+    warehouse.execute(insert.formatted("unnest([1, id - 1])"));
+    warehouse.assertRefused(
+        ErrorCode.INVALID_DATA, () -> warehouse.execute("UPDATE fleet.flags SET v = v::INT + 1"));
+
+    warehouse.execute("UPDATE fleet.flags SET v = v::INT + 1 > 1");
+
+    assertThat(warehouse.query("FROM fleet.flags ORDER BY v"))
+        .containsExactly("false", "true", "true", "true");
+  }
 }

@@ -10,6 +10,7 @@ import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -105,19 +106,17 @@ class DuplicateTableNameTest extends WarehouseTestBase {
         "SELECT t::VARCHAR FROM a.t WHERE EXISTS (FROM (SELECT 20 AS k) t WHERE t.k = a.t.k)",
         "WITH t AS (SELECT 1 AS x) SELECT t.x, (SELECT t::VARCHAR FROM b.t WHERE b.t.id = 7) FROM t",
         "SELECT (SELECT t::VARCHAR FROM (SELECT a.t.k) t) FROM a.t ORDER BY 1",
+        "SELECT t::VARCHAR, (SELECT t::VARCHAR FROM b.t WHERE b.t.id = 7) FROM a.t ORDER BY 1",
         "SELECT t FROM (SELECT a.t.n + b.t.n AS t FROM a.t, b.t) ORDER BY 1"
       })
   void bindsAWholeRowToTheInnermostTable(String sql) throws SQLException {
     assertEqualRows(sql);
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT t::VARCHAR FROM a.t, b.t WHERE a.t.id = 1",
-        "SELECT t::VARCHAR, (SELECT t::VARCHAR FROM b.t WHERE b.t.id = 7) FROM a.t"
-      })
-  void refusesTheWholeRowsOfTwoTables(String sql) {
+  @Test
+  void refusesTheWholeRowsOfTwoTables() {
+    String sql = "SELECT t::VARCHAR FROM a.t, b.t WHERE a.t.id = 1";
+
     assertThatThrownBy(() -> warehouse.query(sql))
         .isInstanceOf(LockstepException.class)
         .hasMessageContaining("\"t\" not found");

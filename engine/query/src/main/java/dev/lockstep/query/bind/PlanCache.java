@@ -176,6 +176,7 @@ public final class PlanCache {
       String sql = binder.bind(parsed, parameters).renderer().render(BoundScan::renderEmpty);
       checkSupported(!binder.hasShadowedKeywords(), "column named like a session keyword");
       checkSupported(!binder.hasRewrittenCounts(), "correlated count beside a subquery");
+      checkSupported(!binder.hasRewrittenRows(), "whole row of a renamed table");
       checkSupported(sql.length() <= MAX_EXPANDED_LENGTH, "long statement");
       return binder.hasNarrowedParameters()
           ? Optional.empty()

@@ -99,6 +99,8 @@ final class ResolvedStatement {
           ++relationCount <= StatementBinder.MAX_RELATION_COUNT
               && depth < StatementBinder.MAX_VIEW_DEPTH,
           "too many tables or views");
+      checkSupported(
+          !scan.isUnused() || scan.dataset() != null || defaultDataset != null, "missing table");
       TableName name = StatementBinder.qualifyName(scan, defaultDataset);
       checkSupported(!scan.describe() && !InformationSchema.contains(name), "system table");
       StatementBinder.checkAccess(name, context);
@@ -115,6 +117,7 @@ final class ResolvedStatement {
         query.views.add(
             resolveQuery(parser.apply(view.sql()), List.of(), name.dataset(), depth + 1));
       } else {
+        checkSupported(!scan.isUnused(), "missing table");
         throw StatementBinder.createNotFoundError(name, context);
       }
     }

@@ -18,6 +18,7 @@ import dev.lockstep.query.sql.HexLiterals;
 import dev.lockstep.query.sql.RepeatedTotals;
 import dev.lockstep.query.sql.Scan;
 import dev.lockstep.query.sql.SessionKeywords;
+import dev.lockstep.query.sql.ShortName;
 import dev.lockstep.query.sql.StatementParser;
 import dev.lockstep.query.sql.Template;
 import dev.lockstep.query.sql.ValueRewriter;
@@ -55,6 +56,7 @@ public final class StatementBinder {
   private long reservedLength;
   private boolean hasShadowedKeywords;
   private boolean hasRewrittenCounts;
+  private boolean hasRewrittenRows;
   private boolean hasNarrowedParameters;
 
   /** What binding one statement finds, in its views too. */
@@ -190,13 +192,17 @@ public final class StatementBinder {
     arguments.checkParameterCount(template.parameterCount());
     Arguments escaped = escapeBlobs(template, arguments, findings);
     List<BoundStatement.Renderer> relations = bindScans(template, escaped, inherited, findings);
+    Fragment resolved = resolveShortNames(template, escaped, relations);
+    hasRewrittenRows |= !resolved.equals(template.body());
+    template = template.withParts(resolved, template.scans());
     template
         .correlationProbe()
         .ifPresent(
             probe -> {
               var _ =
                   describeParameters(
-                      createRenderer(probe, escaped, relations).render(BoundScan::renderEmpty),
+                      createRenderer(ShortName.copyMeanings(resolved, probe), escaped, relations)
+                          .render(BoundScan::renderEmpty),
                       RepeatedTotals::checkProbeError);
             });
     boolean rewritesCounts =
@@ -208,6 +214,31 @@ public final class StatementBinder {
       reserveRepeatedRelations(body, escaped, relations, findings);
     }
     return createRenderer(body, escaped, relations);
+  }
+
+  private Fragment resolveShortNames(
+      Template template, Arguments arguments, List<BoundStatement.Renderer> relations) {
+    return ShortName.resolveNames(
+        template.body(),
+        body -> {
+          // At a parameter without a value, DuckDB would stop binding and report no error.
+          String sql =
+              body.render(
+                  arguments,
+                  index -> relations.get(index).render(BoundScan::renderEmpty),
+                  variable ->
+                      variable.render(arguments).startsWith("$")
+                          ? "NULL"
+                          : variable.render(arguments));
+          List<LockstepException> errors = new ArrayList<>();
+          var _ = describeParameters(sql, errors::add);
+          return errors.isEmpty();
+        });
+  }
+
+  /** Returns whether a bound statement reads the whole row of a renamed table. */
+  boolean hasRewrittenRows() {
+    return hasRewrittenRows;
   }
 
   private boolean canPlan(BoundStatement.Renderer renderer) {
@@ -303,12 +334,20 @@ public final class StatementBinder {
     for (Scan scan : template.scans()) {
       int previousCount = findings.relationCount;
       countRelations(1, findings);
-      relations.add(
-          bindScan(
-              scan,
-              defaultDataset,
-              filters.bind(scan.condition(), arguments, inherited),
-              findings));
+      try {
+        relations.add(
+            bindScan(
+                scan,
+                defaultDataset,
+                filters.bind(scan.condition(), arguments, inherited),
+                findings));
+      } catch (LockstepException e) {
+        if (!scan.isUnused()
+            || (e.getCode() != ErrorCode.INVALID_SQL && e.getCode() != ErrorCode.TABLE_NOT_FOUND)) {
+          throw e;
+        }
+        relations.add(_ -> "(SELECT NULL)");
+      }
       findings.relationCounts.put(relations.getLast(), findings.relationCount - previousCount);
     }
     return relations;
@@ -403,6 +442,7 @@ public final class StatementBinder {
       Findings findings) {
     if (isExposed(scan, findings)) {
       findings.deterministic = false;
+      scan.checkShadowing(() -> exposedRelations.describeColumns(scan.name()));
       return _ -> ExposedRelations.renderName(scan.name());
     }
     TableName name = qualifyName(scan, defaultDataset);
@@ -413,6 +453,7 @@ public final class StatementBinder {
       String sql =
           (scan.describe() ? schema.describe(name) : schema.read(name, restriction))
               .render(execution);
+      scan.checkShadowing(() -> execution.describeColumns("FROM " + sql));
       return _ -> sql;
     }
     checkAccess(name, context);

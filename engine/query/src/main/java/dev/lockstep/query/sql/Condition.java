@@ -1,5 +1,6 @@
 package dev.lockstep.query.sql;
 
+import dev.lockstep.format.schema.TypeKind;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -34,7 +35,18 @@ public sealed interface Condition {
 
   record Or(List<Condition> operands) implements Condition {}
 
-  record Comparison(ColumnName column, Operator operator, List<Fragment> constants)
+  /** A function that is applied to a time column. */
+  sealed interface Conversion {
+    record Cast(TypeKind kind) implements Conversion {}
+
+    record Truncation(Fragment unit) implements Conversion {}
+
+    record ZoneChange(Fragment zone) implements Conversion {}
+  }
+
+  /** Compares the result of applying {@code conversions}, in their order, to {@code column}. */
+  record Comparison(
+      ColumnName column, List<Conversion> conversions, Operator operator, List<Fragment> constants)
       implements Condition {}
 
   /**
@@ -55,10 +67,10 @@ public sealed interface Condition {
                   .toList());
       case Or(var operands) ->
           new Or(operands.stream().map(operand -> operand.mapColumns(mapping)).toList());
-      case Comparison(var column, var operator, var constants) ->
+      case Comparison(var column, var conversions, var operator, var constants) ->
           mapping
               .apply(column)
-              .<Condition>map(mapped -> new Comparison(mapped, operator, constants))
+              .<Condition>map(mapped -> new Comparison(mapped, conversions, operator, constants))
               .orElse(all());
       case Inherited(var resolver) -> new Inherited(name -> resolver.apply(name).flatMap(mapping));
     };

@@ -5,11 +5,14 @@ import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.query.sql.Condition.ColumnName;
+import dev.lockstep.query.sql.Condition.Conversion;
 import dev.lockstep.query.sql.Condition.Operator;
 import dev.lockstep.sql.SqlLiterals;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -21,6 +24,12 @@ final class ConditionParser {
   private static final int MAX_IN_LIST_SIZE = 10_000;
   private static final Set<String> CONSTANT_CLASSES =
       Set.of("", "CAST", "CONSTANT", "FUNCTION", "OPERATOR", "PARAMETER", "TYPE");
+  private static final Map<String, TypeKind> TIME_KINDS_BY_NAME =
+      Map.of(
+          "date", TypeKind.DATE,
+          "timestamp", TypeKind.TIMESTAMP,
+          "timestamptz", TypeKind.TIMESTAMPTZ,
+          "timestamp with time zone", TypeKind.TIMESTAMPTZ);
 
   private final Execution execution;
   private final Slots slots;
@@ -60,13 +69,14 @@ final class ConditionParser {
   private Condition parseBinary(JsonNode comparison, Operator operator, Operator flipped) {
     JsonNode left = comparison.path("left");
     JsonNode right = comparison.path("right");
-    return findColumn(left).isPresent()
+    return isConstant(right)
         ? parseComparison(left, operator, List.of(right))
         : parseComparison(right, flipped, List.of(left));
   }
 
   private Condition parseComparison(JsonNode input, Operator operator, List<JsonNode> operands) {
-    Optional<ColumnName> column = findColumn(input);
+    List<Conversion> conversions = new ArrayList<>();
+    Optional<ColumnName> column = findColumn(removeConversions(input, conversions));
     if (column.isEmpty()
         || operands.size() > MAX_IN_LIST_SIZE
         || !operands.stream().allMatch(ConditionParser::isConstant)) {
@@ -80,7 +90,30 @@ final class ConditionParser {
       }
       constants.add(formatConstant(operand));
     }
-    return new Condition.Comparison(column.get(), operator, constants);
+    return new Condition.Comparison(column.get(), conversions, operator, constants);
+  }
+
+  /** Returns the innermost operand, and adds the conversions around it to {@code conversions}. */
+  private JsonNode removeConversions(JsonNode expression, List<Conversion> conversions) {
+    JsonNode type = expression.path("type_expr");
+    TypeKind kind = TIME_KINDS_BY_NAME.get(Identifiers.normalize(Ast.getText(type, "type_name")));
+    if (kind != null && type.path("children").isEmpty()) {
+      conversions.addFirst(new Conversion.Cast(kind));
+      return removeConversions(expression.path("child"), conversions);
+    }
+    String function = Ast.getFunctionName(expression);
+    Optional<String> option = formatSimpleConstant(expression.at("/arguments/0/expression"));
+    if (!Set.of("date_trunc", "datetrunc", "timezone").contains(function)
+        || option.isEmpty()
+        || expression.path("arguments").size() != 2) {
+      return expression;
+    }
+    Fragment text = slots.split(option.get());
+    conversions.addFirst(
+        function.equals("timezone")
+            ? new Conversion.ZoneChange(text)
+            : new Conversion.Truncation(text));
+    return removeConversions(expression.at("/arguments/1/expression"), conversions);
   }
 
   static Optional<ColumnName> findColumn(JsonNode expression) {

@@ -6,6 +6,7 @@ import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.query.sql.Condition.Conversion;
 import dev.lockstep.sql.SqlLiterals;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -84,6 +85,9 @@ public final class FilterBinder {
     if (constants.stream().map(Object::getClass).distinct().count() > 1) {
       return Filter.all();
     }
+    if (!comparison.conversions().isEmpty()) {
+      return bindConversions(column, comparison, constants, arguments);
+    }
     List<Bracket> brackets = new ArrayList<>();
     for (Constant constant : constants) {
       Bracket bracket = findBracket(column.type(), constant);
@@ -108,6 +112,52 @@ public final class FilterBinder {
               id, brackets.getFirst().floor(), !brackets.getFirst().exact(), null, false);
       case GREATER_OR_EQUAL -> new Filter.Range(id, brackets.getFirst().floor(), true, null, false);
     };
+  }
+
+  private Filter bindConversions(
+      Column column,
+      Condition.Comparison comparison,
+      List<Constant> constants,
+      Arguments arguments) {
+    TimeConversion operand = TimeConversion.createIdentity(column);
+    for (int i = 0; operand != null && i < comparison.conversions().size(); i++) {
+      operand =
+          switch (comparison.conversions().get(i)) {
+            case Conversion.Cast(var kind) -> operand.addCast(kind);
+            case Conversion.Truncation(var unit) ->
+                operand.addTruncation(evaluateText(unit, arguments));
+            case Conversion.ZoneChange(var zone) -> {
+              String name = evaluateText(zone, arguments);
+              yield isValidZone(name) ? operand.addZone(name) : null;
+            }
+          };
+    }
+    if (operand == null) {
+      return Filter.all();
+    }
+    ColumnType type = ColumnType.of(operand.kind());
+    return operand.createFilter(
+        comparison.operator(),
+        constants.stream()
+            .map(
+                value ->
+                    value instanceof Constant.Untyped(String sql, _)
+                        ? evaluate(SqlLiterals.cast(sql, type))
+                        : value)
+            .toList());
+  }
+
+  /** Pruning all rows would hide the error for an unknown zone. */
+  private boolean isValidZone(String zone) {
+    return evaluate("timezone(%s, TIMESTAMP '2000-01-01')".formatted(SqlLiterals.quote(zone)))
+        instanceof Constant.Temporal;
+  }
+
+  /** Returns an empty string unless {@code constant} is a string literal. */
+  private String evaluateText(Fragment constant, Arguments arguments) {
+    return evaluate(constant.render(arguments)) instanceof Constant.Untyped(_, String text)
+        ? text
+        : "";
   }
 
   private static Filter createRange(int columnId, Bracket lower, Bracket upper) {

@@ -11,7 +11,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * Adds the {@link ImpliedJoinKeys} of an OR that spells a column both {@code k} and {@code a.k}.
@@ -20,23 +19,25 @@ import java.util.function.Predicate;
  * that.
  */
 final class QualifiedJoinKeys {
+  /** Returns whether {@code qualifier.column} can only be a column of {@code item}, not a field. */
+  @FunctionalInterface
+  interface ColumnCheck {
+    boolean requireColumn(JsonNode item, String qualifier, String column);
+  }
+
   private QualifiedJoinKeys() {}
 
   static boolean appliesTo(JsonNode node) {
     return !findQualifiers(node).isEmpty();
   }
 
-  /** {@code excludeColumnName} returns whether no column of the statement can have that name. */
-  static void addKeys(JsonNode query, Predicate<String> excludeColumnName) {
-    visitNode(query, List.of(), Set.of(), excludeColumnName);
+  static void addKeys(JsonNode query, ColumnCheck check) {
+    visitNode(query, List.of(), Set.of(), check);
   }
 
   /** {@code selectAliases} are those of the nearest SELECT, and {@code outerAliases} all others. */
   private static void visitNode(
-      JsonNode node,
-      List<String> selectAliases,
-      Set<String> outerAliases,
-      Predicate<String> excludeColumnName) {
+      JsonNode node, List<String> selectAliases, Set<String> outerAliases, ColumnCheck check) {
     boolean isSelect = Ast.hasType(node, "SELECT_NODE");
     List<String> own = isSelect ? listAliases(node.path("from_table")) : selectAliases;
     Set<String> outer =
@@ -45,10 +46,10 @@ final class QualifiedJoinKeys {
             : outerAliases;
     for (Map.Entry<String, JsonNode> field : node.properties()) {
       boolean seesOwnItems = !(isSelect && field.getKey().equals("cte_map"));
-      visitNode(field.getValue(), seesOwnItems ? own : List.of(), outer, excludeColumnName);
+      visitNode(field.getValue(), seesOwnItems ? own : List.of(), outer, check);
     }
     if (node.isArray()) {
-      node.forEach(element -> visitNode(element, own, outer, excludeColumnName));
+      node.forEach(element -> visitNode(element, own, outer, check));
     }
     Map<String, String> qualifiers = findQualifiers(node);
     JsonNode items = isSelect ? node.path("from_table") : node;
@@ -63,9 +64,17 @@ final class QualifiedJoinKeys {
                 !aliases.contains(name)
                     || Collections.frequency(own, name) > 1
                     || outer.contains(name));
-    // Excluding a name can refuse the statement, so it needs a key that depends on the qualifiers.
+    // The check can refuse the statement, so it needs a key that depends on the qualifiers.
     if (!findQualifiedKeys(node, qualifiers).isEmpty()) {
-      qualifiers.values().removeIf(excludeColumnName.negate());
+      List<ObjectNode> relations = listRelations(items);
+      qualifiers
+          .entrySet()
+          .removeIf(
+              entry ->
+                  !check.requireColumn(
+                      relations.get(aliases.indexOf(entry.getValue())),
+                      entry.getValue(),
+                      entry.getKey()));
       ImpliedJoinKeys.addConjuncts((ObjectNode) node, findQualifiedKeys(node, qualifiers));
     }
   }
@@ -119,9 +128,14 @@ final class QualifiedJoinKeys {
     return Ast.getTexts(column.path("column_names")).stream().map(Identifiers::normalize).toList();
   }
 
-  private static List<String> listAliases(JsonNode item) {
+  private static List<ObjectNode> listRelations(JsonNode item) {
     return Ast.listNodes(item, node -> !node.has("cte_map")).stream()
         .filter(Ast::isRelation)
+        .toList();
+  }
+
+  private static List<String> listAliases(JsonNode item) {
+    return listRelations(item).stream()
         .map(relation -> Identifiers.normalize(getRelationName(relation)))
         .toList();
   }

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param dataset null if the name is unqualified
  * @param describe whether the statement wants the list of columns instead of the rows
  * @param columnNames the normalized names that the statement may read; null if it may read any
- * @param outerQualifiers the normalized names that must denote an outer table where this one's
- *     columns are visible
+ * @param keyQualifiers the normalized names that an implied join key takes for a FROM item
+ * @param requiredColumns the normalized names that an implied join key takes for this one's columns
+ * @param isUnused whether it is in a CTE that the statement never reads, which DuckDB does not bind
  */
 public record Scan(
     @Nullable String dataset,
@@ -25,7 +26,9 @@ public record Scan(
     boolean describe,
     @Nullable Set<String> columnNames,
     Condition condition,
-    Set<String> outerQualifiers) {
+    Set<String> keyQualifiers,
+    Set<String> requiredColumns,
+    boolean isUnused) {
   public static final String CATALOG_NAME = "lockstep";
 
   /**
@@ -36,16 +39,24 @@ public record Scan(
 
   private static final Pattern TYPE_WITH_FIELDS = Pattern.compile("STRUCT|MAP|UNION|JSON|VARIANT");
 
-  /** Refuses a column whose fields would be read instead of the columns of an outer table. */
+  /** Refuses the statement if an implied join key may read a field instead of a column. */
   public void checkShadowing(Supplier<List<ResultColumn>> columns) {
-    if (outerQualifiers.isEmpty()) {
+    for (String required : requiredColumns) {
+      if (columns.get().stream()
+          .noneMatch(column -> Identifiers.normalize(column.name()).equals(required))) {
+        throw Ast.createError(
+            "table %s has no column %s; to read a field of a column instead, give the table another alias"
+                .formatted(name, required));
+      }
+    }
+    if (keyQualifiers.isEmpty()) {
       return;
     }
     for (ResultColumn column : columns.get()) {
-      if (outerQualifiers.contains(Identifiers.normalize(column.name()))
+      if (keyQualifiers.contains(Identifiers.normalize(column.name()))
           && TYPE_WITH_FIELDS.matcher(column.type()).lookingAt()) {
         throw Ast.createError(
-            "the name %s is ambiguous between an outer table and a column of %s; give the outer table an alias"
+            "the name %s is ambiguous between a table and a column of %s; give that table another alias"
                 .formatted(column.name(), name));
       }
     }

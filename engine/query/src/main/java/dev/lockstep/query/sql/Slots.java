@@ -39,14 +39,17 @@ final class Slots {
     return placeholder;
   }
 
-  /** Returns an identifier for {@code dataset.table}, which omits the default dataset. */
-  String addQualifier(String dataset, String table) {
+  /**
+   * Returns an identifier for {@code dataset.table}, which is {@code alias} in the default dataset.
+   */
+  String addQualifier(String dataset, String table, String alias) {
     // As a variable, the default dataset becomes part of the key of a cached plan.
     var _ = addIdentifier(SessionValue.SCHEMA.toVariable());
     return addIdentifier(
         (arguments, _) ->
-            (isDefaultDataset(dataset, arguments) ? "" : Identifiers.quote(dataset) + ".")
-                + Identifiers.quote(table));
+            isDefaultDataset(dataset, arguments)
+                ? Identifiers.quote(alias)
+                : Identifiers.quote(dataset) + "." + Identifiers.quote(table));
   }
 
   /** Makes the rendering of {@code placeholder} fail if {@code table} is in the default dataset. */

@@ -149,24 +149,11 @@ final class TablePlaceholders {
                   scan.describe(),
                   scan.columnNames(),
                   scan.condition(),
-                  scan.outerQualifiers()));
+                  scan.keyQualifiers(),
+                  scan.requiredColumns(),
+                  scan.isUnused()));
     }
-    return new Template(
-        shared.body(),
-        scans,
-        shared.parameterCount(),
-        shared.deterministic(),
-        shared.hasVolatileValue(),
-        shared.readsNow(),
-        shared.hasRandomFilter(),
-        shared.hasSortedWindow(),
-        shared.usesVariant(),
-        shared.hasAliasedSeries(),
-        shared.hasSimplifiableCondition(),
-        shared.hasCountBesideSubquery(),
-        shared.correlationProbe(),
-        shared.keywords(),
-        shared.slots());
+    return shared.withParts(shared.body(), scans);
   }
 
   private String restoreName(String name) {

@@ -1,15 +1,17 @@
 package dev.lockstep.query.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +27,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableReferences {
   /** A reference to a table or view, and the rewritten node that stands for it. */
-  record Reference(ObjectNode node, @Nullable String dataset, String name, boolean describe) {}
+  record Reference(
+      ObjectNode node,
+      @Nullable String dataset,
+      String name,
+      boolean describe,
+      Set<String> requiredColumns) {}
 
   private record Cte(String generatedName, JsonNode definition, List<JsonNode> uses) {}
 
@@ -40,16 +47,21 @@ final class TableReferences {
   private final IdentityHashMap<JsonNode, TableName> qualifiedNames = new IdentityHashMap<>();
   private final Set<JsonNode> unqualifiedTables = Sets.newIdentityHashSet();
   private final RowCounts rowCounts = new RowCounts();
-  private final Set<JsonNode> shadowedItems = Sets.newIdentityHashSet();
-  private final ColumnShadowing shadowing = new ColumnShadowing(this::findCteDefinition);
+  private final IdentityHashMap<JsonNode, Integer> scanIndexes = new IdentityHashMap<>();
+  private final Set<String> keyQualifiers = new HashSet<>();
+
+  /** The tables that a subquery names as {@code dataset.table}. */
+  private final Set<JsonNode> correlatedItems = Sets.newIdentityHashSet();
+
+  private final List<TableRenamer.NameUse> shortNames = new ArrayList<>();
   private int cteCount;
+  private int reservedAliasCount;
 
   TableReferences(ObjectNode query, Slots slots) {
     this.slots = slots;
     rewrite(query, Map.of());
     checkShadowedTables(query);
     rewriteQualifiedColumns(query);
-    IdentityHashMap<JsonNode, Integer> scanIndexes = new IdentityHashMap<>();
     references.forEach(reference -> scanIndexes.put(reference.node(), scanIndexes.size()));
     rowCounts.rewriteQuery(query, scanIndexes);
   }
@@ -65,31 +77,85 @@ final class TableReferences {
         .map(cte -> cte.definition().path("query_node"));
   }
 
-  /** Returns the qualifiers of outer tables that no column of {@code table} may capture. */
-  Set<String> getOuterQualifiers(JsonNode table) {
-    return shadowing.getOuterQualifiers(table);
+  /** Returns the qualifiers that no column of a table may capture. */
+  Set<String> getKeyQualifiers() {
+    return Set.copyOf(keyQualifiers);
   }
 
   /**
-   * Returns false if the text of {@code query} may define a column {@code name}. Otherwise, binding
-   * will refuse a table or view that has such a column with fields.
+   * Returns whether {@code qualifier.column} is a column of the FROM item {@code item}. If only the
+   * schemas can tell, it returns true, and binding refuses the statement if that was wrong.
    */
-  boolean excludeColumnName(ObjectNode query, String name) {
-    if (shadowing.mayDefineColumn(List.of(query), name)
-        || Ast.containsNode(query, ColumnShadowing::generatesColumnNames)) {
+  boolean requireColumn(JsonNode query, JsonNode item, String qualifier, String column) {
+    if (ColumnShadowing.mayDefineColumn(query, qualifier)) {
       return false;
     }
-    shadowing.addOuterQualifier(List.of(query), name);
+    Integer scanIndex = scanIndexes.get(item);
+    if (scanIndex != null && item.path("column_name_alias").isEmpty()) {
+      references.get(scanIndex).requiredColumns().add(column);
+    } else {
+      keyQualifiers.add(qualifier);
+    }
     return true;
   }
 
-  private JsonNode findCteDefinition(JsonNode table) {
-    Cte cte = ctesByUse.get(table);
-    return cte == null ? MissingNode.getInstance() : cte.definition();
+  /** Returns whether a {@link ShortName} may denote the whole row of {@code table}. */
+  boolean mayReadRow(JsonNode table) {
+    return shortNames.stream()
+        .anyMatch(use -> use.isAlone() && use.alias().equals(Ast.getText(table, "alias")));
+  }
+
+  /** Leaves each {@link ShortName} to the binder. Analyses of column names must precede this. */
+  void addShortNameSlots() {
+    for (int index = 0; index < shortNames.size(); index++) {
+      TableRenamer.NameUse use = shortNames.get(index);
+      use.column()
+          .withArray("column_names")
+          .set(
+              0,
+              slots.addIdentifier(new ShortName(index, use.name(), use.alias(), !use.isAlone())));
+    }
+  }
+
+  /** Returns the table nodes of {@code query} without those of CTEs that it never reads. */
+  Set<JsonNode> findUsedTables(JsonNode query) {
+    Set<JsonNode> tables = Sets.newIdentityHashSet();
+    Set<String> usedCtes = new HashSet<>();
+    Deque<JsonNode> pending = new ArrayDeque<>(List.of(query));
+    while (!pending.isEmpty()) {
+      for (JsonNode node : Ast.listNodes(pending.pop(), child -> !child.has("map"))) {
+        if (Ast.hasType(node, "BASE_TABLE")) {
+          tables.add(node);
+        }
+        Cte cte = ctesByUse.get(node);
+        if (cte != null && usedCtes.add(cte.generatedName())) {
+          pending.push(cte.definition());
+        }
+      }
+    }
+    return tables;
+  }
+
+  /** Returns the normalized names of the tables of a parsed query that may get a reserved alias. */
+  static Set<String> findCorrelatedNames(JsonNode query) {
+    Set<String> tableNames = new HashSet<>();
+    Ast.listNodes(query)
+        .forEach(node -> tableNames.add(Identifiers.normalize(Ast.getText(node, "table_name"))));
+    Set<String> names = new HashSet<>();
+    collectNestedQualifiers(query, 0, names);
+    names.retainAll(tableNames);
+    return names;
+  }
+
+  private static void collectNestedQualifiers(JsonNode node, int depth, Set<String> names) {
+    if (depth > 1 && node.path("column_names").size() >= 3) {
+      names.add(Identifiers.normalize(node.path("column_names").path(1).asText()));
+    }
+    boolean opensScope = Ast.hasType(node, "SELECT_NODE");
+    node.forEach(child -> collectNestedQualifiers(child, opensScope ? depth + 1 : depth, names));
   }
 
   private void rewrite(JsonNode node, Map<String, Cte> outerScope) {
-    ColumnShadowing.checkLambda(node);
     Map<String, Cte> scope = defineCtes(node, outerScope);
     if (node instanceof ObjectNode object && Ast.isRelation(node)) {
       relations.add(object);
@@ -185,8 +251,8 @@ final class TableReferences {
     int scanIndex = references.size();
     references.add(
         isStandIn
-            ? new Reference(node, null, path.getFirst(), describe)
-            : new Reference(node, dataset, name, describe));
+            ? new Reference(node, null, path.getFirst(), describe, new HashSet<>())
+            : new Reference(node, dataset, name, describe, new HashSet<>()));
     RowCounts counts = rowCounts; // The cached template must not retain the syntax tree.
     Ast.replaceWithTable(
         node,
@@ -198,23 +264,18 @@ final class TableReferences {
   /**
    * In {@code FROM d.t WHERE x IN (SELECT d.t.y FROM t)}, {@code d.t.y} is rewritten for the outer
    * table. If the default dataset is {@code d}, it denotes the inner one, so rendering fails. Also
-   * finds the tables whose name a column of a subquery may shadow.
+   * finds the {@link #correlatedItems}.
    */
   private void checkShadowedTables(JsonNode query) {
     Set<TableName> tables = Set.copyOf(qualifiedNames.values());
     TableRenamer.visitQualifiedColumns(
         query,
         (table, item) -> unqualifiedTables.contains(item) || table.equals(qualifiedNames.get(item)),
-        (table, items, innerItems) -> {
-          boolean mayBeShadowed =
-              shadowing.mayDefineColumn(innerItems, table.name())
-                  || shadowing.mayGenerateColumns(innerItems);
-          if (mayBeShadowed) {
-            shadowedItems.addAll(items);
+        (table, items, isCorrelated) -> {
+          if (isCorrelated) {
+            correlatedItems.addAll(items);
           }
-          shadowing.addOuterQualifier(innerItems, table.name());
-          // A table without its dataset is never renamed, so a column could capture its name.
-          if (unqualifiedTables.containsAll(items) && (tables.contains(table) || mayBeShadowed)) {
+          if (unqualifiedTables.containsAll(items) && tables.contains(table)) {
             items.forEach(
                 item -> slots.refuseInDefaultDataset(Ast.getText(item, "table_name"), table));
           }
@@ -224,6 +285,7 @@ final class TableReferences {
   /** Rewrites {@code dataset.table.column}, since the table now has only an alias. */
   private void rewriteQualifiedColumns(JsonNode query) {
     Map<TableName, String> aliases = new HashMap<>();
+    Map<String, String> unqualifiedAliases = new HashMap<>();
     Set<TableName> tables = Set.copyOf(qualifiedNames.values());
     for (ObjectNode node : Ast.listNodes(query)) {
       List<String> path = Ast.getTexts(node.path("column_names"));
@@ -243,18 +305,28 @@ final class TableReferences {
       } else if (path.size() >= 3 && namesOnlyUnqualifiedTables(path.get(1))) {
         path.subList(2, path.size())
             .forEach(
-                node.putArray("column_names").add(slots.addQualifier(path.get(0), path.get(1)))
+                node.putArray("column_names")
+                        .add(
+                            slots.addQualifier(
+                                path.get(0),
+                                path.get(1),
+                                unqualifiedAliases.computeIfAbsent(
+                                    Identifiers.normalize(path.get(1)),
+                                    _ -> chooseUnqualifiedAlias(path.get(1)))))
                     ::add);
       }
     }
     IdentityHashMap<ObjectNode, String> newAliases = new IdentityHashMap<>();
     for (ObjectNode relation : relations) {
-      String alias = aliases.get(qualifiedNames.get(relation));
+      String alias =
+          unqualifiedTables.contains(relation)
+              ? unqualifiedAliases.get(Identifiers.normalize(Ast.getText(relation, "alias")))
+              : aliases.get(qualifiedNames.get(relation));
       if (alias != null && !Ascii.equalsIgnoreCase(alias, Ast.getText(relation, "alias"))) {
         newAliases.put(relation, alias);
       }
     }
-    TableRenamer.renameTables(query, newAliases, shadowedItems, shadowing);
+    shortNames.addAll(TableRenamer.renameTables(query, newAliases, correlatedItems));
   }
 
   /** After a semi or anti join, DuckDB hides every item that has the alias of the right side. */
@@ -274,13 +346,27 @@ final class TableReferences {
 
   /** Returns the table's own name, unless that could denote another relation or a column. */
   private String chooseAlias(TableName table) {
+    if (correlatedItems.stream().anyMatch(item -> table.equals(qualifiedNames.get(item)))) {
+      return createReservedAlias(table.name());
+    }
     boolean ambiguous =
         relations.stream()
             .anyMatch(
                 relation ->
                     Ascii.equalsIgnoreCase(Ast.getText(relation, "alias"), table.name())
-                        && (!table.equals(qualifiedNames.get(relation))
-                            || shadowedItems.contains(relation)));
+                        && !table.equals(qualifiedNames.get(relation)));
     return ambiguous ? table.toString() : table.name();
+  }
+
+  private String chooseUnqualifiedAlias(String name) {
+    return correlatedItems.stream()
+            .anyMatch(item -> Ascii.equalsIgnoreCase(Ast.getText(item, "alias"), name))
+        ? createReservedAlias(name)
+        : name;
+  }
+
+  /** No statement can write this alias, and error messages show it as {@code name}. */
+  private String createReservedAlias(String name) {
+    return name + ErrorTranslator.INTERNAL_PREFIX + reservedAliasCount++;
   }
 }

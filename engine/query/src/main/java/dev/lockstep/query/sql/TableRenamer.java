@@ -30,15 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class TableRenamer {
   /** The FROM items of one SELECT that precede a node, and those of the enclosing SELECTs. */
   private record Scope(List<ObjectNode> relations, @Nullable Scope parent) {
-    /** Returns the items of the scopes inside that of {@code item}, which hide its names. */
-    List<ObjectNode> listInnerItems(JsonNode item) {
-      List<ObjectNode> items = new ArrayList<>();
-      for (Scope scope = this; scope != null && !scope.hasItem(item); scope = scope.parent) {
-        items.addAll(scope.relations);
-      }
-      return items;
-    }
-
     boolean hasItem(JsonNode item) {
       return relations.stream().anyMatch(Equivalence.identity().equivalentTo(item));
     }
@@ -52,27 +43,36 @@ final class TableRenamer {
     }
   }
 
-  private final IdentityHashMap<ObjectNode, String> newAliases;
-  private final ColumnShadowing shadowing;
+  /**
+   * A {@code column} reference that starts with the {@code name} of an item that has a new {@code
+   * alias}.
+   */
+  record NameUse(ObjectNode column, ObjectNode item, String name, String alias) {
+    boolean isAlone() {
+      return column.path("column_names").size() == 1;
+    }
+  }
 
-  private TableRenamer(IdentityHashMap<ObjectNode, String> newAliases, ColumnShadowing shadowing) {
-    this.shadowing = shadowing;
+  private final IdentityHashMap<ObjectNode, String> newAliases;
+  private final List<NameUse> shortNames = new ArrayList<>();
+
+  private TableRenamer(IdentityHashMap<ObjectNode, String> newAliases) {
     this.newAliases = newAliases;
   }
 
   /**
-   * Applies {@code newAliases}. Without the schema, a lone alias may be a column or a whole row, so
-   * it cannot be updated. If it could denote a renamed item, only that item keeps the old alias. If
-   * it could denote several, or one of {@code shadowedItems}, only the items of subqueries keep it,
-   * for which it would otherwise bind to an outer column.
+   * Applies {@code newAliases}, and returns the uses that must become a {@link ShortName}. Without
+   * the schema, a lone alias may be a column or a whole row. If it could denote a renamed item,
+   * only that item keeps the old alias. If it could denote several, or one of {@code
+   * correlatedItems}, only the items of subqueries keep it, for which it would otherwise bind to an
+   * outer column.
    */
-  static void renameTables(
+  static List<NameUse> renameTables(
       JsonNode query,
       IdentityHashMap<ObjectNode, String> newAliases,
-      Set<JsonNode> shadowedItems,
-      ColumnShadowing shadowing) {
+      Set<JsonNode> correlatedItems) {
     if (newAliases.isEmpty()) {
-      return;
+      return List.of();
     }
     Set<JsonNode> nestedItems = Sets.newIdentityHashSet();
     ListMultimap<String, ObjectNode> rowSources = findRowSources(query, nestedItems);
@@ -91,19 +91,30 @@ final class TableRenamer {
     for (Collection<ObjectNode> items : rowSources.asMap().values()) {
       boolean isUnambiguous =
           items.stream().map(item -> requireNonNull(allAliases.get(item))).distinct().count() == 1
-              && items.stream().noneMatch(shadowedItems::contains);
+              && items.stream().noneMatch(correlatedItems::contains);
       items.stream()
           .filter(item -> isUnambiguous || nestedItems.contains(item))
           .forEach(item -> keptAliases.put(item, Ast.getText(item, "alias")));
     }
-    new TableRenamer(allAliases, shadowing).applyAliases(query);
-    new TableRenamer(keptAliases, shadowing).applyAliases(query);
+    for (JsonNode item : correlatedItems) {
+      if (keptAliases.containsKey(item)) {
+        throw ShortName.createAmbiguityError(Ast.getText(item, "alias"));
+      }
+    }
+    TableRenamer renamer = new TableRenamer(allAliases);
+    renamer.applyAliases(query);
+    new TableRenamer(keptAliases).applyAliases(query);
+    // The row of a table would show the marker column of a row count.
+    boolean hasRowCount = Ast.containsNode(query, RowCounts::isRowCount);
+    renamer.shortNames.removeIf(
+        use -> keptAliases.containsKey(use.item) || (hasRowCount && use.isAlone()));
+    return renamer.shortNames;
   }
 
-  /** Receives a qualified column's table, its FROM items, and the items of the scopes inside. */
+  /** Receives a qualified column's table, its FROM items, and whether an outer scope has those. */
   @FunctionalInterface
   interface QualifiedColumnVisitor {
-    void visitColumn(TableName table, List<ObjectNode> items, List<ObjectNode> innerItems);
+    void visitColumn(TableName table, List<ObjectNode> items, boolean isCorrelated);
   }
 
   /**
@@ -123,8 +134,7 @@ final class TableRenamer {
             TableName table = new TableName(path.get(0), path.get(1));
             List<ObjectNode> items =
                 findRelations(table.name(), scope, item -> isCandidate.test(table, item));
-            visitor.visitColumn(
-                table, items, items.isEmpty() ? List.of() : scope.listInnerItems(items.getFirst()));
+            visitor.visitColumn(table, items, !items.isEmpty() && !scope.hasItem(items.getFirst()));
           }
         });
   }
@@ -147,7 +157,8 @@ final class TableRenamer {
                   : Ast.hasClass(node, "FUNCTION") && node.at("/qualified_name/path").size() == 2
                       ? Ast.getText(node, "schema")
                       : "";
-          List<ObjectNode> items = findRelations(name, scope);
+          List<ObjectNode> items =
+              findRelations(name, scope).stream().filter(Ast::isRelation).toList();
           sources.putAll(Identifiers.normalize(name), items);
           if (items.size() == 1 && scope.findOwner(items.getFirst()).hasOuterItems()) {
             nestedItems.add(items.getFirst());
@@ -189,6 +200,7 @@ final class TableRenamer {
   }
 
   private void updateQualifier(ObjectNode node, Scope scope) {
+    recordShortName(node, scope);
     if (node.path("column_names") instanceof ArrayNode path && path.size() > 1) {
       findNewAlias(path.path(0).asText(), scope).ifPresent(alias -> path.set(0, alias));
     } else if (Ast.hasClass(node, "STAR")) {
@@ -215,23 +227,19 @@ final class TableRenamer {
           "the table name %s is ambiguous; add its dataset, or give each table an alias"
               .formatted(qualifier));
     }
-    Optional<String> newAlias = matches.stream().findFirst().map(newAliases::get);
-    newAlias.ifPresent(
-        alias -> checkShadowing(qualifier, alias, scope.listInnerItems(matches.getFirst())));
-    return newAlias;
+    return matches.stream().findFirst().map(newAliases::get);
   }
 
-  /** Refuses to replace {@code qualifier} with {@code alias} if an inner name captures either. */
-  private void checkShadowing(String qualifier, String alias, List<ObjectNode> innerItems) {
-    for (String name : List.of(qualifier, alias)) {
-      if (shadowing.mayDefineColumn(innerItems, name)
-          || innerItems.stream()
-              .anyMatch(item -> Ascii.equalsIgnoreCase(newAliases.getOrDefault(item, ""), name))) {
-        throw Ast.createError(
-            "the name %s is ambiguous between an outer table and a table or column of a subquery; give each table an alias"
-                .formatted(name));
+  /** In its own SELECT, the column of a table takes precedence over the field of a column. */
+  private void recordShortName(ObjectNode column, Scope scope) {
+    String name = column.path("column_names").path(0).asText();
+    List<ObjectNode> items = findRelations(name, scope);
+    String alias = items.size() == 1 ? newAliases.get(items.getFirst()) : null;
+    if (alias != null) {
+      NameUse use = new NameUse(column, items.getFirst(), name, alias);
+      if (use.isAlone() || !scope.hasItem(use.item)) {
+        shortNames.add(use);
       }
-      shadowing.addOuterQualifier(innerItems, name);
     }
   }
 

@@ -33,4 +33,23 @@ public record Template(
     boolean hasCountBesideSubquery,
     Optional<Fragment> correlationProbe,
     SessionKeywords keywords,
-    SlotAnalysis slots) {}
+    SlotAnalysis slots) {
+  public Template withParts(Fragment newBody, List<Scan> newScans) {
+    return new Template(
+        newBody,
+        newScans,
+        parameterCount,
+        deterministic,
+        hasVolatileValue,
+        readsNow,
+        hasRandomFilter,
+        hasSortedWindow,
+        usesVariant,
+        hasAliasedSeries,
+        hasSimplifiableCondition,
+        hasCountBesideSubquery,
+        correlationProbe,
+        keywords,
+        slots);
+  }
+}

@@ -48,10 +48,13 @@ final class TemplateCompiler {
           .ifPresent(value -> Ast.replaceWithColumn(node, slots.addIdentifier(value.toVariable())));
     }
     TableReferences references = new TableReferences(query, slots);
-    QualifiedJoinKeys.addKeys(query, name -> references.excludeColumnName(query, name));
+    QualifiedJoinKeys.addKeys(
+        query,
+        (item, qualifier, column) -> references.requireColumn(query, item, qualifier, column));
     ColumnUsage usage = new ColumnUsage(query);
     ConditionPushdown pushdown =
         new ConditionPushdown(query, references, new ConditionParser(execution, slots));
+    Set<JsonNode> usedTables = references.findUsedTables(query);
     List<Scan> scans =
         references.getReferences().stream()
             .map(
@@ -60,10 +63,15 @@ final class TemplateCompiler {
                         table.dataset(),
                         table.name(),
                         table.describe(),
-                        usage.findColumnNames(table.node()),
+                        references.mayReadRow(table.node())
+                            ? null
+                            : usage.findColumnNames(table.node()),
                         pushdown.getCondition(table.node()),
-                        references.getOuterQualifiers(table.node())))
+                        references.getKeyQualifiers(),
+                        Set.copyOf(table.requiredColumns()),
+                        !usedTables.contains(table.node())))
             .toList();
+    references.addShortNameSlots();
     Ast.listNodes(query).forEach(ImpliedJoinKeys::addKeys);
     Ast.listNodes(query).forEach(RandomFilters::rewriteFilters);
     return new Template(
@@ -117,10 +125,18 @@ final class TemplateCompiler {
    * DuckDB names a column after its expression, which must not show what the engine substitutes.
    */
   private void preserveColumnNames(JsonNode query) {
+    Set<String> renamedTables = TableReferences.findCorrelatedNames(query);
     IdentityHashMap<ObjectNode, Fragment> names = new IdentityHashMap<>();
     for (JsonNode select : Ast.listNodes(query)) {
       for (JsonNode item : select.path("select_list")) {
-        if (isNamedByExpression(item) && Ast.containsNode(item, TemplateCompiler::isSubstituted)) {
+        // A qualified column is named after its last part.
+        boolean mayShowAlias =
+            item.path("column_names").size() < 2
+                && Ast.containsNode(item, node -> usesName(node, renamedTables));
+        if (mayShowAlias && Ast.hasClass(item, "COLUMN_REF") && isNamedByExpression(item)) {
+          ((ObjectNode) item).set("alias", item.path("column_names").path(0));
+        } else if (isNamedByExpression(item)
+            && (mayShowAlias || Ast.containsNode(item, TemplateCompiler::isSubstituted))) {
           names.put(
               (ObjectNode) item, slots.splitColumnName(Ast.formatExpression(execution, item)));
         }
@@ -138,6 +154,12 @@ final class TemplateCompiler {
     return Ast.getText(item, "alias").isEmpty()
         && Ast.listNodes(item, node -> !node.has("cte_map") && !RowCounts.isRowCount(node)).stream()
             .noneMatch(node -> Ast.hasClass(node, "STAR"));
+  }
+
+  private static boolean usesName(JsonNode node, Set<String> names) {
+    return node.path("column_names")
+        .valueStream()
+        .anyMatch(part -> names.contains(Identifiers.normalize(part.asText())));
   }
 
   private static boolean isSubstituted(JsonNode node) {

@@ -281,9 +281,10 @@ final class ExecutorDifferentialTest {
           ReferenceResults.formatResult(
               result.getColumns(), result.readAllRows(), statement.isOrdered);
     } catch (LockstepException e) {
-      // Only DuckDB reports errors in SQL.
+      // Only DuckDB reports errors in SQL, except for JSON values, which it would order as text.
       if (e.getCode() != ErrorCode.INVALID_SQL
           || !(ROW_ERROR.matcher(e.getMessage()).lookingAt()
+              || (sql.contains("json_") && e.getMessage().startsWith("a JSON value has no order"))
               || reference
                   .computeResult(version, sql, statement.isOrdered)
                   .getFirst()

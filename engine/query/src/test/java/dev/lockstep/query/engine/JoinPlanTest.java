@@ -3,7 +3,6 @@ package dev.lockstep.query.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.query.InternalSession;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -131,14 +130,30 @@ final class JoinPlanTest extends EngineTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/join-key-beside-json-column-refused.md",
-      withExceptions = LockstepException.class)
   void acceptsAKeyOfATableThatHasAJsonColumnOfItsName() {
     warehouse.createTable("f.t", "k INTEGER, t JSON");
 
     assertThat(query("SELECT count(*) FROM f.t, range(3) c(j) WHERE k = j OR t.k = j"))
         .isEqualTo("0");
+  }
+
+  @Test
+  void refusesAKeyThatItsTableLacks() {
+    warehouse.createTable("f.t", "t JSON");
+
+    assertThat(
+            assertFails(
+                ErrorCode.INVALID_SQL,
+                () -> query("FROM f.t, (SELECT '1' AS k, '1' AS j) WHERE k = j OR t.k = j")))
+        .hasMessageContaining("table t has no column k");
+  }
+
+  @Test
+  void impliesNoKeyFromAFieldOfAGeneratedColumn() {
+    String from =
+        "(SELECT * SIMILAR TO 'x(.)' AS '\\1' FROM (SELECT {k: 1} xa)) a, (SELECT 2 AS k), range(3) c(j)";
+
+    assertThat(query("SELECT count(*) FROM " + from + " WHERE k = j OR a.k = j")).isEqualTo("2");
   }
 
   @Test

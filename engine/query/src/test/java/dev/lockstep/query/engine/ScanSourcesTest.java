@@ -145,7 +145,7 @@ final class ScanSourcesTest extends EngineTestBase {
     try (InternalSession session = engine.openSession(createContext())) {
       String sql =
           session.bindSelect(
-              "SELECT typeof(first(j)), max(j), count(j), sum((CASE WHEN id <> 7 THEN j ->> 0 END)::INT) FROM f.t",
+              "SELECT typeof(first(j)), max(j::VARCHAR), count(j), sum((CASE WHEN id <> 7 THEN j ->> 0 END)::INT) FROM f.t",
               List.of());
 
       assertThat(listCacheFiles().isEmpty()).isEqualTo(fileCount == 1);

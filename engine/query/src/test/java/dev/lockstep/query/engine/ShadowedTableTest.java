@@ -46,13 +46,35 @@ final class ShadowedTableTest extends EngineTestBase {
   }
 
   @Test
-  void refusesAGeneratedColumnThatMayShadowATableWithoutItsDataset() {
+  void prefersATableWithoutItsDatasetToAGeneratedColumn() {
     String sql =
         "SELECT (SELECT a.t.id FROM (SELECT 't' AS k, {id: 44} AS v) PIVOT (first(v) FOR k IN ('t'))) FROM t";
     QueryContext context = createContext().withDefaultDataset("a");
 
-    assertThat(assertFails(ErrorCode.INVALID_SQL, () -> query(context, sql)))
-        .hasMessageContaining("a.t is named both with and without its dataset");
+    assertThat(query(context, sql + " ORDER BY 1")).isEqualTo("1;2;3");
+    assertFails(ErrorCode.INVALID_SQL, () -> query(context.withDefaultDataset("b"), sql));
+  }
+
+  @Test
+  void acceptsBothSpellingsBesideAnUnnestedColumn() {
+    String sql =
+        "SELECT (SELECT sum(e) FROM (SELECT unnest([1, 2]) e) WHERE e <= a.t.id AND e <= t.id) FROM t ORDER BY t.id";
+
+    assertThat(query(createContext().withDefaultDataset("a"), sql)).isEqualTo("1;3;3");
+  }
+
+  @Test
+  void describesBothSpellingsBesideAParameter() {
+    String sql = "SELECT $1 AS p, (SELECT a.t.id + t.id) AS n FROM a.t";
+
+    assertThat(engine.describe(createContext(), sql).columns()).hasSize(2);
+  }
+
+  @Test
+  void hidesTheReservedAliasInErrors() {
+    assertThat(
+            assertFails(ErrorCode.INVALID_SQL, () -> query("SELECT (SELECT a.t.missing) FROM a.t")))
+        .hasMessageContainingAll("\"t\"", "missing");
   }
 
   @Test

@@ -121,7 +121,7 @@ record ChangeQuery(BoundTable table, Target target, ValueOrigins origins, boolea
     if (column.type().kind() == TypeKind.BLOB) {
       return ExactCasts.renderBlob(value.toString());
     }
-    return origins.isComputed(value)
+    return ExactCasts.canRound(column) && origins.isComputed(value)
         ? value.toString()
         : ExactCasts.renderCast(value.toString(), column);
   }

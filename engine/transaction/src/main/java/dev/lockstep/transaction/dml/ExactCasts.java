@@ -57,10 +57,15 @@ final class ExactCasts {
       return HexLiterals.renderEscaping(value);
     }
     boolean isExact =
-        isComputed
+        (isComputed && canRound(column))
             || sourceType.equals(type.toString())
             || (INTEGER_TYPE.matcher(sourceType).matches() && type.kind() != TypeKind.BOOLEAN);
     return isExact ? value : renderCast(value, column);
+  }
+
+  /** Returns whether a computed value may be rounded to fit. Storing 5 as true is no rounding. */
+  static boolean canRound(Column column) {
+    return column.type().kind() != TypeKind.BOOLEAN;
   }
 
   /** Decodes {@code value} as a file's BLOB if it is text. Its type is unknown before binding. */

@@ -1,7 +1,5 @@
 package dev.lockstep.transaction.dml;
 
-import static java.util.stream.Collectors.joining;
-
 import com.google.common.collect.Sets;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.sql.lexer.Token;
@@ -42,14 +40,8 @@ final class SharedCtes {
             table,
             session.bindSelect(
                 new WithClause(with.isRecursive(), ctes) + " SELECT * FROM " + name));
-        // The column list keeps a column from capturing the name of an outer table.
-        String columns =
-            session.describe(table).stream()
-                .map(column -> Identifiers.quote(column.name()))
-                .collect(joining(", "));
         SqlFragment definition =
-            SqlFragment.parse(
-                "%s(%s) AS (FROM %s)".formatted(name, columns, session.exposeRelation(table)));
+            SqlFragment.parse("%s AS (FROM %s)".formatted(name, session.exposeRelation(table)));
         ctes.set(ctes.size() - 1, new WithClause.Cte(cte.name(), definition));
       }
     }

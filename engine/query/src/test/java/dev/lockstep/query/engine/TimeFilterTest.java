@@ -1,0 +1,106 @@
+package dev.lockstep.query.engine;
+
+import static dev.lockstep.query.engine.TestWarehouse.row;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.query.InternalSession;
+import dev.lockstep.query.TableScan;
+import dev.lockstep.query.sql.FilterSql;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The scan filters that writes prune by and record as reads, for functions of a time column. */
+final class TimeFilterTest extends EngineTestBase {
+  private static final List<String> OPERANDS =
+      List.of(
+          "v::DATE",
+          "date(v)",
+          "TRY_CAST(v AS TIMESTAMP)",
+          "v::DATE::TIMESTAMPTZ",
+          "date_trunc('second', v)",
+          "date_trunc('minute', v)",
+          "date_trunc('HOUR', v)",
+          "date_trunc('day', v)",
+          "date_trunc('week', v)",
+          "date_trunc('month', v)::DATE",
+          "date_trunc('quarter', date_trunc('week', v))",
+          "date_trunc('year', v)",
+          "(v::TIMESTAMPTZ AT TIME ZONE 'UTC')::DATE",
+          "(v::TIMESTAMPTZ AT TIME ZONE 'Pacific/Auckland')::DATE",
+          "timezone('Pacific/Honolulu', v::TIMESTAMP)");
+  private static final List<String> FORMS =
+      List.of("# = ?", "# < ?", "# <= ?", "? < #", "# >= ?", "# IN (?, ?)", "# BETWEEN ? AND ?");
+  private static final List<String> CONSTANTS =
+      List.of(
+          "'2027-01-01 12:30:00+02'",
+          "DATE '2027-01-01'",
+          "TIMESTAMP '1969-12-29 00:00:00'",
+          "TIMESTAMPTZ '2027-01-01 00:00:00.000001Z'");
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DATE", "TIMESTAMP", "TIMESTAMPTZ"})
+  void matchesTheRowsOfTheCondition(String type) {
+    createTable(type);
+    int caseCount = 0;
+    try (InternalSession session = engine.openSession(createContext())) {
+      session.execute("CREATE TEMP TABLE t AS FROM " + session.bindSelect("FROM f.t", List.of()));
+      for (String operand : OPERANDS) {
+        for (String form : FORMS) {
+          String constant = CONSTANTS.get(caseCount++ % CONSTANTS.size());
+          checkFilter(session, form.replace("#", operand).replace("?", constant));
+        }
+      }
+    }
+  }
+
+  private void checkFilter(InternalSession session, String condition) {
+    TableScan scan =
+        engine.listScans(createContext(), "FROM f.t WHERE " + condition, List.of()).getFirst();
+    var schema = scan.table().getSchema();
+    String filter =
+        session.renderPredicate(FilterSql.createCoveringPredicate(scan.filter(), schema));
+    // In another zone than UTC, the filter may have a margin.
+    String sql =
+        "SELECT v FROM (SELECT v, v AS %s FROM t) WHERE (%s) %s %s"
+            .formatted(
+                schema.columns().getFirst().getPhysicalName(),
+                condition,
+                condition.contains("Pacific") ? ">" : "<>",
+                filter);
+
+    assertThat(session.query(sql).readAllRows()).as(condition).isEmpty();
+  }
+
+  private void createTable(String type) {
+    warehouse.createTable("f.t", "v " + type);
+    for (String start :
+        List.of(
+            "1969-12-29T00:00",
+            "1970-01-05T00:00",
+            "2026-12-28T00:00",
+            "2027-01-01T00:00",
+            "2027-01-01T10:30",
+            "2027-01-01T12:30",
+            "2027-01-02T00:00",
+            "2027-01-04T00:00",
+            "2027-02-01T00:00",
+            "2027-04-01T00:00",
+            "2027-04-05T00:00",
+            "2028-01-01T00:00")) {
+      for (int offsetMicros = -1; offsetMicros <= 1; offsetMicros++) {
+        LocalDateTime time = LocalDateTime.parse(start).plusNanos(1000L * offsetMicros);
+        warehouse.insert(
+            "f.t",
+            row(
+                switch (type) {
+                  case "DATE" -> time.toLocalDate();
+                  case "TIMESTAMP" -> time;
+                  default -> time.toInstant(ZoneOffset.UTC);
+                }));
+      }
+    }
+  }
+}
