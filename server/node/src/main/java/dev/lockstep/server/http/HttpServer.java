@@ -4,7 +4,6 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.PemFiles;
-import dev.lockstep.common.TimeSlices;
 import dev.lockstep.common.TlsFiles;
 import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.metrics.NodeMetrics;
@@ -51,8 +50,7 @@ public final class HttpServer implements AutoCloseable {
     eventLoops =
         new NioEventLoopGroup(
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_LOOP),
-            TimeSlices.createShortSliceFactory(
-                new DefaultThreadFactory("http", /* daemon= */ true)));
+            new DefaultThreadFactory("http", /* daemon= */ true));
     ServerBootstrap bootstrap =
         new ServerBootstrap()
             .group(eventLoops)
