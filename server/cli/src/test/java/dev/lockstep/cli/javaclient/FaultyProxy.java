@@ -51,7 +51,8 @@ public final class FaultyProxy implements AutoCloseable {
             .method(
                 exchange.getRequestMethod(),
                 HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes()));
-    for (String header : List.of("Authorization", "Content-Type", "Idempotency-Key")) {
+    for (String header :
+        List.of("Authorization", "Content-Type", "Idempotency-Key", "Lockstep-Protocol")) {
       exchange
           .getRequestHeaders()
           .getOrDefault(header, List.of())
