@@ -1,5 +1,7 @@
 package dev.lockstep.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
@@ -11,9 +13,14 @@ import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.warehouse.RootEntry;
+import dev.lockstep.format.edit.SealedPack;
+import dev.lockstep.format.pack.NodeBatch;
+import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.PackId;
+import dev.lockstep.format.root.Head;
 import dev.lockstep.maintenance.cleanup.OrphanScanner;
 import dev.lockstep.simulation.check.Promise;
+import dev.lockstep.simulation.cluster.Node;
 import dev.lockstep.simulation.cluster.NodeAdapter;
 import dev.lockstep.simulation.workload.Requests;
 import dev.lockstep.storage.ForwardingObjectStore;
@@ -24,7 +31,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Deliberate bugs, each injected between unchanged production code and its dependencies. */
 enum ProtocolBug implements NodeAdapter {
@@ -156,6 +165,24 @@ enum ProtocolBug implements NodeAdapter {
     }
   },
 
+  /** The conflict index omits the writes of the newest pack. */
+  INDEX_LAGS_BEHIND_HEAD(Promise.CONFLICT_DETECTION) {
+    @Override
+    public void adaptCache(Node node, SealedPack pack) {
+      cacheOutdatedChild(node, pack, Head::conflictIndex);
+    }
+  },
+
+  /** A standby takes over with the outcomes that it had loaded before the newest pack. */
+  STANDBY_MISSES_NEWEST_OUTCOMES(Promise.IDEMPOTENCY) {
+    @Override
+    public void adaptCache(Node node, SealedPack pack) {
+      if (!node.commits().isSequencer()) {
+        cacheOutdatedChild(node, pack, Head::outcomes);
+      }
+    }
+  },
+
   /** Checks the first range of versions that it is asked about, but no later one. */
   VALIDATES_ONLY_ONCE(Promise.CONFLICT_DETECTION) {
     @Override
@@ -183,6 +210,24 @@ enum ProtocolBug implements NodeAdapter {
   static boolean isCalledFrom(Class<?> caller) {
     return StackWalker.getInstance()
         .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(caller.getName())));
+  }
+
+  /** Makes {@code node} read one child of the head of {@code pack} as that of an earlier head. */
+  private static void cacheOutdatedChild(
+      Node node, SealedPack pack, Function<Head, @Nullable NodeRef> child) {
+    NodeRef newRef =
+        child.apply(
+            requireNonNull(pack.getNodesByRef().get(pack.getPointer().head())).decode(Head.CODEC));
+    node.commits()
+        .getHeadTracker()
+        .findCachedHead()
+        .map(known -> node.cache().findCached(known.pointer().head()))
+        .map(head -> child.apply(head.decode(Head.CODEC)))
+        .map(node.cache()::findCached)
+        .ifPresent(
+            outdated ->
+                node.cache()
+                    .add(new NodeBatch(Map.of(requireNonNull(newRef), outdated), List.of())));
   }
 
   /** Turns the compare-and-swap of {@code path} into an overwrite. */

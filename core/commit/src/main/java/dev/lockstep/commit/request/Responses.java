@@ -35,8 +35,11 @@ public final class Responses {
     return SequencerResponse.newBuilder().setScreened(version).build();
   }
 
-  public static SequencerResponse createVote(boolean isEpochFailing) {
-    return SequencerResponse.newBuilder().setIsEpochFailing(isEpochFailing).build();
+  public static SequencerResponse createVote(boolean isEpochFailing, boolean hasOtherHotStandby) {
+    return SequencerResponse.newBuilder()
+        .setIsEpochFailing(isEpochFailing)
+        .setHasOtherHotStandby(hasOtherHotStandby)
+        .build();
   }
 
   public static SequencerResponse createError(ErrorCode code, String message) {

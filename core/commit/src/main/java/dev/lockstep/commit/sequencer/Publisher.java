@@ -52,6 +52,7 @@ final class Publisher {
   private final TermFence fence;
   private final IntentTable intents;
   private final OutcomeIndex outcomes;
+  private final StandbyFeed standbyFeed;
   private final Signal changed;
   private final Deque<Pending> pipeline = new ArrayDeque<>();
 
@@ -67,7 +68,9 @@ final class Publisher {
       RootEntry root,
       RootPointer start,
       IntentTable intents,
-      OutcomeIndex outcomes) {
+      OutcomeIndex outcomes,
+      StandbyFeed standbyFeed) {
+    this.standbyFeed = standbyFeed;
     this.context = context;
     this.fence = fence;
     this.intents = intents;
@@ -120,6 +123,7 @@ final class Publisher {
       changed.wakeWaiters();
       return;
     }
+    standbyFeed.offerPack(content.pack());
     notifyListener(() -> context.hooks().listener().onSealed(content.pack()));
     fence.startTask(
         "storing a pack",

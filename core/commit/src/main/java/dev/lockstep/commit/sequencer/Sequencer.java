@@ -14,10 +14,7 @@ import dev.lockstep.commit.request.SequencerTransport;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.Signal;
-import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.format.Messages;
-import dev.lockstep.format.root.Head;
-import dev.lockstep.format.root.RootPointer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -34,7 +31,6 @@ import org.slf4j.LoggerFactory;
 public final class Sequencer implements SequencerService, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration FILTER_PREFETCH_INTERVAL = Duration.ofMinutes(1);
 
   /** Longer than the heartbeat timeout, so that a node that reaches the store takes over. */
   private static final Duration DELAY_AFTER_FAILED_START = Duration.ofSeconds(3);
@@ -45,6 +41,8 @@ public final class Sequencer implements SequencerService, AutoCloseable {
   private final FilterCache filterCache;
   private final StoreProbe storeProbe;
   private final SequencerMonitor monitor;
+  private final SequencerTransport transport;
+  private final StandbyWarmer warmer;
   private final Signal dutyChanged;
   private final AtomicReference<@Nullable Lease> failingLease = new AtomicReference<>();
   private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
@@ -52,6 +50,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
   private volatile CompletableFuture<?> duty = CompletableFuture.completedFuture(true);
   private volatile @Nullable Term term;
   private volatile @Nullable TermStore termStore;
+  private volatile @Nullable StandbyFeed standbyFeed;
 
   public Sequencer(
       NodeIdentity identity,
@@ -63,6 +62,8 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     this.dutyChanged = new Signal(scheduler);
     this.candidate = new Candidate(context.catalog(), identity, scheduler);
     this.filterCache = new FilterCache(context.store()::getRange, scheduler);
+    this.transport = transport;
+    this.warmer = new StandbyWarmer(context, filterCache);
     this.storeProbe = new StoreProbe(context.store(), scheduler);
     this.monitor = new SequencerMonitor(identity, candidate, locator, transport, storeProbe);
   }
@@ -73,7 +74,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     duty = CompletableFuture.runAsync(this::runDuty, scheduler);
     scheduler.execute(this::runMonitor);
     scheduler.execute(this::runDowntimeObservations);
-    scheduler.execute(this::runFilterPrefetch);
+    scheduler.execute(this::runWarmer);
   }
 
   /** Returns whether this node sequences commits, as far as it knows. */
@@ -89,6 +90,11 @@ public final class Sequencer implements SequencerService, AutoCloseable {
   @Override
   public byte[] handleRequest(byte[] encodedRequest) {
     SequencerRequest request = Messages.parse(SequencerRequest.parser(), encodedRequest);
+    if (request.hasSealedPacks()) {
+      candidate.recordSequencerProgress();
+      warmer.addPacks(request.getSealedPacks());
+      return new byte[0];
+    }
     context.clusterClock().recordRequestReading(request.getClock());
     SequencerResponse.Builder response = createResponse(request).toBuilder();
     return response.setClock(context.clusterClock().createResponseReading()).build().toByteArray();
@@ -96,11 +102,13 @@ public final class Sequencer implements SequencerService, AutoCloseable {
 
   private SequencerResponse createResponse(SequencerRequest request) {
     if (request.hasVoteOnEpoch()) {
+      StandbyFeed feed = standbyFeed;
+      boolean hasOtherHotStandby = feed != null && !feed.recordProbe(request.getStandbyAddress());
       boolean isFailing = isEpochFailing(request.getVoteOnEpoch());
       if (!isFailing && request.getIsLongPoll()) {
         scheduler.sleep(SequencerMonitor.PROBE_INTERVAL);
       }
-      return Responses.createVote(isFailing);
+      return Responses.createVote(isFailing, hasOtherHotStandby);
     }
     if (request.hasExchangeClocks()) {
       return SequencerResponse.getDefaultInstance();
@@ -193,15 +201,14 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     return hasFailedProbe && store.hasSlowCall();
   }
 
-  private void runFilterPrefetch() {
-    while (!scheduler.waitFor(stopRequest, FILTER_PREFETCH_INTERVAL)) {
+  private void runWarmer() {
+    while (!scheduler.waitFor(stopRequest, StandbyWarmer.INTERVAL)) {
       try {
-        if (candidate.isStandby() && !isActive()) {
-          RootPointer root = RootEntry.readLatest(context.catalog()).pointer();
-          filterCache.prefetchFilters(context.nodeCache(), Head.read(context.nodeCache(), root));
+        if (candidate.isStandby() && termStore == null) {
+          warmer.runStep();
         }
       } catch (RuntimeException e) {
-        LOG.debug("cannot prefetch the outcome filters", e);
+        LOG.debug("cannot load the state for a takeover", e);
       }
     }
   }
@@ -212,9 +219,12 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     Heartbeat heartbeat = new Heartbeat(context.catalog(), lease);
     TermStore store = new TermStore(context.store(), fence, scheduler);
     termStore = store;
+    StandbyFeed feed = new StandbyFeed(transport, fence, scheduler);
+    standbyFeed = feed;
+    fence.startTask("the feed of the standby", feed::runSends);
     fence.startDedicatedTask("heartbeat", () -> writeHeartbeats(heartbeat, fence));
     // Concurrent, so that a start that waits for the store does not delay a shutdown.
-    CompletableFuture<Term> start = scheduler.startTask(() -> startTerm(fence, store));
+    CompletableFuture<Term> start = scheduler.startTask(() -> startTerm(fence, store, feed));
     boolean hasStarted = waitForStart(start, fence);
     if (hasStarted) {
       term = scheduler.getResult(start);
@@ -228,6 +238,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     } while (!fence.waitForEnd(Heartbeat.INTERVAL));
     term = null;
     termStore = null;
+    standbyFeed = null;
     if (hasStarted || fence.hasFailedTransaction()) {
       return true;
     }
@@ -249,10 +260,10 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     }
   }
 
-  private Term startTerm(TermFence fence, TermStore store) {
+  private Term startTerm(TermFence fence, TermStore store, StandbyFeed feed) {
     try {
       store.runWithRetries(context.hooks().termCheck());
-      Term started = Term.startTerm(context, fence, store, filterCache);
+      Term started = Term.startTerm(context, fence, store, filterCache, feed);
       LOG.info("sequencer epoch={} started", fence.getEpoch());
       return started;
     } catch (RuntimeException e) {

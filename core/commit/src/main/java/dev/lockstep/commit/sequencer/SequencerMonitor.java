@@ -93,6 +93,7 @@ final class SequencerMonitor {
     }
     Vote ownVote = requestVote(lease.holder(), lease.epoch(), connectedEpoch == lease.epoch());
     if (hasDied(lease, ownVote)) {
+      scheduler.sleep(candidate.getYieldDelay());
       LOG.warn(
           "replacing sequencer epoch={}: node={} has died", lease.epoch(), lease.holder().name());
       return Optional.of(lease);
@@ -157,13 +158,16 @@ final class SequencerMonitor {
         SequencerRequest.newBuilder()
             .setVoteOnEpoch(epoch)
             .setIsLongPoll(isLongPoll)
+            .setStandbyAddress(identity.address())
             .build()
             .toByteArray();
     try {
-      byte[] response = transport.sendProbe(voter.address(), request);
-      return Messages.parse(SequencerResponse.parser(), response).getIsEpochFailing()
-          ? Vote.REPLACE
-          : Vote.KEEP;
+      SequencerResponse response =
+          Messages.parse(SequencerResponse.parser(), transport.sendProbe(voter.address(), request));
+      if (isLongPoll) {
+        candidate.setYielding(response.getHasOtherHotStandby());
+      }
+      return response.getIsEpochFailing() ? Vote.REPLACE : Vote.KEEP;
     } catch (RuntimeException e) {
       LOG.debug("node={} did not vote on epoch={}: {}", voter.name(), epoch, e.getMessage());
       return scheduler.hasElapsed(startNanos, MAX_RESET_DELAY)

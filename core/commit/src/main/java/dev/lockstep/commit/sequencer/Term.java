@@ -74,7 +74,11 @@ final class Term {
    * that is retried continues from what the node's cache has loaded.
    */
   static Term startTerm(
-      SequencerContext nodeContext, TermFence fence, TermStore store, FilterCache filterCache) {
+      SequencerContext nodeContext,
+      TermFence fence,
+      TermStore store,
+      FilterCache filterCache,
+      StandbyFeed feed) {
     SequencerContext context = nodeContext.withStore(store);
     Scheduler scheduler = context.scheduler();
     NodeCache nodeCache = context.nodeCache();
@@ -110,7 +114,8 @@ final class Term {
         new WriteLog(adoption.root().version(), MemoryBudget.WRITE_LOG_BYTES, scheduler);
     IndexWriter indexWriter =
         store.callWithRetries(() -> openIndexWriter(context, fence, adoption.root()));
-    Publisher publisher = new Publisher(context, fence, root, adoption.root(), intents, outcomes);
+    Publisher publisher =
+        new Publisher(context, fence, root, adoption.root(), intents, outcomes, feed);
     BatchBuilder builder =
         new BatchBuilder(
             context,
@@ -219,7 +224,7 @@ final class Term {
               request.getSubmit().getAttempt(),
               intent -> submitChanges(intent, request.getSubmit()));
       case DISCARD -> resolveAttempt(request.getDiscard(), this::discardAttempt);
-      case VOTE_ON_EPOCH, EXCHANGE_CLOCKS, CALL_NOT_SET ->
+      case VOTE_ON_EPOCH, EXCHANGE_CLOCKS, SEALED_PACKS, CALL_NOT_SET ->
           Responses.createError(ErrorCode.INTERNAL, "the sequencer does not know this request");
     };
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.format.edit;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.TableTarget;
@@ -19,7 +20,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A finished batch. Its parts are computed on request, so that the serial section need not.
@@ -31,6 +34,7 @@ public final class SealedPack {
   private final Map<String, Optional<Dataset>> changedDatasets;
   private final List<ChangeSet> changeSets;
   private final List<EmbeddedFile> files;
+  private final Supplier<NodeBatch> nodes;
 
   SealedPack(
       PackWriter pack,
@@ -43,6 +47,7 @@ public final class SealedPack {
     this.changedDatasets = changedDatasets;
     this.changeSets = changeSets;
     this.files = List.copyOf(files);
+    this.nodes = Suppliers.memoize(pack::getNodes);
   }
 
   /**
@@ -94,7 +99,7 @@ public final class SealedPack {
   }
 
   public NodeBatch getNodes() {
-    return pack.getNodes();
+    return nodes.get();
   }
 
   /** Returns the datasets that differ from the previous pack, by key; empty if dropped. */
@@ -106,10 +111,7 @@ public final class SealedPack {
   public List<DatasetUpdate> listDatasetUpdates() {
     Map<String, NodeBatch> nodesByScope = pack.getNodesByScope();
     Map<String, List<TableName>> tablesByDataset =
-        changeSets.stream()
-            .flatMap(changeSet -> changeSet.listTargets().stream())
-            .map(TableTarget::name)
-            .distinct()
+        streamChangedTables()
             .collect(Collectors.groupingBy(table -> Identifiers.normalize(table.dataset())));
     return changedDatasets.entrySet().stream()
         .map(
@@ -120,5 +122,18 @@ public final class SealedPack {
                     nodesByScope.getOrDefault(changed.getKey(), new NodeBatch(Map.of(), List.of())),
                     tablesByDataset.getOrDefault(changed.getKey(), List.of())))
         .toList();
+  }
+
+  /** Returns one update with the nodes of all datasets, and the shared ones. */
+  public DatasetUpdate createWholeUpdate() {
+    return new DatasetUpdate(
+        PackWriter.SHARED_SCOPE, null, getNodes(), streamChangedTables().toList());
+  }
+
+  private Stream<TableName> streamChangedTables() {
+    return changeSets.stream()
+        .flatMap(changeSet -> changeSet.listTargets().stream())
+        .map(TableTarget::name)
+        .distinct();
   }
 }

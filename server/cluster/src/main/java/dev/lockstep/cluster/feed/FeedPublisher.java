@@ -15,18 +15,15 @@ import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
 /**
- * On the sequencer, sends each dataset's new metadata to its followers and to dedicated standbys. A
- * pack costs at most two messages per follower, however many commits it holds. If it has many
- * followers, one relay sends those, so the sequencer's work does not grow with the cluster.
- * Thread-safe.
+ * On the sequencer, sends each dataset's new metadata to its followers. A pack costs at most two
+ * messages per follower, however many commits it holds. If it has many followers, one relay sends
+ * those, so the sequencer's work does not grow with the cluster. Thread-safe.
  */
 public final class FeedPublisher implements PublicationListener {
   /** A relay adds a network hop, which is not worth saving fewer messages. */
@@ -117,11 +114,7 @@ public final class FeedPublisher implements PublicationListener {
     ClusterView currentView = view.get();
     Map<Member, List<ByteString>> updates = new HashMap<>();
     for (DatasetFeed dataset : request.getDatasetsList()) {
-      Set<Member> followers = new HashSet<>(currentView.getFollowers(dataset.getKey()));
-      if (!request.getIsPublished()) {
-        followers.addAll(currentView.getDedicatedSequencers());
-      }
-      for (Member follower : followers) {
+      for (Member follower : currentView.getFollowers(dataset.getKey())) {
         updates.computeIfAbsent(follower, _ -> new ArrayList<>()).add(dataset.getUpdate());
       }
     }

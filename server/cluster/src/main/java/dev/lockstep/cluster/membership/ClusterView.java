@@ -51,7 +51,6 @@ public final class ClusterView {
   /** The number of a dataset's substitutes, if the cluster has that many query nodes. */
   public static final int RANKING_LENGTH = 4;
 
-  private static final int MAX_DEDICATED_SEQUENCERS = 3;
   private static final int MAX_CACHED_RANKINGS = 10_000;
 
   private final List<Member> members;
@@ -63,7 +62,6 @@ public final class ClusterView {
   private final LoadingCache<String, List<Member>> rankings;
   private final Rendezvous maintainers;
   private final List<Member> relays;
-  private final List<Member> dedicatedSequencers;
 
   /** Creates a view in which datasets without one of the {@code routes} use rendezvous hashing. */
   public ClusterView(
@@ -97,11 +95,6 @@ public final class ClusterView {
     List<Member> nonQueryMembers =
         others.stream().filter(member -> !member.duties().contains(Duty.QUERY)).toList();
     this.relays = nonQueryMembers.isEmpty() ? others : nonQueryMembers;
-    this.dedicatedSequencers =
-        nonQueryMembers.stream()
-            .filter(member -> member.duties().contains(Duty.SEQUENCER))
-            .limit(MAX_DEDICATED_SEQUENCERS)
-            .toList();
     this.maintainers = new Rendezvous(members.stream().filter(ClusterView::isMaintainer).toList());
     Rendezvous rendezvous = new Rendezvous(queryMembers);
     this.rankings =
@@ -153,11 +146,6 @@ public final class ClusterView {
   /** Returns the nodes that can forward the sequencer's feed; if possible, no query nodes. */
   public List<Member> getRelays() {
     return relays;
-  }
-
-  /** Returns a few nodes that can replace the sequencer and answer no queries. */
-  public List<Member> getDedicatedSequencers() {
-    return dedicatedSequencers;
   }
 
   /** Returns the nodes to try when no owner responds, in an order that all nodes agree on. */

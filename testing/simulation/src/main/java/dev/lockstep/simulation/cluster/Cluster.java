@@ -209,7 +209,8 @@ public final class Cluster {
     Catalog catalog =
         adapter.adaptCatalog(catalogServer.connectClient(process), transport, process);
     ObjectStore nodeStore = adapter.adaptStore(connectStore(process), process);
-    ConflictChecker checker = adapter.adaptChecker(new PartitionChecker(nodeStore, scheduler));
+    CompletableFuture<Node> startedNode = new CompletableFuture<>();
+    ConflictChecker checker = adapter.adaptChecker(new PartitionChecker(startedNode));
     CommitConfig config =
         CommitConfig.of(
                 new NodeIdentity("node-" + nodeIndex, String.valueOf(nodeIndex)),
@@ -226,6 +227,7 @@ public final class Cluster {
             .withOutcomePolicy(OUTCOMES);
     try {
       Node node = Node.startNode(config, catalog, nodeStore, checker, adapter);
+      startedNode.complete(node);
       nodes.put(nodeIndex, node);
       startListener.accept(node);
     } catch (LockstepException e) {
@@ -246,6 +248,7 @@ public final class Cluster {
 
     @Override
     public void onSealed(SealedPack pack) {
+      nodes.values().forEach(node -> adapter.adaptCache(node, pack));
       List<DatasetUpdate> updates = transmitUpdates(pack);
       pushMessage(
           node ->

@@ -5,6 +5,7 @@ import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.sequencer.PublicationListener;
 import dev.lockstep.commit.witness.WitnessTransport;
+import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.storage.ObjectStore;
 
@@ -47,6 +48,9 @@ public interface NodeAdapter {
   default RootPointer adaptFeedPointer(RootPointer pointer, Node node) {
     return pointer;
   }
+
+  /** Runs before {@code node} caches the nodes of {@code pack}, which has just been sealed. */
+  default void adaptCache(Node node, SealedPack pack) {}
 
   default ObjectStore adaptStore(ObjectStore store, Scheduler scheduler) {
     return store;

@@ -76,8 +76,12 @@ public final class Tables {
   /** Metadata decides a read of an even partition. An odd one needs the exact check. */
   private static RowPredicate createPredicate(Request request) {
     return request.partition() % 2 == 0
-        ? new RowPredicate(Filter.equalTo(1, Value.ofLong(request.partition())), Map.of())
+        ? createExactPredicate(request.partition())
         : new RowPredicate(Filter.all(), Map.of(), new RowPredicate.TransientSql("TRUE"));
+  }
+
+  static RowPredicate createExactPredicate(int partition) {
+    return new RowPredicate(Filter.equalTo(1, Value.ofLong(partition)), Map.of());
   }
 
   /** The bounds of the only column stand for the partitions of {@code rows}. */
