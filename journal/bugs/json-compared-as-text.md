@@ -27,7 +27,7 @@ The first version took a missing plan for an invalid statement. DuckDB cannot se
 ## Cost
 
 One more planning call for a statement with JSON, unless its plan is cached. `MERGE` and `ON CONFLICT` describe each temporary relation once.
-`doc.id = 5` needs a cast even if all values are integers. Text that `->>` returned in a subquery is an ordinary `VARCHAR`, which DuckDB rounds when it is compared with an integer.
+`doc.id = 5` needs a cast even if all values are integers. Columns are not traced, so beside a subquery that returns the result of `->>`, any text column needs a cast to be compared with an integer.
 
 ## Tests
 

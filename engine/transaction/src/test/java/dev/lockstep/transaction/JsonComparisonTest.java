@@ -68,6 +68,8 @@ class JsonComparisonTest extends WarehouseTestBase {
         coalesce(s.t, 0) > 50
         greatest(s.t, 50)::DOUBLE > 60
         raw::JSON = 5
+        coalesce(s ->> 't', '0') = 50
+        EXISTS (FROM (SELECT s ->> 't' AS x FROM d.r) WHERE x = 50)
         EXISTS (FROM d.v WHERE t = r.id)
         EXISTS (FROM d.v JOIN (SELECT 50 AS t) USING (t))
         EXISTS (FROM json_each(s) WHERE value > 50)
@@ -120,6 +122,7 @@ class JsonComparisonTest extends WarehouseTestBase {
         SELECT id FROM d.r WHERE (s ->> 't')::DECIMAL(9, 1) = 50.4
         SELECT id FROM d.r WHERE (s ->> 't') = '50.4'
         SELECT id FROM d.r WHERE coalesce(s.t, 0)::DOUBLE = 50.4
+        SELECT length(s ->> 't') FROM d.r WHERE id::VARCHAR = 3
         SELECT id FROM d.r WHERE json_contains(s, '50.4')
         SELECT id FROM (FROM d.r WHERE s.t IS NOT NULL ORDER BY ALL LIMIT 1)
         SELECT id FROM d.r ORDER BY s.t::DOUBLE LIMIT 1 OFFSET 1
@@ -147,5 +150,14 @@ class JsonComparisonTest extends WarehouseTestBase {
         ON id = k WHEN MATCHED AND c."c d"[1] = 1 AND b = 'x' THEN DELETE""");
 
     assertThat(warehouse.query("SELECT count(*) FROM d.r")).containsExactly("2");
+  }
+
+  @Test
+  void acceptsACastInTheConditionOfAWrite() {
+    warehouse.execute(
+        "UPDATE d.r SET raw = NULL WHERE s.t::DOUBLE > 50",
+        "DELETE FROM d.r WHERE (s ->> 't')::DOUBLE > 100");
+
+    assertThat(warehouse.query("SELECT count(*), count(raw) FROM d.r")).containsExactly("2|1");
   }
 }

@@ -49,12 +49,17 @@ final class JsonComparisons {
 
   private static final Set<String> EXTRACTIONS =
       Set.of("json_extract", "json_extract_path", "json_each", "json_tree");
+  private static final Set<String> TEXT_EXTRACTIONS =
+      Set.of("->>", "json_extract_string", "json_extract_path_text", "json_value");
 
   /** SUMMARIZE reports the least and the greatest text of every column. */
   private final boolean hasSummary;
 
   private boolean sortsJson;
   private boolean hasExtractedValue;
+
+  /** Whether an operator that was visited earlier, as inputs are, returns the text of a value. */
+  private boolean hasJsonTextColumn;
 
   private JsonComparisons(boolean hasSummary) {
     this.hasSummary = hasSummary;
@@ -73,13 +78,25 @@ final class JsonComparisons {
             "SELECT json_serialize_plan(%s, optimize := false, skip_default := true) AS plan"
                 .formatted(SqlLiterals.quote(JsonProbe.renderProbe(tokens))));
     JsonNode plans = parsePlans(String.valueOf(result.getScalar()));
-    if (plans.isEmpty()) {
-      var _ = execution.describeColumns(sql); // Reports the error of an invalid statement.
+    if (plans.isEmpty() && isValid(execution, sql)) {
       throw new LockstepException(
           ErrorCode.INVALID_SQL, "the statement uses syntax that is not supported beside JSON");
     }
     new JsonComparisons(tokens.stream().anyMatch(token -> token.matches("SUMMARIZE")))
         .checkPlans(plans);
+  }
+
+  /** Execution reports errors. The condition on a stored row has columns that only it can bind. */
+  private static boolean isValid(Execution execution, String sql) {
+    try {
+      var _ = execution.describeColumns(sql);
+      return true;
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.INVALID_SQL) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private static boolean hasJsonSyntax(List<Token> tokens) {
@@ -134,14 +151,14 @@ final class JsonComparisons {
         visitNode(child, isConsumer ? node : consumer);
       }
     }
+    hasJsonTextColumn |= getName(consumer).startsWith("LOGICAL_") && mayBeJsonText(node);
   }
 
-  private static void checkImplicitCast(JsonNode cast, JsonNode consumer) {
+  private void checkImplicitCast(JsonNode cast, JsonNode consumer) {
     JsonNode operand = cast.path("children").path(0);
     JsonNode source = getType(operand);
     JsonNode target = getType(cast);
-    boolean isJsonText = getName(operand).matches("->>|json_extract_(string|path_text)|json_value");
-    if ((isJsonText && isNumber(target, false))
+    if ((isNumber(target, false) && mayBeJsonText(operand))
         || pairsJsonWithNumber(source, target, false)
         || (pairsJsonWithNumber(target, source, true)
             && !ACCEPTS_CONVERTED_NUMBER.matcher(getName(consumer)).matches())) {
@@ -149,6 +166,17 @@ final class JsonComparisons {
           ErrorCode.INVALID_SQL,
           "a JSON value cannot be compared with a number; cast it, as in (doc ->> 'key')::DOUBLE");
     }
+  }
+
+  /** Returns whether {@code expression} is text that may come from {@code ->>}. */
+  private boolean mayBeJsonText(JsonNode expression) {
+    return getType(expression).path("id").asText().equals("VARCHAR") && readsJsonText(expression);
+  }
+
+  private boolean readsJsonText(JsonNode node) {
+    return TEXT_EXTRACTIONS.contains(getName(node))
+        || (hasJsonTextColumn && getName(node).equals("BOUND_REF"))
+        || node.valueStream().anyMatch(this::readsJsonText);
   }
 
   /** Returns whether {@code jsonType} has JSON in a position where {@code other} has a number. */
