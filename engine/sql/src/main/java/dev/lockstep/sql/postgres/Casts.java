@@ -55,6 +55,13 @@ final class Casts {
   private static final String JSON_TEXT =
       "((,\\s*)?(\"(\\\\.|[^\"\\\\])*\"|true|false|null|[-\\d\\[{])|[+.eE\\s:\\]}])*";
 
+  private record SlotCast(SqlType target) implements Slots.Conversion {
+    @Override
+    public Expression convertConstant(Context context, Expression constant) {
+      return castValue(context, constant, target);
+    }
+  }
+
   private Casts() {}
 
   static Expression castValue(Context context, Expression value, SqlType target) {
@@ -89,12 +96,16 @@ final class Casts {
               : Numerics.renderCall(
                   NumericFunction.PARSE, List.of(renderCast(value, SqlType.TEXT))));
     }
-    Optional<String> text = value.findConstant();
-    if (text.isPresent()
+    Optional<Expression> slot =
+        value.findSlot().flatMap(input -> input.convertSlot(context, source, new SlotCast(target)));
+    if (slot.isPresent()) {
+      return slot.get();
+    }
+    if (value.isConstant()
         && (source.kind() == Kind.UNKNOWN
             || source.kind() == Kind.TEXT
             || (source.isJson() && target.kind() == Kind.JSONB))) {
-      return context.parseLiteral(text.get(), target);
+      return context.parseLiteral(value.findConstant().orElseThrow(), target);
     }
     if (source.kind() == Kind.UNKNOWN) {
       context.recordParameterType(value, target);

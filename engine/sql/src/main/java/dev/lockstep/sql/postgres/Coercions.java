@@ -64,7 +64,7 @@ final class Coercions {
     if (value.getKind() != Kind.UNKNOWN || type.kind() == Kind.OTHER) {
       return value;
     }
-    if (type.kind() == Kind.TEXT && !OidAliases.isAlias(type) && value.findConstant().isPresent()) {
+    if (type.kind() == Kind.TEXT && !OidAliases.isAlias(type) && value.isConstant()) {
       return value.withType(type);
     }
     if (type.getElementType().isDecimal() && !value.isNull()) {

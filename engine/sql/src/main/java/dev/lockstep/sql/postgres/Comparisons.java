@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.Lists;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -17,6 +18,14 @@ final class Comparisons {
 
   /** Matches the end of {@code x / n * n}, which cannot overflow. */
   private static final Pattern BUCKET_SUFFIX = Pattern.compile(" // (\\d+)\\) \\* \\1\\)$");
+
+  private record BareInteger() implements Slots.Conversion {
+    @Override
+    public Expression convertConstant(Context context, Expression constant) {
+      String digits = constant.findConstant().orElseThrow();
+      return Expression.ofConstant(digits, constant.getType(), digits);
+    }
+  }
 
   private Comparisons() {}
 
@@ -178,13 +187,24 @@ final class Comparisons {
     return Expression.ofPredicate(
         operands.getFirst()
             + " IN ("
-            + operands.stream().skip(1).map(Comparisons::renderCandidate).collect(joining(", "))
+            + operands.stream()
+                .skip(1)
+                .map(candidate -> renderCandidate(context, candidate))
+                .collect(joining(", "))
             + ")");
   }
 
   /** Pruning evaluates a limited number of casts, so an integer parameter is written bare. */
-  private static String renderCandidate(Expression value) {
-    return value.findConstant().filter(_ -> value.getType().isInteger()).orElse(value.getBareSql());
+  private static String renderCandidate(Context context, Expression value) {
+    if (!value.isConstant() || !value.getType().isInteger()) {
+      return value.getBareSql();
+    }
+    Optional<Expression> slot =
+        value
+            .findSlot()
+            .flatMap(input -> input.convertSlot(context, value.getType(), new BareInteger()));
+    return (slot.isPresent() ? slot.get() : new BareInteger().convertConstant(context, value))
+        .getBareSql();
   }
 
   /** {@code operator} is IN, or a comparison with ANY or ALL. */
@@ -264,7 +284,7 @@ final class Comparisons {
             value,
             operator + (isAll ? " ALL" : " ANY"),
             new Query(_ -> "SELECT " + element, () -> List.of(element), false));
-    return array.findConstant().isPresent()
+    return array.isConstant()
         ? result
         : context.format(SqlType.BOOLEAN, "CASE WHEN %s IS NOT NULL THEN %s END", array, result);
   }

@@ -129,7 +129,7 @@ public final class Context {
    */
   public Expression cast(Expression value, SqlType type) {
     parameterUsage.recordType(value, type);
-    return value.findConstant().isPresent() || value.getType().equals(type)
+    return value.isConstant() || value.getType().equals(type)
         ? Casts.castValue(this, value, type)
         : VolatileOperands.applyRule(
             this, List.of(value), operands -> Casts.castValue(this, operands.getFirst(), type));
@@ -414,7 +414,7 @@ public final class Context {
 
   /** Counts the SQL of {@code value} against the limits of the statement. */
   void chargeText(Expression value) {
-    if (value.findConstant().isEmpty()) {
+    if (!value.isConstant()) {
       textBudget.chargeCharacters(value.getBareSql().length());
     }
   }

@@ -45,19 +45,20 @@ public final class Expression {
 
   private final String sql;
   private final Supplier<SqlType> type;
-  private final @Nullable String constant;
+  private final @Nullable Supplier<String> constant;
   private final Form form;
   private final Label label;
   private final List<Expression> elements;
 
-  private Expression(String sql, Supplier<SqlType> type, @Nullable String constant, Form form) {
+  private Expression(
+      String sql, Supplier<SqlType> type, @Nullable Supplier<String> constant, Form form) {
     this(sql, type, constant, form, Label.NONE, List.of());
   }
 
   private Expression(
       String sql,
       Supplier<SqlType> type,
-      @Nullable String constant,
+      @Nullable Supplier<String> constant,
       Form form,
       Label label,
       List<Expression> elements) {
@@ -130,7 +131,11 @@ public final class Expression {
   /** Returns a constant whose value PostgreSQL would read from {@code text}. */
   public static Expression ofConstant(String sql, SqlType type, String text) {
     return new Expression(
-        sql, () -> type, text, sql.startsWith("-") ? Form.OPERATION : Form.OPERAND);
+        sql, () -> type, () -> text, sql.startsWith("-") ? Form.OPERATION : Form.OPERAND);
+  }
+
+  static Expression ofSlot(String placeholder, SqlType type, Slots.Slot slot) {
+    return new Expression(placeholder, () -> type, slot, Form.OPERAND);
   }
 
   /** Returns a string literal, whose type is unknown. */
@@ -182,7 +187,16 @@ public final class Expression {
 
   /** Returns the text of a literal or a bound parameter, also if it has been given a type. */
   public Optional<String> findConstant() {
-    return Optional.ofNullable(constant);
+    return constant == null ? Optional.empty() : Optional.of(constant.get());
+  }
+
+  /** Returns whether {@link #findConstant} has a result, without depending on the value. */
+  public boolean isConstant() {
+    return constant != null;
+  }
+
+  Optional<Slots.Slot> findSlot() {
+    return constant instanceof Slots.Slot slot ? Optional.of(slot) : Optional.empty();
   }
 
   /** Returns the value of a finite constant of a number type. */
@@ -191,7 +205,7 @@ public final class Expression {
       return Optional.empty();
     }
     try {
-      return Optional.of(new BigDecimal(constant.strip()));
+      return Optional.of(new BigDecimal(constant.get().strip()));
     } catch (NumberFormatException _) {
       return Optional.empty();
     }

@@ -125,7 +125,7 @@ final class ExpressionParser {
   }
 
   private Expression resolveBoolean(Expression value) {
-    return value.findConstant().isPresent() || value.isUnboundParameter()
+    return value.isConstant() || value.isUnboundParameter()
         ? context.resolveUnknown(value, SqlType.BOOLEAN)
         : value;
   }

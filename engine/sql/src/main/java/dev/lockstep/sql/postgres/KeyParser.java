@@ -24,8 +24,7 @@ record KeyParser(Cursor cursor, Scope scope, ExpressionParser expressions) {
     cursor.setPosition(start);
     Expression key = expressions.readKey();
     // DuckDB accepts no bare parameter or string as a key.
-    if ((key.isUnboundParameter() || key.findConstant().isPresent())
-        && key.getKind() == SqlType.Kind.UNKNOWN) {
+    if ((key.isUnboundParameter() || key.isConstant()) && key.getKind() == SqlType.Kind.UNKNOWN) {
       return Casts.renderCast(key, SqlType.TEXT);
     }
     // An operation without an effect leaves a bare name, and DuckDB also looks through COLLATE.

@@ -35,7 +35,7 @@ final class Numbers {
   }
 
   private static boolean isLongNumber(Expression value) {
-    return value.findConstant().isPresent() && value.getType().isUnscaled();
+    return value.isConstant() && value.getType().isUnscaled();
   }
 
   static Expression parseLiteral(String text) {

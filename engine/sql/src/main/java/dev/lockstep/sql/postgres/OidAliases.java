@@ -35,7 +35,7 @@ public final class OidAliases {
 
   /** A constant is resolved now, so that it fails even if no row evaluates it. */
   private static Expression resolveName(Context context, Expression name, SqlType type) {
-    if (name.findConstant().isEmpty()) {
+    if (!name.isConstant()) {
       return context.format(SqlType.INTEGER, renderMacro("require_", type), name);
     }
     int oid = context.evaluateOid(renderMacro("require_", type).formatted(name));

@@ -42,7 +42,7 @@ final class Operators {
                 operand ->
                     !operand.isNull()
                         && !operand.isUnboundParameter()
-                        && operand.findConstant().isEmpty()
+                        && !operand.isConstant()
                         && isConstantExpression(operand)
                         && operand.getKind() != Kind.OTHER)
             .map(operand -> "hash(" + operand + ") = 0")

@@ -18,7 +18,7 @@ final class ParameterUsage {
 
   ParameterUsage(List<Expression> parameters) {
     parameters.stream()
-        .filter(value -> value.findConstant().isPresent())
+        .filter(value -> value.isConstant())
         .filter(value -> value.getType().equals(SqlType.UNKNOWN))
         .forEach(untypedParameters::add);
   }

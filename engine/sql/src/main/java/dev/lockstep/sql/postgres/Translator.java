@@ -2,7 +2,9 @@ package dev.lockstep.sql.postgres;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +36,53 @@ public final class Translator {
    */
   public Translation translate(String sql, List<Expression> parameters, Environment environment) {
     return runPasses(sql, parameters, environment, null);
+  }
+
+  /**
+   * Translates a query for all values that have the types of {@code parameters}, except where the
+   * translation depends on a value. It throws if the type of an output is unknown.
+   *
+   * @param knownFixedIndexes the parameters on which an earlier translation has depended
+   */
+  public PreparedTranslation prepareQuery(
+      String sql,
+      List<Expression> parameters,
+      Set<Integer> knownFixedIndexes,
+      Environment environment) {
+    Set<Integer> fixedIndexes = new HashSet<>(knownFixedIndexes);
+    while (true) {
+      Slots slots = new Slots();
+      List<Expression> operands = new ArrayList<>(parameters);
+      for (int index = 0; index < operands.size(); index++) {
+        if (!fixedIndexes.contains(index) && Slots.fitsSlot(operands.get(index))) {
+          operands.set(index, slots.addParameter(index, operands.get(index)));
+        }
+      }
+      Translation template = translate(sql, operands, environment).resolveOutputs();
+      if (!fixedIndexes.addAll(slots.getReadIndexes())) {
+        return new PreparedTranslation(template, slots.getDefinitions(), fixedIndexes);
+      }
+    }
+  }
+
+  /**
+   * Returns {@code prepared} for {@code parameters}, which must have its {@link
+   * PreparedTranslation#createKey key}, or empty if these values need a translation of their own.
+   */
+  public Optional<Translation> bindParameters(
+      PreparedTranslation prepared, List<Expression> parameters, Environment environment) {
+    return prepared.bindParameters(
+        new Context(
+            environment,
+            probedTypes,
+            List.of(),
+            new NumericUsage(),
+            new ParameterUsage(List.of()),
+            new ColumnUsage(),
+            Map.of(),
+            new TextBudget(environment, 0),
+            null),
+        parameters);
   }
 
   private Translation runPasses(

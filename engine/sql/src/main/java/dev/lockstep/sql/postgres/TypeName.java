@@ -193,8 +193,9 @@ record TypeName(String name, SqlType type, List<Integer> modifiers) {
     } else {
       result = applyModifier(context, context.cast(value, type));
     }
-    // A bare integer in ORDER BY or GROUP BY would be a position.
-    if (result.findConstant().filter(result.getSql()::equals).isPresent()) {
+    // A bare integer in ORDER BY or GROUP BY would be a position. A parameter has a cast.
+    if (result.findSlot().isEmpty()
+        && result.findConstant().filter(result.getSql()::equals).isPresent()) {
       result = Casts.renderConstantCast(result, result.getType());
     }
     result = result.withDefaultLabel(value, name);

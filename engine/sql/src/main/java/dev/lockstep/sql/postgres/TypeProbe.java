@@ -29,9 +29,13 @@ final class TypeProbe {
     SqlType type = operand.getType();
     hasOpaqueOperand |= type.equals(SqlType.OPAQUE);
     hasVariableScale |= type.hasVariableScale() && !dependsOnValues;
-    if (operand.findConstant().isPresent()) {
-      constants.add(operand.getSql());
-      return dependsOnValues ? operand.getSql() : "\0" + (constants.size() - 1) + type + "\0";
+    if (operand.isConstant()) {
+      String sql = operand.findSlot().map(Slots.Slot::getSampleSql).orElse(operand.getSql());
+      constants.add(sql);
+      // findConstant records the dependency of a slot.
+      return dependsOnValues && operand.findConstant().isPresent()
+          ? sql
+          : "\0" + (constants.size() - 1) + type + "\0";
     }
     if (type.kind() == SqlType.Kind.UNKNOWN) {
       return operand.isUnboundParameter() ? "NULL" : operand.getSql();

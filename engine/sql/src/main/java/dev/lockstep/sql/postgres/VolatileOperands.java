@@ -60,7 +60,7 @@ final class VolatileOperands {
   }
 
   private static boolean isVolatile(Expression operand) {
-    return operand.findConstant().isEmpty() && Templates.isVolatile(operand.getSql());
+    return !operand.isConstant() && Templates.isVolatile(operand.getSql());
   }
 
   private List<Expression> bindOperands(List<Expression> operands) {
@@ -69,7 +69,7 @@ final class VolatileOperands {
 
   /** Other operands are bound too, since a lambda cannot hold a subquery or an aggregate. */
   private Expression bindOperand(Expression operand) {
-    if (operand.findConstant().isPresent() || operand.isNull() || operand.isUnboundParameter()) {
+    if (operand.isConstant() || operand.isNull() || operand.isUnboundParameter()) {
       return operand;
     }
     if (operand.isRow()) {

@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.dialect;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -11,6 +12,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.postgres.wire.Errors;
 import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
@@ -24,6 +26,7 @@ import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.postgres.Column;
 import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
+import dev.lockstep.sql.postgres.PreparedTranslation;
 import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.Translation;
 import dev.lockstep.sql.postgres.Translator;
@@ -35,10 +38,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Translates the statements of all sessions of a node. Thread-safe. */
@@ -82,22 +85,17 @@ public final class Dialect {
   /** Everything but schemas that determines a translation which reads no snapshot. */
   private record QueryKey(
       String sql,
-      List<String> parameters,
+      Set<Integer> fixedIndexes,
+      List<Object> parameters,
       ZoneId zone,
       List<String> searchPath,
       Grants grants,
       @Nullable Instant startTime) {
-    static QueryKey of(Statement statement) {
+    static QueryKey of(Statement statement, Set<Integer> fixedIndexes) {
       return new QueryKey(
           statement.sql(),
-          statement.parameters().stream()
-              .flatMap(
-                  value ->
-                      Stream.of(
-                          value.getSql(),
-                          value.getType().toString(),
-                          value.findConstant().toString()))
-              .toList(),
+          fixedIndexes,
+          PreparedTranslation.createKey(statement.parameters(), fixedIndexes),
           statement.zone(),
           statement.searchPath(),
           statement.principal().grants(),
@@ -106,6 +104,8 @@ public final class Dialect {
   }
 
   private record TranslatedQuery(Translation translation, ExpectedSchemas schemas) {}
+
+  private record PreparedQuery(PreparedTranslation translation, ExpectedSchemas schemas) {}
 
   private final QueryEngine engine;
   private final MemoryBudget budget;
@@ -117,7 +117,18 @@ public final class Dialect {
               (TableName _, RelationSchema schema) ->
                   schema.columns().size() + schema.postgresTemplate().length() / OBJECT_WEIGHT)
           .build();
-  private final Cache<QueryKey, TranslatedQuery> recentQueries =
+
+  /** For the SQL of a query, the parameters on whose values its translation has depended. */
+  private final Cache<String, Set<Integer>> fixedIndexesBySql =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_CACHED_CHARACTERS)
+          .weigher(
+              (String sql, Set<Integer> indexes) -> sql.length() + OBJECT_WEIGHT * indexes.size())
+          .build();
+
+  private final LongAdder translationCount = new LongAdder();
+  private final Cache<QueryKey, PreparedQuery> recentQueries =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(MAX_CACHED_CHARACTERS)
@@ -131,11 +142,12 @@ public final class Dialect {
 
   /** Translates {@code statement} with the schemas of the snapshot that will execute it. */
   public Translation translate(Statement statement, QueryContext context) {
-    return translate(
-        statement,
-        () -> context,
-        name -> engine.describeRelation(context, name),
-        name -> RelationSchema.findTemplate(context, name));
+    return translateWithLease(createEnvironment(statement, () -> context));
+  }
+
+  /** Returns how many statements have been translated, and not served from the cache. */
+  public long getTranslationCount() {
+    return translationCount.sum();
   }
 
   /** Translates a query that can also name the relations and macros of {@code session}. */
@@ -177,51 +189,59 @@ public final class Dialect {
     try (MemoryBudget.Lease memory = budget.openLease()) {
       SessionEnvironment environment = factory.apply(memory);
       Statement statement = environment.statement();
+      translationCount.increment();
       return translator.translate(statement.sql(), statement.parameters(), environment);
     }
   }
 
-  private Translation translate(
+  private Function<MemoryBudget.Lease, SessionEnvironment> createEnvironment(
+      Statement statement, Supplier<QueryContext> context) {
+    return createEnvironment(
+        statement,
+        context,
+        name -> engine.describeRelation(context.get(), name),
+        name -> RelationSchema.findTemplate(context.get(), name));
+  }
+
+  private Function<MemoryBudget.Lease, SessionEnvironment> createEnvironment(
       Statement statement,
       Supplier<QueryContext> context,
       Function<TableName, List<ResultColumn>> schemas,
       Function<TableName, String> templates) {
-    return translateWithLease(
-        memory ->
-            new SessionEnvironment(
-                engine,
-                statement,
-                context,
-                path -> {
-                  TableName name = statement.qualifyName(path);
-                  if (!Identifiers.normalize(name.dataset()).equals("information_schema")) {
-                    statement.principal().grants().checkRead(Identifiers.normalize(name.dataset()));
-                  }
-                  return schemas.apply(name);
-                },
-                path -> {
-                  TableName name = statement.qualifyName(path);
-                  statement.principal().getDatasetRights().checkWritable(name.dataset());
-                  // A view is no valid target, and describing one would read other datasets.
-                  var table = context.get().snapshot().findTable(name);
-                  return table.isPresent()
-                      ? Lists.transform(
-                          table.get().getSchema().columns(),
-                          column ->
-                              new Column(
-                                  column.name(),
-                                  SqlType.fromEngineName(column.type().toString()),
-                                  column.maxLength()))
-                      : SessionEnvironment.convertColumns(schemas.apply(name));
-                },
-                sql -> engine.describe(context.get(), sql).columns(),
-                _ -> {
-                  throw DialectException.createUnsupported(
-                      "a regclass, regtype or regnamespace outside a query",
-                      "select its value first");
-                },
-                templates,
-                memory));
+    return memory ->
+        new SessionEnvironment(
+            engine,
+            statement,
+            context,
+            path -> {
+              TableName name = statement.qualifyName(path);
+              if (!Identifiers.normalize(name.dataset()).equals("information_schema")) {
+                statement.principal().grants().checkRead(Identifiers.normalize(name.dataset()));
+              }
+              return schemas.apply(name);
+            },
+            path -> {
+              TableName name = statement.qualifyName(path);
+              statement.principal().getDatasetRights().checkWritable(name.dataset());
+              // A view is no valid target, and describing one would read other datasets.
+              var table = context.get().snapshot().findTable(name);
+              return table.isPresent()
+                  ? Lists.transform(
+                      table.get().getSchema().columns(),
+                      column ->
+                          new Column(
+                              column.name(),
+                              SqlType.fromEngineName(column.type().toString()),
+                              column.maxLength()))
+                  : SessionEnvironment.convertColumns(schemas.apply(name));
+            },
+            sql -> engine.describe(context.get(), sql).columns(),
+            _ -> {
+              throw DialectException.createUnsupported(
+                  "a regclass, regtype or regnamespace outside a query", "select its value first");
+            },
+            templates,
+            memory);
   }
 
   /**
@@ -234,9 +254,12 @@ public final class Dialect {
       Statement statement,
       Supplier<QueryContext> context,
       BiConsumer<Translation, ExpectedSchemas> executor) {
-    QueryKey key = QueryKey.of(statement);
     for (boolean usesCache : List.of(true, false)) {
-      TranslatedQuery query = usesCache ? recentQueries.getIfPresent(key) : null;
+      QueryKey key =
+          QueryKey.of(
+              statement,
+              requireNonNullElse(fixedIndexesBySql.getIfPresent(statement.sql()), Set.of()));
+      TranslatedQuery query = usesCache ? findCachedQuery(key, statement, context) : null;
       if (query == null) {
         query = translateQuery(key, statement, context, usesCache);
       }
@@ -252,6 +275,40 @@ public final class Dialect {
     }
   }
 
+  private @Nullable TranslatedQuery findCachedQuery(
+      QueryKey key, Statement statement, Supplier<QueryContext> context) {
+    PreparedQuery prepared = recentQueries.getIfPresent(key);
+    return prepared == null
+        ? null
+        : bindParameters(prepared.translation(), statement, context)
+            .map(translation -> new TranslatedQuery(translation, prepared.schemas()))
+            .orElse(null);
+  }
+
+  private Optional<Translation> bindParameters(
+      PreparedTranslation prepared, Statement statement, Supplier<QueryContext> context) {
+    return tryWithLease(
+        createEnvironment(statement, context),
+        environment -> translator.bindParameters(prepared, statement.parameters(), environment));
+  }
+
+  /**
+   * Returns empty if {@code action} fails. A plain translation then reports the error, unless that
+   * came from an outdated schema, or from the type of an output that nothing needs.
+   */
+  private <T> Optional<T> tryWithLease(
+      Function<MemoryBudget.Lease, SessionEnvironment> factory,
+      Function<SessionEnvironment, Optional<T>> action) {
+    try (MemoryBudget.Lease memory = budget.openLease()) {
+      return action.apply(factory.apply(memory));
+    } catch (DialectException | PostgresException | LockstepException e) {
+      if (!Errors.translate(e).getState().isStatementError()) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
   private TranslatedQuery translateQuery(
       QueryKey key, Statement statement, Supplier<QueryContext> context, boolean usesCache) {
     AtomicBoolean hasReadSnapshot = new AtomicBoolean();
@@ -264,44 +321,52 @@ public final class Dialect {
     Function<TableName, RelationSchema> loader =
         table ->
             schemas.computeIfAbsent(table, name -> loadSchema(name, trackedContext, usesCache));
+    var factory =
+        createEnvironment(
+            statement,
+            trackedContext,
+            loader.andThen(RelationSchema::columns),
+            loader.andThen(RelationSchema::postgresTemplate));
+    translationCount.increment();
+    Optional<PreparedTranslation> prepared =
+        tryWithLease(
+            factory,
+            environment ->
+                Optional.of(
+                    translator.prepareQuery(
+                        statement.sql(), statement.parameters(), key.fixedIndexes(), environment)));
     Translation translation;
     try {
-      translation =
-          translate(
-              statement,
-              trackedContext,
-              loader.andThen(RelationSchema::columns),
-              loader.andThen(RelationSchema::postgresTemplate));
+      Optional<Translation> bound =
+          prepared.flatMap(query -> bindParameters(query, statement, context));
+      translation = bound.isPresent() ? bound.get() : translateWithLease(factory);
     } catch (DialectException | PostgresException | LockstepException e) {
       if (usesCache && !schemas.isEmpty()) {
         return translateQuery(key, statement, context, /* usesCache= */ false);
       }
       throw e;
     }
-    Optional<Translation> resolved = resolveOutputs(translation);
-    TranslatedQuery query =
-        new TranslatedQuery(resolved.orElse(translation), ExpectedSchemas.of(schemas));
+    ExpectedSchemas expected = ExpectedSchemas.of(schemas);
     // The executing node checks only schemas, and not, for example, which dataset has a name.
-    if (resolved.isPresent() && !hasReadSnapshot.get()) {
-      recentQueries.put(key, query);
+    if (prepared.isPresent() && !hasReadSnapshot.get()) {
+      Set<Integer> fixedIndexes = prepared.get().getFixedIndexes();
+      if (!fixedIndexes.equals(key.fixedIndexes())) {
+        fixedIndexesBySql.put(statement.sql(), fixedIndexes);
+      }
+      recentQueries.put(
+          QueryKey.of(statement, fixedIndexes), new PreparedQuery(prepared.get(), expected));
     }
-    return query;
+    return new TranslatedQuery(translation, expected);
   }
 
-  /** Returns empty if an output's type is unknown, which is an error only if it is needed. */
-  private static Optional<Translation> resolveOutputs(Translation translation) {
-    try {
-      return Optional.of(translation.resolveOutputs());
-    } catch (DialectException | PostgresException | LockstepException _) {
-      return Optional.empty();
-    }
-  }
-
-  private static int computeWeight(QueryKey key, TranslatedQuery query) {
+  private static int computeWeight(QueryKey key, PreparedQuery query) {
+    Translation template = query.translation().getTemplate();
     return key.sql().length()
-        + key.parameters().stream().mapToInt(String::length).sum()
-        + query.translation().sql().length()
-        + OBJECT_WEIGHT * (1 + query.translation().outputs().size());
+        + key.parameters().stream()
+            .mapToInt(part -> part instanceof String text ? text.length() : OBJECT_WEIGHT)
+            .sum()
+        + 2 * template.sql().length()
+        + OBJECT_WEIGHT * (1 + template.outputs().size());
   }
 
   private RelationSchema loadSchema(

@@ -153,7 +153,7 @@ final class AggregateRules {
   private static Expression translateTile(Call call) {
     Expression tile = castResult(renderResolved(call, INTEGER), INTEGER);
     Expression count = resolveArgument(call, 0, INTEGER);
-    if (count.findConstant().isPresent() || count.isNull() || count.isUnboundParameter()) {
+    if (count.isConstant() || count.isNull() || count.isUnboundParameter()) {
       return tile;
     }
     return Expression.of(

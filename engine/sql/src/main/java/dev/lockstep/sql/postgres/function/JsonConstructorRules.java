@@ -191,7 +191,7 @@ final class JsonConstructorRules {
         type.isDateOrTimestamp()
             ? formatValue(call.context(), call.getArgument(index))
             : quoteText(castArgument(call, index, TEXT));
-    if (call.getArgument(index).findConstant().isEmpty()) {
+    if (!call.getArgument(index).isConstant()) {
       key =
           expandTemplate(
               TEXT, failIf("%1$s IS NULL", "22023: a JSON object key cannot be null", "%1$s"), key);

@@ -73,7 +73,7 @@ final class RegexRules {
 
   private static Expression translateLike(Call call) {
     String flags = getFlags(call, 2);
-    if (call.getArgument(1).findConstant().isPresent()) {
+    if (call.getArgument(1).isConstant()) {
       Regex regex = parsePattern(call, flags);
       return expandTemplate(
           BOOLEAN, "regexp_matches(%s, %s)", getSubject(call, regex), regex.toLiteral());

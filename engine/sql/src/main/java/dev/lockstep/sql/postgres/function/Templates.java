@@ -33,7 +33,7 @@ public final class Templates {
     List<String> fields = new ArrayList<>();
     List<String> references = new ArrayList<>();
     for (Expression operand : operands) {
-      if (operand.findConstant().isPresent()) {
+      if (operand.isConstant()) {
         references.add(operand.getSql());
       } else {
         String field = "'field_" + fields.size() + "'";

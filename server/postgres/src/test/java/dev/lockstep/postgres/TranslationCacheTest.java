@@ -1,0 +1,113 @@
+package dev.lockstep.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.postgres.dialect.Constants;
+import dev.lockstep.postgres.dialect.Dialect;
+import dev.lockstep.query.QueryContext;
+import dev.lockstep.server.NodeServices;
+import dev.lockstep.server.auth.Grants;
+import dev.lockstep.server.auth.Principal;
+import dev.lockstep.sql.postgres.SqlType;
+import dev.lockstep.sql.postgres.TimeZones;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Counts translations, and compares each cached one with a translation for its own values. */
+class TranslationCacheTest extends EndpointTestBase {
+  @BeforeEach
+  void createTable() throws SQLException {
+    execute(
+        "CREATE TABLE t (n bigint, code text, ts timestamptz, price numeric(10,2), speed float8)");
+  }
+
+  static Stream<Arguments> listCases() {
+    List<Object> integers = List.of(7, -2, 0, 7);
+    List<Object> texts = List.of("a", "it's", "\\%\"", "a");
+    List<Object> times = List.of("2026-01-01 10:00", "2026-07-01", "2026-03-01 00:00Z");
+    return Stream.of(
+        arguments("n = $1", integers, 1),
+        arguments("n IN ($1, 5) LIMIT $1", integers, 1),
+        arguments("price > $1 AND speed < $1::float8", integers, 1),
+        arguments("n = $1", List.of("1", " -22", "3"), 1),
+        arguments("code <> $1", texts, 1),
+        arguments("lower(code) = lower($1::text)", texts, 1),
+        arguments("ts BETWEEN $1 AND now()", times, 1),
+        arguments("ts > $1::timestamptz - interval '1 hour'", times, 1),
+        arguments("ts >= $1", List.of(Instant.EPOCH, Instant.ofEpochMilli(1)), 1),
+        arguments("n / $1 = 1", integers, 3),
+        arguments("code LIKE $1", texts, 3),
+        arguments("date_trunc($1, ts) = ts", List.of("day", "week", "day"), 2),
+        arguments("price = $1", List.of("1.5", "100.125", "1.5"), 2));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void translatesOnlyForValuesThatMatter(String condition, List<Object> values, int expectedCount) {
+    NodeServices services = endpoint.node().getServices();
+    Dialect dialect = new Dialect(services.engine(), services.admission().getMemoryBudget());
+    Dialect reference = new Dialect(services.engine(), services.admission().getMemoryBudget());
+    String sql = "SELECT code FROM t WHERE n <> $2 AND " + condition;
+    try (var opened = services.snapshots().openSnapshot(new VersionSelector.Latest(), List.of())) {
+      QueryContext context = QueryContext.of(opened.snapshot(), _ -> true);
+      // A translation that loads a schema or asks for a type is not cached.
+      values.forEach(
+          value ->
+              dialect.runQuery(createStatement(" " + sql, value, 0), () -> context, (_, _) -> {}));
+      long warmUpCount = dialect.getTranslationCount();
+
+      List<String> actual = new ArrayList<>();
+      List<String> expected = new ArrayList<>();
+      for (Object value : values) {
+        Dialect.Statement statement = createStatement(sql, value, actual.size());
+        dialect.runQuery(
+            statement, () -> context, (translation, _) -> actual.add(translation.sql()));
+        expected.add(reference.translate(statement, context).sql());
+      }
+
+      assertThat(actual).isEqualTo(expected);
+      assertThat(dialect.getTranslationCount() - warmUpCount).isEqualTo(expectedCount);
+    }
+  }
+
+  private Dialect.Statement createStatement(String sql, Object value, int number) {
+    SqlType type =
+        switch (value) {
+          case Integer _ -> SqlType.INTEGER;
+          case Instant _ -> SqlType.TIMESTAMPTZ;
+          default -> SqlType.UNKNOWN;
+        };
+    return new Dialect.Statement(
+        sql,
+        List.of(
+            Constants.createParameter(value, type),
+            Constants.createParameter(number, SqlType.INTEGER)),
+        TimeZones.findSessionZone("Europe/Berlin").orElseThrow(),
+        List.of(dataset),
+        new Principal("admin", Grants.ADMIN),
+        null);
+  }
+
+  @Test
+  void reportsABadValueAndFollowsANewColumnType() throws SQLException {
+    String sql = "SELECT count(*) FROM t WHERE n = ?";
+    execute("INSERT INTO t (n) VALUES (1), (2), (2)");
+    assertThat(query(sql, "0")).containsExactly("0");
+    assertThat(query(sql, "1")).containsExactly("1");
+    assertThat(query(sql, "2")).containsExactly("2");
+    assertSqlState("22P02", () -> query(sql, "x"));
+
+    execute("DROP TABLE t; CREATE TABLE t AS SELECT 'x' AS n");
+    assertThat(query(sql, "x")).containsExactly("1");
+  }
+}
