@@ -21,6 +21,7 @@ import dev.lockstep.postgres.type.TextDecoder;
 import dev.lockstep.postgres.type.TextEncoder;
 import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.sql.SqlLiterals;
+import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.staging.RowReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -115,7 +116,8 @@ class FuzzTest extends EndpointTestBase {
               default -> words.add(index, pickElement(vocabulary, random));
             }
           }
-          CommandParser.parse(String.join(" ", words));
+          String sql = String.join(" ", words);
+          CommandParser.parse(sql, Lexer.tokenize(sql));
         });
   }
 

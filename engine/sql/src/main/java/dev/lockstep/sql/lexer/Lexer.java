@@ -6,7 +6,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.sql.lexer.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /** Splits SQL text into tokens, with the quoting and comment rules of DuckDB and PostgreSQL. */
 public final class Lexer {
@@ -26,17 +26,24 @@ public final class Lexer {
   private static final CharMatcher LINE_PART = CharMatcher.noneOf("\r\n");
 
   private final String sql;
-  private final Consumer<String> commentConsumer;
+  private final ObjIntConsumer<String> commentConsumer;
   private int position;
 
-  private Lexer(String sql, Consumer<String> commentConsumer) {
+  private Lexer(String sql, ObjIntConsumer<String> commentConsumer) {
     this.commentConsumer = commentConsumer;
     this.sql = sql;
   }
 
   /** Returns the tokens of {@code sql}, without whitespace and comments. */
   public static List<Token> tokenize(String sql) {
-    Lexer lexer = new Lexer(sql, _ -> {});
+    return tokenize(sql, (_, _) -> {});
+  }
+
+  /**
+   * {@code commentConsumer} receives each of the {@link #listComments comments} with its offset.
+   */
+  static List<Token> tokenize(String sql, ObjIntConsumer<String> commentConsumer) {
+    Lexer lexer = new Lexer(sql, commentConsumer);
     // DuckDB reads statements as C strings, so it would ignore everything after a NUL.
     int nulIndex = sql.indexOf('\0');
     if (nulIndex >= 0) {
@@ -62,7 +69,7 @@ public final class Lexer {
   /** Returns each line comment and outermost block comment of {@code sql}, with its delimiters. */
   public static List<String> listComments(String sql) {
     List<String> comments = new ArrayList<>();
-    Lexer lexer = new Lexer(sql, comments::add);
+    Lexer lexer = new Lexer(sql, (comment, _) -> comments.add(comment));
     for (lexer.skipSeparator(); lexer.position < sql.length(); lexer.skipSeparator()) {
       var _ = lexer.scanToken();
     }
@@ -77,7 +84,7 @@ public final class Lexer {
       if (sql.startsWith("--", position)) {
         int commentStart = position;
         skipWhile(LINE_PART);
-        commentConsumer.accept(sql.substring(commentStart, position));
+        commentConsumer.accept(sql.substring(commentStart, position), commentStart);
       } else if (sql.startsWith("/*", position)) {
         skipBlockComment();
       } else if (position == start) {
@@ -104,7 +111,7 @@ public final class Lexer {
         position++;
       }
     } while (depth > 0);
-    commentConsumer.accept(sql.substring(start, position));
+    commentConsumer.accept(sql.substring(start, position), start);
   }
 
   private Kind scanToken() {

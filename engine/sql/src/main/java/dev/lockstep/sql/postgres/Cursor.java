@@ -35,8 +35,8 @@ final class Cursor {
   private int position;
   private int depth;
 
-  Cursor(String sql) {
-    tokens = Tokens.tokenize(sql);
+  Cursor(List<Token> tokens) {
+    this.tokens = tokens;
     keywords =
         tokens.stream()
             .map(
@@ -45,7 +45,9 @@ final class Cursor {
                         ? Ascii.toLowerCase(token.text())
                         : "")
             .toArray(String[]::new);
-    endToken = new Token(Token.Kind.SYMBOL, "", sql.length(), "");
+    endToken =
+        new Token(
+            Token.Kind.SYMBOL, "", tokens.isEmpty() ? 0 : tokens.getLast().getEndOffset(), "");
   }
 
   int getPosition() {

@@ -7,7 +7,6 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
-import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -26,8 +25,7 @@ final class Tokens {
   private Tokens() {}
 
   /** Returns one token for each operator, and a standard literal for each form of string. */
-  static List<Token> tokenize(String sql) {
-    List<Token> source = Lexer.tokenize(sql);
+  static List<Token> applyLexicalRules(List<Token> source) {
     List<Token> tokens = new ArrayList<>(source.size());
     int index = 0;
     while (index < source.size()) {

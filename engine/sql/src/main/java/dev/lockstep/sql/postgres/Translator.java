@@ -2,6 +2,7 @@ package dev.lockstep.sql.postgres;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,8 +35,9 @@ public final class Translator {
    *
    * @param parameters what substitutes for $1, $2 and so on: constants, or unbound parameters
    */
-  public Translation translate(String sql, List<Expression> parameters, Environment environment) {
-    return runPasses(sql, parameters, environment, null);
+  public Translation translate(
+      List<Token> tokens, List<Expression> parameters, Environment environment) {
+    return runPasses(Tokens.applyLexicalRules(tokens), parameters, environment, null);
   }
 
   /**
@@ -45,7 +47,7 @@ public final class Translator {
    * @param knownFixedIndexes the parameters on which an earlier translation has depended
    */
   public PreparedTranslation prepareQuery(
-      String sql,
+      List<Token> tokens,
       List<Expression> parameters,
       Set<Integer> knownFixedIndexes,
       Environment environment) {
@@ -58,7 +60,7 @@ public final class Translator {
           operands.set(index, slots.addParameter(index, operands.get(index)));
         }
       }
-      Translation template = translate(sql, operands, environment).resolveOutputs();
+      Translation template = translate(tokens, operands, environment).resolveOutputs();
       if (!fixedIndexes.addAll(slots.getReadIndexes())) {
         return new PreparedTranslation(template, slots.getDefinitions(), fixedIndexes);
       }
@@ -86,7 +88,7 @@ public final class Translator {
   }
 
   private Translation runPasses(
-      String sql,
+      List<Token> tokens,
       List<Expression> parameters,
       Environment environment,
       @Nullable ViewDraft viewDraft) {
@@ -95,18 +97,19 @@ public final class Translator {
             ViewDraft.createTemplate(
                     environment.getTimeZone(),
                     draft -> {
-                      var _ = runPasses(sql, parameters, environment, draft);
+                      var _ = runPasses(tokens, parameters, environment, draft);
                     })
                 .map(environment::encodeViewTemplate);
     Map<Integer, Set<String>> qualifiedNames = new HashMap<>();
     long sourceLength =
-        sql.length() + parameters.stream().mapToLong(value -> value.getBareSql().length()).sum();
+        (tokens.isEmpty() ? 0 : tokens.getLast().getEndOffset())
+            + parameters.stream().mapToLong(value -> value.getBareSql().length()).sum();
     ParameterUsage parameterUsage = new ParameterUsage(parameters);
     ColumnUsage columnUsage = new ColumnUsage();
     Function<NumericUsage, Translation> pass =
         usage ->
             readStatement(
-                new Cursor(sql),
+                new Cursor(tokens),
                 new Context(
                     environment,
                     probedTypes,

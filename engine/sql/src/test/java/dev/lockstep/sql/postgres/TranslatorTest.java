@@ -3,6 +3,7 @@ package dev.lockstep.sql.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.sql.lexer.Lexer;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -58,7 +59,9 @@ class TranslatorTest {
   }
 
   private String translateCondition(String condition) {
-    return translator.translate("SELECT * FROM t WHERE " + condition, List.of(), environment).sql();
+    return translator
+        .translate(Lexer.tokenize("SELECT * FROM t WHERE " + condition), List.of(), environment)
+        .sql();
   }
 
   private static final class RecordingEnvironment implements Environment {

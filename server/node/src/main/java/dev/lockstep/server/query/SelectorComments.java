@@ -13,6 +13,7 @@ import dev.lockstep.sql.lexer.Lexer;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -32,11 +33,14 @@ public final class SelectorComments {
 
   /** Returns the selector in the comments of {@code sql}, or {@code Latest} if it has none. */
   public static VersionSelector parseSelector(String sql) {
+    return parseComments(
+        sql.contains("/*") || sql.contains("--") ? Lexer.listComments(sql) : List.of());
+  }
+
+  /** Like {@link #parseSelector}, for the {@code comments} of a statement. */
+  public static VersionSelector parseComments(List<String> comments) {
     VersionSelector selector = new VersionSelector.Latest();
-    if (!sql.contains("/*") && !sql.contains("--")) {
-      return selector;
-    }
-    for (String comment : Lexer.listComments(sql)) {
+    for (String comment : comments) {
       Matcher match = SELECTOR_COMMENT.matcher(comment);
       if (match.matches()) {
         String text = requireNonNullElse(match.group(1), match.group(2));

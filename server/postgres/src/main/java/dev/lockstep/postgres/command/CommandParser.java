@@ -6,7 +6,6 @@ import com.google.common.primitives.Longs;
 import dev.lockstep.postgres.catalog.CatalogRewriter;
 import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
-import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.transaction.sql.SqlStatements;
 import dev.lockstep.transaction.sql.StatementKind;
@@ -37,8 +36,7 @@ public final class CommandParser {
   }
 
   /** Parses one statement that has no trailing semicolon. */
-  public static Command parse(String sql) {
-    List<Token> tokens = Lexer.tokenize(sql);
+  public static Command parse(String sql, List<Token> tokens) {
     CommandParser parser = new CommandParser(tokens);
     StatementKind kind = SqlStatements.classify(tokens);
     if (parser.cursor.accept("CREATE INDEX")) {

@@ -23,6 +23,7 @@ import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.query.ExpectedSchemas;
 import dev.lockstep.server.query.RelationSchema;
 import dev.lockstep.sql.ResultColumn;
+import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.sql.postgres.Column;
 import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
@@ -55,15 +56,21 @@ public final class Dialect {
   /**
    * A statement in PostgreSQL's dialect, with the session state that determines its meaning.
    *
+   * @param tokens those of {@code sql}, which a cached translation does not need
    * @param startTime the value of {@code statement_timestamp()}; null for that of {@code now()}
    */
   public record Statement(
       String sql,
+      Supplier<List<Token>> tokens,
       List<Expression> parameters,
       ZoneId zone,
       List<String> searchPath,
       Principal principal,
       @Nullable Instant startTime) {
+    public Statement withTokens(Supplier<List<Token>> newTokens) {
+      return new Statement(sql, newTokens, parameters, zone, searchPath, principal, startTime);
+    }
+
     TableName qualifyName(List<String> path) {
       if (path.size() > 3 || (path.size() == 3 && !path.getFirst().equals("lockstep"))) {
         throw new LockstepException(
@@ -190,7 +197,7 @@ public final class Dialect {
       SessionEnvironment environment = factory.apply(memory);
       Statement statement = environment.statement();
       translationCount.increment();
-      return translator.translate(statement.sql(), statement.parameters(), environment);
+      return translator.translate(statement.tokens().get(), statement.parameters(), environment);
     }
   }
 
@@ -334,7 +341,10 @@ public final class Dialect {
             environment ->
                 Optional.of(
                     translator.prepareQuery(
-                        statement.sql(), statement.parameters(), key.fixedIndexes(), environment)));
+                        statement.tokens().get(),
+                        statement.parameters(),
+                        key.fixedIndexes(),
+                        environment)));
     Translation translation;
     try {
       Optional<Translation> bound =

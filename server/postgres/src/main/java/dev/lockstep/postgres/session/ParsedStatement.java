@@ -19,6 +19,7 @@ import dev.lockstep.server.query.SelectorComments;
 import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
+import dev.lockstep.sql.lexer.TokenizedStatement;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.TimeZones;
@@ -30,6 +31,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ final class ParsedStatement {
   private static final int UNSPECIFIED_OID = 0;
   private static final int UNKNOWN_OID = 705;
   private static final int MAX_PARAMETER_COUNT = 65_535;
+  private static final int MAX_RETAINED_TOKEN_COUNT = 1_000;
 
   private final String sql;
   private final VersionSelector selector;
@@ -46,29 +49,57 @@ final class ParsedStatement {
   private Command command;
   private @Nullable RowShape describedShape;
 
-  /** Parses {@code text}. {@code declaredOids} may omit parameters at the end. */
-  ParsedStatement(String text, int[] declaredOids) {
-    this(text, declaredOids, SelectorComments.parseSelector(text));
+  /**
+   * Those of a short query, until {@link #releaseTokens}. They take 20 times the heap of its text.
+   */
+  private @Nullable List<Token> retainedTokens;
+
+  /** Parses {@code source}. {@code declaredOids} may omit parameters at the end. */
+  ParsedStatement(TokenizedStatement source, int[] declaredOids) {
+    this(source, declaredOids, SelectorComments.parseComments(source.comments()));
   }
 
-  private ParsedStatement(String text, int[] declaredOids, VersionSelector selector) {
-    List<String> statements = SqlStatements.split(text);
+  ParsedStatement(String text, int[] declaredOids) {
+    this(tokenizeStatement(text), declaredOids);
+  }
+
+  private ParsedStatement(TokenizedStatement source, int[] declaredOids, VersionSelector selector) {
+    sql = source.sql();
+    this.selector = selector;
+    List<Token> tokens = source.tokens();
+    int parameterCount =
+        tokens.stream().mapToInt(ParsedStatement::getParameterNumber).max().orElse(0);
+    parameterOids = Arrays.copyOf(declaredOids, Math.max(parameterCount, declaredOids.length));
+    this.declaredOids = parameterOids.clone();
+    command = parseCommand(tokens);
+    retainedTokens =
+        command instanceof Command.Query && tokens.size() <= MAX_RETAINED_TOKEN_COUNT
+            ? tokens
+            : null;
+  }
+
+  private static TokenizedStatement tokenizeStatement(String text) {
+    List<TokenizedStatement> statements = TokenizedStatement.splitScript(text);
     if (statements.size() > 1) {
       throw SqlState.SYNTAX_ERROR.createError(
           "cannot insert multiple commands into a prepared statement");
     }
-    sql = statements.isEmpty() ? "" : statements.getFirst();
-    this.selector = selector;
-    int parameterCount =
-        sql.contains("$") || sql.contains("?")
-            ? Lexer.tokenize(sql).stream()
-                .mapToInt(ParsedStatement::getParameterNumber)
-                .max()
-                .orElse(0)
-            : 0;
-    parameterOids = Arrays.copyOf(declaredOids, Math.max(parameterCount, declaredOids.length));
-    this.declaredOids = parameterOids.clone();
-    command = parseWithCasts();
+    return statements.getFirst();
+  }
+
+  List<Token> getTokens() {
+    return retainedTokens == null ? Lexer.tokenize(sql) : retainedTokens;
+  }
+
+  void releaseTokens() {
+    retainedTokens = null;
+  }
+
+  private Command parseCommand(List<Token> tokens) {
+    Command plain = CommandParser.parse(sql, tokens);
+    return parameterOids.length == 0 || plain instanceof Command.Query
+        ? plain
+        : parseWithCasts(tokens).orElse(plain);
   }
 
   /** Parses a {@code query} within this statement, with its parameters and version selector. */
@@ -77,13 +108,13 @@ final class ParsedStatement {
       throw SqlState.SYNTAX_ERROR.createError(
           "expected a query: %s", Ascii.truncate(query, 40, "..."));
     }
-    return new ParsedStatement(query, parameterOids, selector);
+    return new ParsedStatement(tokenizeStatement(query), parameterOids, selector);
   }
 
   /** Parses {@code text}, which has the parameters of this statement {@code count} times. */
   ParsedStatement parseRepetition(String text, int count) {
     return new ParsedStatement(
-        text,
+        tokenizeStatement(text),
         Ints.concat(Collections.nCopies(count, parameterOids).toArray(int[][]::new)),
         selector);
   }
@@ -101,11 +132,14 @@ final class ParsedStatement {
     return number;
   }
 
-  /** The casts are part of a write's fingerprint in the outcomes of earlier releases. */
-  private Command parseWithCasts() {
+  /**
+   * Returns empty if no parameter needs a cast. The casts are part of a write's fingerprint in the
+   * outcomes of earlier releases.
+   */
+  private Optional<Command> parseWithCasts(List<Token> tokens) {
     StringBuilder typedSql = new StringBuilder();
     int copiedLength = 0;
-    for (Token token : parameterOids.length == 0 ? List.<Token>of() : Lexer.tokenize(sql)) {
+    for (Token token : tokens) {
       int number = getParameterNumber(token);
       PostgresType type =
           number == 0 ? null : PostgresType.findByOid(parameterOids[number - 1]).orElse(null);
@@ -120,7 +154,11 @@ final class ParsedStatement {
         copiedLength = token.offset() + token.text().length();
       }
     }
-    return CommandParser.parse(typedSql.append(sql, copiedLength, sql.length()).toString());
+    if (copiedLength == 0) {
+      return Optional.empty();
+    }
+    String text = typedSql.append(sql, copiedLength, sql.length()).toString();
+    return Optional.of(CommandParser.parse(text, Lexer.tokenize(text)));
   }
 
   /** Returns the selector of the comments, or {@code Latest} if they have none. */
@@ -234,7 +272,9 @@ final class ParsedStatement {
                 .getOid();
       }
     }
-    command = parseWithCasts();
+    if (!(command instanceof Command.Query)) {
+      command = parseCommand(getTokens());
+    }
   }
 
   Parameter decodeParameter(int index, byte[] bytes, boolean isBinary, ZoneId zone) {

@@ -131,7 +131,9 @@ final class Portal {
   }
 
   private Dialect.Statement bindStatement(QueryRunner queries) {
-    return queries.createStatement(statement.getSql(), statement.bindParameters(parameters));
+    return queries
+        .createStatement(statement.getSql(), statement.bindParameters(parameters))
+        .withTokens(statement::getTokens);
   }
 
   private Rows openRows(Command.WithRows command, QueryRunner queries) {

@@ -8,7 +8,7 @@ import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.StatementDescription;
-import dev.lockstep.transaction.sql.SqlStatements;
+import dev.lockstep.sql.lexer.TokenizedStatement;
 import dev.lockstep.transaction.sql.StatementKind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -81,9 +81,12 @@ final class QueryProtocol {
 
     // Nothing runs unless every statement parses.
     List<ParsedStatement> statements =
-        SqlStatements.splitWithComments(script).stream()
-            .map(sql -> new ParsedStatement(sql, new int[0]))
+        TokenizedStatement.splitScript(script).stream()
+            .map(source -> new ParsedStatement(source, new int[0]))
             .toList();
+    if (statements.size() > 1) {
+      statements.forEach(ParsedStatement::releaseTokens);
+    }
     for (int index = 0; index < statements.size(); index++) {
       if (statements.size() > 1) {
         block.beginImplicit();
@@ -109,6 +112,9 @@ final class QueryProtocol {
     Arrays.setAll(parameterOids, _ -> message.readInt());
     message.expectEnd();
     ParsedStatement statement = new ParsedStatement(sql, parameterOids);
+    if (!name.isEmpty()) {
+      statement.releaseTokens();
+    }
     block.checkAllowed(statement.getCommand());
     objects.addStatement(
         name, statement, message.getLength() + statement.getParameterCount() * Integer.BYTES);

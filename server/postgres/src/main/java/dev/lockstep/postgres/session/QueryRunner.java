@@ -26,6 +26,7 @@ import dev.lockstep.server.query.QueryRequest;
 import dev.lockstep.server.query.ReadSource;
 import dev.lockstep.server.query.SnapshotSource.OpenSnapshot;
 import dev.lockstep.server.query.SqlStatement;
+import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.SessionInput;
@@ -143,7 +144,13 @@ final class QueryRunner {
             ? services.engine().readClock()
             : null;
     return new Dialect.Statement(
-        sql, parameters, settings.getTimeZone(), settings.getSearchPath(), principal, startTime);
+        sql,
+        () -> Lexer.tokenize(sql),
+        parameters,
+        settings.getTimeZone(),
+        settings.getSearchPath(),
+        principal,
+        startTime);
   }
 
   /**
