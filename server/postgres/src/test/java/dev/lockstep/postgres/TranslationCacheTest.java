@@ -10,6 +10,7 @@ import dev.lockstep.query.QueryContext;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;
+import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.TimeZones;
@@ -46,7 +47,8 @@ class TranslationCacheTest extends EndpointTestBase {
         arguments("ts BETWEEN $1 AND now()", times, 1),
         arguments("ts > $1::timestamptz - interval '1 hour'", times, 1),
         arguments("ts >= $1", List.of(Instant.EPOCH, Instant.ofEpochMilli(1)), 1),
-        arguments("n / $1 = 1", integers, 1), arguments("round(price, $1) = 1", integers, 3),
+        arguments("n / $1 = 1", integers, 1),
+        arguments("round(price, $1) = 1", List.of(7, 1, 0, 7), 3),
         arguments("code LIKE $1", texts, 3),
         arguments("date_trunc($1, ts) = ts", List.of("day", "week", "day"), 2),
         arguments("price = $1", List.of("1.5", "100.125", "1.5"), 2));
@@ -55,6 +57,32 @@ class TranslationCacheTest extends EndpointTestBase {
   @ParameterizedTest
   @MethodSource("listCases")
   void translatesOnlyForValuesThatMatter(String condition, List<Object> values, int expectedCount) {
+    assertTranslationCount(condition, values, expectedCount, /* usesLiterals= */ false);
+  }
+
+  static Stream<Arguments> listLiteralCases() {
+    return Stream.of(
+        arguments("n = $1", List.of(70, 80, 90), 1),
+        arguments("n > $1", List.of(70, 8_000_000_000L, 90), 2),
+        arguments("code <> $1", List.of("a", "it's", "$2"), 1),
+        arguments(
+            "ts BETWEEN $1 AND now() AND code = $1 AND ts::date < $1",
+            List.of("2026-01-01 10:00", "2026-07-01"),
+            1),
+        arguments("[x FOR x IN [code] IF x = $1] IS NULL", List.of("a", "b"), 1),
+        arguments("price = $1", List.of("1.5", "100.125", "1.5"), 2),
+        arguments("true ORDER BY $1", List.of(1, 2, 1), 2));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listLiteralCases")
+  void sharesATranslationBetweenComparedLiterals(
+      String condition, List<Object> values, int expectedCount) {
+    assertTranslationCount(condition, values, expectedCount, /* usesLiterals= */ true);
+  }
+
+  private void assertTranslationCount(
+      String condition, List<Object> values, int expectedCount, boolean usesLiterals) {
     NodeServices services = endpoint.node().getServices();
     Dialect dialect = new Dialect(services.engine(), services.admission().getMemoryBudget());
     Dialect reference = new Dialect(services.engine(), services.admission().getMemoryBudget());
@@ -64,37 +92,44 @@ class TranslationCacheTest extends EndpointTestBase {
       // A translation that loads a schema or asks for a type is not cached.
       values.forEach(
           value ->
-              dialect.runQuery(createStatement(" " + sql, value, 0), () -> context, (_, _) -> {}));
+              dialect.runQuery(
+                  createStatement(" " + sql, value, 0, usesLiterals), () -> context, (_, _) -> {}));
       long warmUpCount = dialect.getTranslationCount();
 
       List<String> actual = new ArrayList<>();
       List<String> expected = new ArrayList<>();
       for (Object value : values) {
-        Dialect.Statement statement = createStatement(sql, value, actual.size());
+        Dialect.Statement statement = createStatement(sql, value, actual.size(), usesLiterals);
         dialect.runQuery(
             statement, () -> context, (translation, _) -> actual.add(translation.sql()));
         expected.add(reference.translate(statement, context).sql());
       }
 
       // A slot keeps the parentheses of a negative number also in a list.
- assertThat(actual).map(text -> text.replace("(-2)", "-2")).isEqualTo(expected);
+      assertThat(actual).map(text -> text.replace("(-2)", "-2")).isEqualTo(expected);
       assertThat(dialect.getTranslationCount() - warmUpCount).isEqualTo(expectedCount);
     }
   }
 
-  private Dialect.Statement createStatement(String sql, Object value, int number) {
+  private Dialect.Statement createStatement(
+      String sql, Object value, int number, boolean usesLiterals) {
     SqlType type =
         switch (value) {
           case Integer _ -> SqlType.INTEGER;
           case Instant _ -> SqlType.TIMESTAMPTZ;
           default -> SqlType.UNKNOWN;
         };
+    String literal = value instanceof String string ? SqlLiterals.quote(string) : value.toString();
+    String text =
+        usesLiterals ? sql.replace("$2", Integer.toString(number)).replace("$1", literal) : sql;
     return new Dialect.Statement(
-        sql,
-        () -> Lexer.tokenize(sql),
-        List.of(
-            Constants.createParameter(value, type),
-            Constants.createParameter(number, SqlType.INTEGER)),
+        text,
+        usesLiterals ? Lexer.tokenize(text) : null,
+        usesLiterals
+            ? List.of()
+            : List.of(
+                Constants.createParameter(value, type),
+                Constants.createParameter(number, SqlType.INTEGER)),
         TimeZones.findSessionZone("Europe/Berlin").orElseThrow(),
         List.of(dataset),
         new Principal("admin", Grants.ADMIN),

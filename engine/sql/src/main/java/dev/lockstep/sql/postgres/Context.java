@@ -244,6 +244,10 @@ public final class Context {
   }
 
   Expression getParameter(String token) {
+    Optional<Expression> literal = parameterUsage.findLiteralSlot(token);
+    if (literal.isPresent()) {
+      return literal.get();
+    }
     Integer number = Ints.tryParse(token.substring(1));
     if (number == null || number < 1 || number > parameters.size()) {
       throw new DialectException("42P02", "there is no parameter " + token);

@@ -16,11 +16,19 @@ final class ParameterUsage {
   private final Map<Expression, SqlType> firstTypes = new HashMap<>();
   private final Map<Expression, SqlType> fixedTypes = new HashMap<>();
 
-  ParameterUsage(List<Expression> parameters) {
+  private final Map<String, Expression> literalSlots = new HashMap<>();
+
+  /** {@code literals} are those of a {@link QueryShape}. Each use of one has its own type. */
+  ParameterUsage(List<Expression> parameters, List<Expression> literals) {
+    literals.forEach(literal -> literalSlots.put(literal.getSql(), literal));
     parameters.stream()
         .filter(value -> value.isConstant())
         .filter(value -> value.getType().equals(SqlType.UNKNOWN))
         .forEach(untypedParameters::add);
+  }
+
+  Optional<Expression> findLiteralSlot(String placeholder) {
+    return Optional.ofNullable(literalSlots.get(placeholder));
   }
 
   void recordType(Expression value, SqlType type) {

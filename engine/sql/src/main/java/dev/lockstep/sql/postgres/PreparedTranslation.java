@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** The translation of a query, with {@link Slots} for its parameters. Immutable. */
+/**
+ * The translation of a query, with {@link Slots} for its parameters. These include the literals of
+ * its {@link QueryShape}. Immutable.
+ */
 public final class PreparedTranslation {
   private final Translation template;
   private final List<Slots.Definition> definitions;

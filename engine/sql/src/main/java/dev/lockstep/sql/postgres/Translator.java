@@ -37,30 +37,37 @@ public final class Translator {
    */
   public Translation translate(
       List<Token> tokens, List<Expression> parameters, Environment environment) {
-    return runPasses(Tokens.applyLexicalRules(tokens), parameters, environment, null);
+    return runPasses(Tokens.applyLexicalRules(tokens), parameters, List.of(), environment, null);
   }
 
   /**
-   * Translates a query for all values that have the types of {@code parameters}, except where the
-   * translation depends on a value. It throws if the type of an output is unknown.
+   * Translates a query for all values that have the types of those in {@code shape}, except where
+   * the translation depends on a value. It throws if the type of an output is unknown.
    *
-   * @param knownFixedIndexes the parameters on which an earlier translation has depended
+   * @param knownFixedIndexes the values on which an earlier translation has depended
    */
   public PreparedTranslation prepareQuery(
       List<Token> tokens,
-      List<Expression> parameters,
+      QueryShape shape,
       Set<Integer> knownFixedIndexes,
       Environment environment) {
     Set<Integer> fixedIndexes = new HashSet<>(knownFixedIndexes);
     while (true) {
       Slots slots = new Slots();
-      List<Expression> operands = new ArrayList<>(parameters);
+      List<Expression> operands = new ArrayList<>(shape.values());
       for (int index = 0; index < operands.size(); index++) {
         if (!fixedIndexes.contains(index) && Slots.fitsSlot(operands.get(index))) {
           operands.set(index, slots.addParameter(index, operands.get(index)));
         }
       }
-      Translation template = translate(tokens, operands, environment).resolveOutputs();
+      Translation template =
+          runPasses(
+                  Tokens.applyLexicalRules(shape.insertPlaceholders(tokens, operands)),
+                  operands.subList(0, shape.parameterCount()),
+                  operands.subList(shape.parameterCount(), operands.size()),
+                  environment,
+                  null)
+              .resolveOutputs();
       if (!fixedIndexes.addAll(slots.getReadIndexes())) {
         return new PreparedTranslation(template, slots.getDefinitions(), fixedIndexes);
       }
@@ -79,7 +86,7 @@ public final class Translator {
             probedTypes,
             List.of(),
             new NumericUsage(),
-            new ParameterUsage(List.of()),
+            new ParameterUsage(List.of(), List.of()),
             new ColumnUsage(),
             Map.of(),
             new TextBudget(environment, 0),
@@ -90,6 +97,7 @@ public final class Translator {
   private Translation runPasses(
       List<Token> tokens,
       List<Expression> parameters,
+      List<Expression> literals,
       Environment environment,
       @Nullable ViewDraft viewDraft) {
     Supplier<Optional<String>> viewTemplate =
@@ -97,14 +105,14 @@ public final class Translator {
             ViewDraft.createTemplate(
                     environment.getTimeZone(),
                     draft -> {
-                      var _ = runPasses(tokens, parameters, environment, draft);
+                      var _ = runPasses(tokens, parameters, literals, environment, draft);
                     })
                 .map(environment::encodeViewTemplate);
     Map<Integer, Set<String>> qualifiedNames = new HashMap<>();
     long sourceLength =
         (tokens.isEmpty() ? 0 : tokens.getLast().getEndOffset())
             + parameters.stream().mapToLong(value -> value.getBareSql().length()).sum();
-    ParameterUsage parameterUsage = new ParameterUsage(parameters);
+    ParameterUsage parameterUsage = new ParameterUsage(parameters, literals);
     ColumnUsage columnUsage = new ColumnUsage();
     Function<NumericUsage, Translation> pass =
         usage ->

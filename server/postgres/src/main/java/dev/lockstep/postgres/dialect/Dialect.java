@@ -23,11 +23,13 @@ import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.query.ExpectedSchemas;
 import dev.lockstep.server.query.RelationSchema;
 import dev.lockstep.sql.ResultColumn;
+import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.sql.postgres.Column;
 import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.PreparedTranslation;
+import dev.lockstep.sql.postgres.QueryShape;
 import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.Translation;
 import dev.lockstep.sql.postgres.Translator;
@@ -56,18 +58,28 @@ public final class Dialect {
   /**
    * A statement in PostgreSQL's dialect, with the session state that determines its meaning.
    *
-   * @param tokens those of {@code sql}, which a cached translation does not need
+   * @param tokens those of {@code sql}, if the client has just sent that text
    * @param startTime the value of {@code statement_timestamp()}; null for that of {@code now()}
    */
   public record Statement(
       String sql,
-      Supplier<List<Token>> tokens,
+      @Nullable List<Token> tokens,
       List<Expression> parameters,
       ZoneId zone,
       List<String> searchPath,
       Principal principal,
       @Nullable Instant startTime) {
-    public Statement withTokens(Supplier<List<Token>> newTokens) {
+    List<Token> getTokens() {
+      return tokens == null ? Lexer.tokenize(sql) : tokens;
+    }
+
+    QueryShape createShape() {
+      return tokens == null
+          ? QueryShape.ofParameters(sql, parameters)
+          : QueryShape.extractLiterals(sql, tokens, parameters);
+    }
+
+    public Statement withTokens(@Nullable List<Token> newTokens) {
       return new Statement(sql, newTokens, parameters, zone, searchPath, principal, startTime);
     }
 
@@ -98,11 +110,11 @@ public final class Dialect {
       List<String> searchPath,
       Grants grants,
       @Nullable Instant startTime) {
-    static QueryKey of(Statement statement, Set<Integer> fixedIndexes) {
+    static QueryKey of(Statement statement, QueryShape shape, Set<Integer> fixedIndexes) {
       return new QueryKey(
-          statement.sql(),
+          shape.text(),
           fixedIndexes,
-          PreparedTranslation.createKey(statement.parameters(), fixedIndexes),
+          PreparedTranslation.createKey(shape.values(), fixedIndexes),
           statement.zone(),
           statement.searchPath(),
           statement.principal().grants(),
@@ -125,8 +137,8 @@ public final class Dialect {
                   schema.columns().size() + schema.postgresTemplate().length() / OBJECT_WEIGHT)
           .build();
 
-  /** For the SQL of a query, the parameters on whose values its translation has depended. */
-  private final Cache<String, Set<Integer>> fixedIndexesBySql =
+  /** For the text of a {@link QueryShape}, the values on which its translation has depended. */
+  private final Cache<String, Set<Integer>> fixedIndexesByShape =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(MAX_CACHED_CHARACTERS)
@@ -197,7 +209,7 @@ public final class Dialect {
       SessionEnvironment environment = factory.apply(memory);
       Statement statement = environment.statement();
       translationCount.increment();
-      return translator.translate(statement.tokens().get(), statement.parameters(), environment);
+      return translator.translate(statement.getTokens(), statement.parameters(), environment);
     }
   }
 
@@ -261,14 +273,16 @@ public final class Dialect {
       Statement statement,
       Supplier<QueryContext> context,
       BiConsumer<Translation, ExpectedSchemas> executor) {
+    QueryShape shape = statement.createShape();
     for (boolean usesCache : List.of(true, false)) {
       QueryKey key =
           QueryKey.of(
               statement,
-              requireNonNullElse(fixedIndexesBySql.getIfPresent(statement.sql()), Set.of()));
-      TranslatedQuery query = usesCache ? findCachedQuery(key, statement, context) : null;
+              shape,
+              requireNonNullElse(fixedIndexesByShape.getIfPresent(shape.text()), Set.of()));
+      TranslatedQuery query = usesCache ? findCachedQuery(key, statement, shape, context) : null;
       if (query == null) {
-        query = translateQuery(key, statement, context, usesCache);
+        query = translateQuery(key, statement, shape, context, usesCache);
       }
       try {
         executor.accept(query.translation(), query.schemas());
@@ -283,20 +297,23 @@ public final class Dialect {
   }
 
   private @Nullable TranslatedQuery findCachedQuery(
-      QueryKey key, Statement statement, Supplier<QueryContext> context) {
+      QueryKey key, Statement statement, QueryShape shape, Supplier<QueryContext> context) {
     PreparedQuery prepared = recentQueries.getIfPresent(key);
     return prepared == null
         ? null
-        : bindParameters(prepared.translation(), statement, context)
+        : bindParameters(prepared.translation(), statement, shape, context)
             .map(translation -> new TranslatedQuery(translation, prepared.schemas()))
             .orElse(null);
   }
 
   private Optional<Translation> bindParameters(
-      PreparedTranslation prepared, Statement statement, Supplier<QueryContext> context) {
+      PreparedTranslation prepared,
+      Statement statement,
+      QueryShape shape,
+      Supplier<QueryContext> context) {
     return tryWithLease(
         createEnvironment(statement, context),
-        environment -> translator.bindParameters(prepared, statement.parameters(), environment));
+        environment -> translator.bindParameters(prepared, shape.values(), environment));
   }
 
   /**
@@ -317,7 +334,11 @@ public final class Dialect {
   }
 
   private TranslatedQuery translateQuery(
-      QueryKey key, Statement statement, Supplier<QueryContext> context, boolean usesCache) {
+      QueryKey key,
+      Statement statement,
+      QueryShape shape,
+      Supplier<QueryContext> context,
+      boolean usesCache) {
     AtomicBoolean hasReadSnapshot = new AtomicBoolean();
     Supplier<QueryContext> trackedContext =
         () -> {
@@ -341,18 +362,15 @@ public final class Dialect {
             environment ->
                 Optional.of(
                     translator.prepareQuery(
-                        statement.tokens().get(),
-                        statement.parameters(),
-                        key.fixedIndexes(),
-                        environment)));
+                        statement.getTokens(), shape, key.fixedIndexes(), environment)));
     Translation translation;
     try {
       Optional<Translation> bound =
-          prepared.flatMap(query -> bindParameters(query, statement, context));
+          prepared.flatMap(query -> bindParameters(query, statement, shape, context));
       translation = bound.isPresent() ? bound.get() : translateWithLease(factory);
     } catch (DialectException | PostgresException | LockstepException e) {
       if (usesCache && !schemas.isEmpty()) {
-        return translateQuery(key, statement, context, /* usesCache= */ false);
+        return translateQuery(key, statement, shape, context, /* usesCache= */ false);
       }
       throw e;
     }
@@ -361,10 +379,10 @@ public final class Dialect {
     if (prepared.isPresent() && !hasReadSnapshot.get()) {
       Set<Integer> fixedIndexes = prepared.get().getFixedIndexes();
       if (!fixedIndexes.equals(key.fixedIndexes())) {
-        fixedIndexesBySql.put(statement.sql(), fixedIndexes);
+        fixedIndexesByShape.put(shape.text(), fixedIndexes);
       }
       recentQueries.put(
-          QueryKey.of(statement, fixedIndexes), new PreparedQuery(prepared.get(), expected));
+          QueryKey.of(statement, shape, fixedIndexes), new PreparedQuery(prepared.get(), expected));
     }
     return new TranslatedQuery(translation, expected);
   }

@@ -87,8 +87,8 @@ final class ParsedStatement {
     return statements.getFirst();
   }
 
-  List<Token> getTokens() {
-    return retainedTokens == null ? Lexer.tokenize(sql) : retainedTokens;
+  @Nullable List<Token> getRetainedTokens() {
+    return retainedTokens;
   }
 
   void releaseTokens() {
@@ -273,7 +273,7 @@ final class ParsedStatement {
       }
     }
     if (!(command instanceof Command.Query)) {
-      command = parseCommand(getTokens());
+      command = parseCommand(Lexer.tokenize(sql));
     }
   }
 

@@ -133,7 +133,7 @@ final class Portal {
   private Dialect.Statement bindStatement(QueryRunner queries) {
     return queries
         .createStatement(statement.getSql(), statement.bindParameters(parameters))
-        .withTokens(statement::getTokens);
+        .withTokens(statement.getRetainedTokens());
   }
 
   private Rows openRows(Command.WithRows command, QueryRunner queries) {

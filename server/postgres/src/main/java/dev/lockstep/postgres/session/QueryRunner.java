@@ -26,7 +26,6 @@ import dev.lockstep.server.query.QueryRequest;
 import dev.lockstep.server.query.ReadSource;
 import dev.lockstep.server.query.SnapshotSource.OpenSnapshot;
 import dev.lockstep.server.query.SqlStatement;
-import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.SessionInput;
@@ -145,7 +144,7 @@ final class QueryRunner {
             : null;
     return new Dialect.Statement(
         sql,
-        () -> Lexer.tokenize(sql),
+        null,
         parameters,
         settings.getTimeZone(),
         settings.getSearchPath(),

@@ -11,8 +11,8 @@ class ParsedStatementTest {
     TokenizedStatement source = TokenizedStatement.splitScript("/*a*/ SELECT $1;").getFirst();
     ParsedStatement statement = new ParsedStatement(source, new int[0]);
 
-    assertThat(statement.getTokens()).isSameAs(source.tokens());
+    assertThat(statement.getRetainedTokens()).isSameAs(source.tokens());
     statement.releaseTokens();
-    assertThat(statement.getTokens()).isNotSameAs(source.tokens()).isEqualTo(source.tokens());
+    assertThat(statement.getRetainedTokens()).isNull();
   }
 }
