@@ -12,6 +12,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.sql.SqlLiterals;
+import dev.lockstep.sql.json.JsonFunction;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.util.List;
@@ -50,7 +51,12 @@ final class JsonComparisons {
   private static final Set<String> EXTRACTIONS =
       Set.of("json_extract", "json_extract_path", "json_each", "json_tree");
   private static final Set<String> TEXT_EXTRACTIONS =
-      Set.of("->>", "json_extract_string", "json_extract_path_text", "json_value");
+      Set.of(
+          "->>",
+          "json_extract_string",
+          "json_extract_path_text",
+          "json_value",
+          JsonFunction.TEXT.getSqlName());
 
   /** SUMMARIZE reports the least and the greatest text of every column. */
   private final boolean hasSummary;
@@ -164,7 +170,7 @@ final class JsonComparisons {
             && !ACCEPTS_CONVERTED_NUMBER.matcher(getName(consumer)).matches())) {
       throw new LockstepException(
           ErrorCode.INVALID_SQL,
-          "a JSON value cannot be compared with a number; cast it, as in (doc ->> 'key')::DOUBLE");
+          "a JSON value cannot be compared with a number; cast it, as in (doc ->> 'key')::FLOAT8");
     }
   }
 
@@ -230,6 +236,6 @@ final class JsonComparisons {
   private static LockstepException createOrderError() {
     return new LockstepException(
         ErrorCode.INVALID_SQL,
-        "a JSON value has no order; cast it, as in (doc ->> 'key')::DOUBLE, or use doc ->> 'key' for text");
+        "a JSON value has no order; cast it, as in (doc ->> 'key')::FLOAT8, or use doc ->> 'key' for text");
   }
 }

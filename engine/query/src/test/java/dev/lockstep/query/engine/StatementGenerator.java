@@ -339,10 +339,7 @@ final class StatementGenerator {
               GeneratedType.EXACT.contains(type)
                   ? GeneratedType.WIDE_DECIMAL
                   : GeneratedType.DOUBLE)
-          : new Term(
-              chooseText(
-                  "avg(#)|avg(#)|avg(#)|mean(#)|avg(DISTINCT #)|quantile(#, 0.5)|median(#)|quantile_cont(#, 0.95)|quantile_disc(#, 0.3)"),
-              GeneratedType.RATIO);
+          : generateAverage(type);
     }
     return switch (type) {
       case BOOLEAN ->
@@ -584,5 +581,13 @@ final class StatementGenerator {
 
   <T> T choose(List<T> alternatives) {
     return alternatives.get(random.nextInt(alternatives.size()));
+  }
+
+  /** A discrete quantile has the {@code type} of its argument. */
+  private Term generateAverage(GeneratedType type) {
+    String call =
+        chooseText(
+            "avg(#)|avg(#)|avg(#)|mean(#)|avg(DISTINCT #)|quantile(#, 0.5)|median(#)|quantile_cont(#, 0.95)|quantile_disc(#, 0.3)");
+    return new Term(call, call.matches("quantile(_disc)?\\(.*") ? type : GeneratedType.RATIO);
   }
 }
