@@ -41,6 +41,9 @@ public interface Scheduler extends MonotonicClock, Executor {
   /** Blocks until {@code future} is done or {@code timeout} passes, and returns whether it is. */
   boolean waitFor(CompletableFuture<?> future, Duration timeout);
 
+  /** Lets the tasks that wait for a core run first, if there are any. It is only a hint. */
+  default void yieldToQueuedTasks() {}
+
   default void sleep(Duration duration) {
     waitFor(new CompletableFuture<>(), duration);
   }

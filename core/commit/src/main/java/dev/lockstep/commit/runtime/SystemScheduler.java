@@ -1,17 +1,22 @@
 package dev.lockstep.commit.runtime;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import jdk.management.VirtualThreadSchedulerMXBean;
 
 /** Real clocks, secure randomness and virtual threads. */
 public final class SystemScheduler implements Scheduler {
@@ -19,6 +24,12 @@ public final class SystemScheduler implements Scheduler {
 
   // An attempt id authorizes a client to renew and commit the attempt, so it must be unpredictable.
   private final RandomGenerator random = new SecureRandom();
+
+  private final Supplier<VirtualThreadSchedulerMXBean> carriers =
+      Suppliers.memoize(
+          () ->
+              requireNonNull(
+                  ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)));
 
   private SystemScheduler() {}
 
@@ -48,9 +59,17 @@ public final class SystemScheduler implements Scheduler {
   }
 
   @Override
+  @SuppressWarnings("ThreadPriorityCheck") // A virtual thread moves to the end of the run queue.
+  public void yieldToQueuedTasks() {
+    if (Thread.currentThread().isVirtual() && carriers.get().getQueuedVirtualThreadCount() > 0) {
+      Thread.yield();
+    }
+  }
+
+  @Override
   public boolean waitFor(CompletableFuture<?> future, Duration timeout) {
     try {
-      future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      LazyTimeouts.awaitFuture(future, timeout);
       return true;
     } catch (ExecutionException | CancellationException | TimeoutException _) {
       return future.isDone();

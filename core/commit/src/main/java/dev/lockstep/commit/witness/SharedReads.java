@@ -39,15 +39,18 @@ final class SharedReads {
     this.roundStarter = roundStarter;
   }
 
-  /** A round may never end, so the caller must cancel the result when it stops waiting. */
-  CompletableFuture<Result> startRead(WitnessSet witnesses, List<String> datasetKeys) {
+  /**
+   * Queues a read for the next round. A round may never end, so the caller must cancel the result
+   * when it stops waiting.
+   */
+  CompletableFuture<Result> queueRead(WitnessSet witnesses, List<String> datasetKeys) {
     Read read = new Read(witnesses, datasetKeys, new CompletableFuture<>());
     queuedReads.add(read);
-    startRounds();
     return read.result();
   }
 
-  private void startRounds() {
+  /** Starts the queued reads now, or else when a round in flight ends. */
+  void startRounds() {
     while (!queuedReads.isEmpty() && roundPermits.tryAcquire()) {
       Set<String> datasetKeys = new LinkedHashSet<>();
       List<Read> reads = pollReads(datasetKeys);

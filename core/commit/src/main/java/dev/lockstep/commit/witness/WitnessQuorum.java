@@ -117,7 +117,7 @@ public final class WitnessQuorum {
       return Optional.empty();
     }
     List<String> keys = toKeys(datasetNames);
-    List<WitnessResponse> responses = runRounds(() -> sharedReads.startRead(witnesses, keys));
+    List<WitnessResponse> responses = runRounds(() -> startSharedRead(witnesses, keys));
     RootPointer pointer = RootPointer.fromBytes(responses.getFirst().getPointer());
     List<String> unknownKeys = new ArrayList<>(keys);
     Map<String, Dataset> datasets = new HashMap<>();
@@ -167,6 +167,15 @@ public final class WitnessQuorum {
           .forEach((key, dataset) -> delta.addDatasets(encodeDataset(key, dataset)));
       broadcastRequest(witnesses, WitnessRequest.newBuilder().setDelta(delta));
     }
+  }
+
+  private CompletableFuture<QuorumRound.Result> startSharedRead(
+      WitnessSet witnesses, List<String> keys) {
+    CompletableFuture<QuorumRound.Result> result = sharedReads.queueRead(witnesses, keys);
+    // A round on a fast network ends before a busy node has parsed its next query.
+    scheduler.yieldToQueuedTasks();
+    sharedReads.startRounds();
+    return result;
   }
 
   private CompletableFuture<QuorumRound.Result> startRead(WitnessSet witnesses, List<String> keys) {
