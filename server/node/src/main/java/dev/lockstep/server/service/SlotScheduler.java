@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import jdk.management.VirtualThreadSchedulerMXBean;
@@ -23,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A thread that parks, for whatever reason, loses its slot to a waiting one, and takes a new one
  * at its next checkpoint. So blocking calls need no annotation.
+ *
+ * <p>Statements that are known to be short bypass the slots for one quantum, unless other work
+ * competes with them. The carrier threads already bound them, and handing a slot from one to the
+ * next would cost each a context switch.
  *
  * <p>Work is refused only before its first slot. A later refusal would waste what it has used, and
  * its retry would use that again.
@@ -85,12 +90,19 @@ public final class SlotScheduler {
   /** The one waiter that looks for parked holders each quantum. */
   private volatile @Nullable Slot poller;
 
+  /** Whether work other than new statements waits, or holds every slot. */
+  private volatile boolean isContended;
+
+  /** Bounds the statements in their first quantum that hold no slot. */
+  private final Semaphore bypassPermits;
+
   private volatile boolean hasBacklog;
   private volatile Runnable releaseListener = () -> {};
 
   public SlotScheduler(int coreCount, MonotonicClock clock) {
     this.coreCount = coreCount;
     this.clock = clock;
+    bypassPermits = new Semaphore(getStartedLimit());
     newStatements = new WorkClass(8);
     resumedStatements = new WorkClass(8);
     commits = new WorkClass(8);
@@ -118,7 +130,14 @@ public final class SlotScheduler {
    */
   public Slot admitStatement(Cancellation cancellation, Duration expectedTime) {
     Slot slot = new Slot(getClassForTime(expectedTime), cancellation);
-    slot.acquire();
+    if (expectedTime.isPositive()
+        && slot.workClass == newStatements
+        && !isContended
+        && bypassPermits.tryAcquire()) {
+      slot.startBypass();
+    } else {
+      slot.acquire();
+    }
     return slot;
   }
 
@@ -209,11 +228,22 @@ public final class SlotScheduler {
       slot.isGranted = true;
       slot.unparkThread();
     }
+    isContended = computeContention();
     hasBacklog = newStatements.queue.size() >= Math.max(MIN_BACKLOG_SIZE, coreCount);
     Slot current = poller;
     if (current == null || current.isGranted) {
       electPoller();
     }
+  }
+
+  private boolean computeContention() {
+    for (WorkClass workClass : workClasses) {
+      if (workClass != newStatements && !workClass.queue.isEmpty()) {
+        return true;
+      }
+    }
+    return heldSlots.size() >= coreCount
+        && heldSlots.stream().noneMatch(slot -> slot.workClass == newStatements);
   }
 
   private void refuseExpiredSlots() {
@@ -259,7 +289,11 @@ public final class SlotScheduler {
         && clock.hasElapsed(startedSlots.getFirst().admissionNanos, MAX_HOLD_TIME)) {
       startedSlots.removeFirst();
     }
-    return startedSlots.size() < Math.max(MIN_STARTED_LIMIT, STARTED_LIMIT_PER_CORE * coreCount);
+    return startedSlots.size() < getStartedLimit();
+  }
+
+  private int getStartedLimit() {
+    return Math.max(MIN_STARTED_LIMIT, STARTED_LIMIT_PER_CORE * coreCount);
   }
 
   /** Returns whether a core is free, after revoking one unused slot if necessary. */
@@ -295,10 +329,7 @@ public final class SlotScheduler {
     if (!heldSlots.remove(slot)) {
       return false;
     }
-    // The elapsed time may include waits.
-    long usedNanos = Math.min(clock.getNanos() - slot.grantNanos, 2 * QUANTUM.toNanos());
-    slot.usedNanos += usedNanos;
-    slot.workClass.virtualNanos += usedNanos / slot.workClass.weight;
+    slot.workClass.virtualNanos += slot.recordUse() / slot.workClass.weight;
 
     return true;
   }
@@ -360,6 +391,7 @@ public final class SlotScheduler {
     private long quantumCount;
     private long usedNanos;
     private boolean hasStarted;
+    private boolean isBypassing;
     private boolean isClosed;
     private volatile boolean isRefused;
     private volatile boolean isGranted;
@@ -375,6 +407,11 @@ public final class SlotScheduler {
       if (thread.equals(Thread.currentThread())
           && clock.hasElapsed(grantNanos, QUANTUM)
           && !isClosed) {
+        if (isBypassing) {
+          endBypass();
+          // A longer time without a checkpoint was probably a wait, which does not demote.
+          quantumCount = clock.hasElapsed(grantNanos, OVERRUN_TIME) ? 0 : 1;
+        }
         requeueSlot(this);
         awaitTurn();
       }
@@ -386,6 +423,26 @@ public final class SlotScheduler {
      */
     public Duration getUsedTime() {
       return Duration.ofNanos(usedNanos);
+    }
+
+    /** Adds the nanoseconds since the last grant to the used time, and returns them. */
+    private long recordUse() {
+      // The elapsed time may include waits.
+      long nanos = Math.min(clock.getNanos() - grantNanos, 2 * QUANTUM.toNanos());
+      usedNanos += nanos;
+      return nanos;
+    }
+
+    private void startBypass() {
+      isBypassing = true;
+      hasStarted = true;
+      grantNanos = clock.getNanos();
+    }
+
+    private void endBypass() {
+      isBypassing = false;
+      recordUse();
+      bypassPermits.release();
     }
 
     private void acquire() {
@@ -440,7 +497,11 @@ public final class SlotScheduler {
     @Override
     public void close() {
       isClosed = true;
-      removeSlot(this);
+      if (isBypassing) {
+        endBypass();
+      } else {
+        removeSlot(this);
+      }
       releaseListener.run();
     }
   }

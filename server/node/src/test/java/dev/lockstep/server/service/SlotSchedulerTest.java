@@ -142,6 +142,25 @@ class SlotSchedulerTest {
     assertThat(order).containsExactly("waiter");
   }
 
+  @Test
+  void runsKnownShortStatementsTogetherUntilOneExceedsItsQuantum() {
+    Supplier<SlotScheduler.Slot> admission =
+        () -> scheduler.admitStatement(new Cancellation(), SlotScheduler.QUANTUM.dividedBy(2));
+    CompletableFuture<?> waiter;
+    try (SlotScheduler.Slot slot = admission.get()) {
+      spinUntil(
+          CompletableFuture.runAsync(() -> admission.get().close(), Futures.VIRTUAL_THREADS)
+              ::isDone);
+
+      useQuantum(slot);
+      waiter = enqueueWork("short", admission);
+
+      assertThat(order).isEmpty();
+    }
+    waiter.join();
+    assertThat(order).containsExactly("short");
+  }
+
   private CompletableFuture<?> enqueueStatement(String name, Cancellation cancellation) {
     return enqueueWork(name, () -> scheduler.admitStatement(cancellation, Duration.ZERO));
   }
