@@ -28,6 +28,10 @@ public final class StatementParser {
   static final int MAX_STATEMENT_LENGTH = 16 << 20;
   private static final long MAX_CACHED_CHARACTERS = 8 << 20;
   private static final int MIN_TEMPLATE_WEIGHT = 1 << 10;
+  private static final int RECENT_TEXT_COUNT = 16 << 10;
+
+  /** A literal takes far more heap than the characters that the cache weighs. */
+  private static final int MAX_CACHED_LITERAL_COUNT = 32;
 
   /**
    * A template, and the literals of one statement that fits it.
@@ -54,6 +58,15 @@ public final class StatementParser {
   private final SharedLoads<String, Optional<Template>> sharedLoads =
       new SharedLoads<>(sharedTemplates);
 
+  /** The results of {@link #parseForPlanning} for texts that have repeated. */
+  private final Cache<String, Parsed> repeatedStatements = createCache();
+
+  /**
+   * Keeps texts that never repeat, such as those with a time in them, out of that cache. Races are
+   * harmless.
+   */
+  private final int[] recentTextHashes = new int[RECENT_TEXT_COUNT];
+
   private static <V> Cache<String, V> createCache() {
     return Caffeine.newBuilder()
         .executor(Runnable::run)
@@ -68,6 +81,21 @@ public final class StatementParser {
    * DuckDB's error messages would show them.
    */
   public Parsed parseForPlanning(Supplier<Execution> execution, String sql) {
+    Parsed parsed = repeatedStatements.getIfPresent(sql);
+    if (parsed == null) {
+      parsed = parseNewText(execution, sql);
+      int index = Math.floorMod(sql.hashCode(), RECENT_TEXT_COUNT);
+      if (recentTextHashes[index] == sql.hashCode()
+          && parsed.literals().size() <= MAX_CACHED_LITERAL_COUNT
+          && parsed.elementsByIndex().isEmpty()) {
+        repeatedStatements.put(sql, parsed);
+      }
+      recentTextHashes[index] = sql.hashCode();
+    }
+    return parsed;
+  }
+
+  private Parsed parseNewText(Supplier<Execution> execution, String sql) {
     checkText(sql);
     List<Token> tokens = Lexer.tokenize(sql);
     List<Literal> literals = Literal.findAll(sql, tokens);

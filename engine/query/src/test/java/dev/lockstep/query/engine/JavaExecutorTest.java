@@ -178,6 +178,14 @@ final class JavaExecutorTest extends EngineTestBase {
   }
 
   @Test
+  void keepsRepeatedTextsWithEqualHashCodesApart() {
+    for (int repetition = 0; repetition < 4; repetition++) {
+      assertThat(queryInJava("SELECT 'Aa' AS s")).isEqualTo("Aa");
+      assertThat(queryInJava("SELECT 'BB' AS s")).isEqualTo("BB");
+    }
+  }
+
+  @Test
   void keepsTheTypeOfANumber() {
     assertThat(
             Stream.of("2", "2.4", "-2.4", "0.5", "3000000000", "2.00000000000000000001")
