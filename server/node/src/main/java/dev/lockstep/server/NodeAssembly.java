@@ -250,10 +250,16 @@ final class NodeAssembly {
       shutdown.add(new ShapeGossip(executor, warmer, membership, rpcClient)).start(rpcServer);
     }
     new ForwardedQueryHandler(executor, warmer, admission).register(rpcServer);
-    QueryService queries =
-        new QueryService(executor, warmer, statements, createRouter(), rpcClient);
-    queries.registerMetrics(metrics);
     QueryQueue queue = admission.getQueryQueue();
+    QueryService queries =
+        new QueryService(
+            executor,
+            warmer,
+            statements,
+            createRouter(),
+            rpcClient,
+            () -> queue.getQueuedCount() > 0);
+    queries.registerMetrics(metrics);
     metrics.addGauge(
         "queued_requests",
         "Requests that wait for a core",

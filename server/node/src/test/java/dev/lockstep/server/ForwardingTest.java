@@ -3,6 +3,7 @@ package dev.lockstep.server;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.cluster.membership.ClusterView;
@@ -46,6 +47,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -63,6 +65,7 @@ import org.junit.jupiter.api.Test;
 /** A query service whose two replicas are mocks. */
 class ForwardingTest extends SingleNodeTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration REFUSAL_BACKOFF = Duration.ofMillis(40);
   private static final RpcSecurity SECURITY = new RpcSecurity("secret", null);
   private static final RpcMethod<ForwardedQuery, ResultBatch> STREAM_PAGE =
       new RpcMethod<>(
@@ -115,6 +118,24 @@ class ForwardingTest extends SingleNodeTest {
     behaviors.add(Behavior.REFUSE);
 
     assertThat(runQuery()).startsWith("replica");
+  }
+
+  @Test
+  void stopsTryingSecondReplicasUntilPagesSucceedAgain() throws InterruptedException {
+    behaviors.addAll(Collections.nCopies(100, Behavior.REFUSE));
+    for (int pageCount = 0; pageCount < 20; pageCount++) {
+      assertThatThrownBy(this::runQuery).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+      Thread.sleep(REFUSAL_BACKOFF);
+    }
+    assertThat(fatalFlags).hasSize(25);
+
+    behaviors.clear();
+    TestCluster.waitUntil(
+        () -> {
+          IntStream.range(0, 100).forEach(_ -> runQuery());
+          behaviors.add(Behavior.REFUSE);
+          return catchThrowable(this::runQuery) == null;
+        });
   }
 
   @Test
@@ -273,7 +294,8 @@ class ForwardingTest extends SingleNodeTest {
         new ReplicaWarmer(executor, services.membership(), rpcClient),
         services.statements(),
         new QueryRouter(services.membership().getSelf(), () -> view, (_, _) -> true, new Random(1)),
-        rpcClient);
+        rpcClient,
+        () -> false);
   }
 
   private static LocalExecutor createExecutor(NodeServices services) {

@@ -33,6 +33,7 @@ public final class RpcClient implements AutoCloseable {
     Connector connector = new Connector(security);
     peers =
         Caffeine.newBuilder()
+            .executor(Runnable::run)
             .expireAfterAccess(IDLE_TIMEOUT)
             .<String, Peer>removalListener((_, peer, _) -> requireNonNull(peer).close())
             .build(address -> new Peer(address, connector, clock, this::countPeers));

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,11 +52,19 @@ public final class QueryService {
   private final StatementRegistry registry;
   private final QueryRouter router;
   private final RpcClient rpcClient;
+  private final BooleanSupplier hasQueuedQueries;
   private final ShapeHistory shapes = new ShapeHistory();
   private final ShapeHistory successes = new ShapeHistory();
   private final RefusalBackoff refusals = new RefusalBackoff(CLOCK);
-  private final HedgeBudget slowPageHedges = new HedgeBudget();
-  private final HedgeBudget silentReplicaHedges = new HedgeBudget();
+
+  /**
+   * Hedges and refused forwards use this up. Retries and optional forwards stop when it is empty.
+   */
+  private final AttemptBudget extraAttempts = new AttemptBudget();
+
+  /** Separate, because overload does not make a replica silent, and must not slow a failover. */
+  private final AttemptBudget silentReplicaHedges = new AttemptBudget();
+
   private final LongAdder forwardedCount = new LongAdder();
   private final LongAdder failedForwardCount = new LongAdder();
   private final LongAdder hedgeCount = new LongAdder();
@@ -65,7 +74,9 @@ public final class QueryService {
       ReplicaWarmer warmer,
       StatementRegistry registry,
       QueryRouter router,
-      RpcClient rpcClient) {
+      RpcClient rpcClient,
+      BooleanSupplier hasQueuedQueries) {
+    this.hasQueuedQueries = hasQueuedQueries;
     this.executor = executor;
     this.warmer = warmer;
     this.registry = registry;
@@ -117,6 +128,13 @@ public final class QueryService {
     }
   }
 
+  /** Overloaded replicas that exchanged their pages would only add the cost of forwarding. */
+  private boolean prefersOtherReplica() {
+    return (executor.isBusy() || hasQueuedQueries.getAsBoolean())
+        && extraAttempts.hasAttempt()
+        && !refusals.hasRecentRefusal();
+  }
+
   /** The attempts of one page, until a node begins to answer. */
   private final class Dispatch {
     private final RunningStatement statement;
@@ -139,9 +157,7 @@ public final class QueryService {
     PageSource openPage() {
       String dataset = datasets.getFirst();
       try {
-        // Overloaded replicas that exchanged their pages would only add the cost of forwarding.
-        List<Member> replicas =
-            router.rankReplicas(dataset, executor.isBusy() && !refusals.hasRecentRefusal());
+        List<Member> replicas = router.rankReplicas(dataset, prefersOtherReplica());
         if (request.source() instanceof ReadSource.Leased leased) {
           replicas =
               replicas.stream()
@@ -180,6 +196,7 @@ public final class QueryService {
         statement.setNodeName(target.name());
         page = router.isSelf(target) ? tryLocally() : tryRemotely(target, targets);
       }
+      page.ifPresent(_ -> extraAttempts.recordPage());
       return page;
     }
 
@@ -199,6 +216,9 @@ public final class QueryService {
     }
 
     private Optional<PageSource> tryRemotely(Member target, Deque<Member> alternatives) {
+      if (refusal != null && !extraAttempts.hasAttempt()) {
+        return Optional.empty();
+      }
       Optional<LockstepException> recentRefusal =
           refusals.findRefusal(
               target.name(), router.getMemberCount(), /* isFirstAttempt= */ refusal == null);
@@ -224,7 +244,6 @@ public final class QueryService {
           Optional<PageSource> page = pollCalls();
           if (page.isPresent()) {
             forwardedCount.increment();
-            slowPageHedges.recordPage();
             silentReplicaHedges.recordPage();
             shapes.recordLatency(shape, CLOCK.getElapsedSince(startNanos));
             successes.recordLatency(ShapeHistory.computeIdentity(request), Duration.ZERO);
@@ -265,11 +284,11 @@ public final class QueryService {
       boolean isLocal = router.isSelf(alternative);
       boolean isAllowed =
           isSilent
-              ? silentReplicaHedges.tryAcquireHedge()
+              ? silentReplicaHedges.tryAcquireAttempt()
               : isSlow
                   && !isLocal
                   && !refusals.hasRecentRefusal()
-                  && slowPageHedges.tryAcquireHedge();
+                  && extraAttempts.tryAcquireAttempt();
       if (!isAllowed) {
         return false;
       }
@@ -322,6 +341,7 @@ public final class QueryService {
           }
           removeCall(call);
           if (e.getCode() == ErrorCode.OVERLOADED) {
+            var _ = extraAttempts.tryAcquireAttempt();
             refusals.recordRefusal(call.getTarget().name(), router.getMemberCount());
           }
           // A draining node fails at once. A slow failure is that of a backend, which all share.
