@@ -31,9 +31,9 @@ The first design returned a session id from prepare and checked it at accept. Th
 
 Removing the session check makes `doesNotCountAVoteThatItsReplicaHasForgotten` fail, and removing repair on read makes `makesAMinorityWriteDurableBeforeReturningIt` fail.
 
-## Tombstones stay
+## Tombstones
 
-Purging a tombstone that all replicas hold lets an old disk bring the object back. The alternative rule, to drop at catch-up whatever neither peer has, loses an acknowledged write when the whole cluster restarts and the only other holder was wiped. So replicated stores keep tombstones, and listings slow down as deletes accumulate. A safe purge needs a replicated watermark, which is not built.
+Purging a tombstone that all replicas hold lets an old disk bring the object back. The alternative rule, to drop at catch-up whatever neither peer has, loses an acknowledged write when the whole cluster restarts and the only other holder was wiped. Tombstones therefore first stayed forever; [watermarks](store-tombstones.md) now replace them.
 
 ## Placement
 

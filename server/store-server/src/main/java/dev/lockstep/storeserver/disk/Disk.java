@@ -7,6 +7,7 @@ import com.google.common.io.ByteSource;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.WritePosition;
 import dev.lockstep.storeserver.disk.Database.Mutation;
@@ -15,6 +16,7 @@ import dev.lockstep.storeserver.proto.Entry;
 import dev.lockstep.storeserver.proto.EntryPage;
 import dev.lockstep.storeserver.proto.ObjectVersion;
 import dev.lockstep.storeserver.proto.Register;
+import dev.lockstep.storeserver.proto.Watermarks;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -34,8 +36,8 @@ import org.jspecify.annotations.Nullable;
  * updates of one key.
  *
  * <p>Index rows: {@code r shard key} holds a register, {@code c versionId} holds inline content or
- * an empty marker for a content file, {@code i shard} holds the store's id, and {@code w processId}
- * the number of writes of that process.
+ * an empty marker for a content file, {@code i shard} holds the store's id, {@code m shard} its
+ * watermarks, and {@code w processId} the number of writes of that process.
  */
 public final class Disk implements AutoCloseable {
   /**
@@ -111,10 +113,21 @@ public final class Disk implements AutoCloseable {
         DiskUsage.getDefaultInstance());
   }
 
+  public Watermarks getWatermarks(int shardIndex) {
+    byte[] value = database.findValue(getWatermarksKey(shardIndex));
+    return value == null ? Watermarks.getDefaultInstance() : parseRow(Watermarks.parser(), value);
+  }
+
+  public void putWatermarks(int shardIndex, Watermarks watermarks) {
+    database.commitMutations(
+        List.of(new Mutation(getWatermarksKey(shardIndex), watermarks.toByteArray())),
+        DiskUsage.getDefaultInstance());
+  }
+
   /** Returns the default instance for an unknown key. */
   public Register getRegister(int shardIndex, ByteString key) {
     byte[] value = database.findValue(getRegisterKey(shardIndex, key));
-    return value == null ? Register.getDefaultInstance() : parseRegister(value);
+    return value == null ? Register.getDefaultInstance() : parseRow(Register.parser(), value);
   }
 
   /** Returns up to {@code limit} entries that start with {@code prefix}, from {@code startKey}. */
@@ -133,7 +146,7 @@ public final class Disk implements AutoCloseable {
           page.addEntries(
               Entry.newBuilder()
                   .setKey(ByteString.copyFrom(rowKey, REGISTER_KEY_HEADER_BYTES, keyLength))
-                  .setRegister(parseRegister(value)));
+                  .setRegister(parseRow(Register.parser(), value)));
           return true;
         });
     return page.build();
@@ -254,9 +267,9 @@ public final class Disk implements AutoCloseable {
     }
   }
 
-  private static Register parseRegister(byte[] value) {
+  private static <T> T parseRow(Parser<T> parser, byte[] value) {
     try {
-      return Register.parseFrom(value);
+      return parser.parseFrom(value);
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }
@@ -270,6 +283,10 @@ public final class Disk implements AutoCloseable {
 
   private static byte[] getStoreIdKey(int shardIndex) {
     return ("i" + shardIndex).getBytes(UTF_8);
+  }
+
+  private static byte[] getWatermarksKey(int shardIndex) {
+    return ("m" + shardIndex).getBytes(UTF_8);
   }
 
   private static byte[] getContentKey(String versionId) {

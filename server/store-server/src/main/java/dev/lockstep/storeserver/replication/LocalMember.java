@@ -1,5 +1,6 @@
 package dev.lockstep.storeserver.replication;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.MonotonicClock;
@@ -30,6 +31,7 @@ public final class LocalMember implements Member, AutoCloseable {
   private final Keyspace keyspace;
   private final Map<Integer, Replica> replicasByShardIndex = new HashMap<>();
   private final List<Quorum> quorums = new ArrayList<>();
+  private final List<TombstonePurger> purgers = new ArrayList<>();
   private final List<Thread> backgroundThreads = new ArrayList<>();
 
   /**
@@ -59,23 +61,34 @@ public final class LocalMember implements Member, AutoCloseable {
           topology.getMemberIndexes(shardIndex).stream().map(members::get).toList();
       Quorum quorum = new Quorum(shardIndex, shardMembers);
       quorums.add(quorum);
-      shards.add(new ReplicatedShard(quorum, topology.selfIndex(), clock, wallClock, random));
+      var shard = new ReplicatedShard(quorum, topology.selfIndex(), clock, wallClock, random);
+      shards.add(shard);
       if (shardMembers.contains(this)) {
         List<Member> peers = shardMembers.stream().filter(member -> !member.equals(this)).toList();
-        var identity = new StoreIdentity(disk, shardIndex, shardMembers.getFirst().equals(this));
-        replicasByShardIndex.put(
-            shardIndex, new Replica(shardIndex, disk, identity, peers, members::get, random));
+        boolean isFirstReplica = shardMembers.getFirst().equals(this);
+        var identity = new StoreIdentity(disk, shardIndex, isFirstReplica);
+        Replica replica = new Replica(shardIndex, disk, identity, peers, members::get, random);
+        replicasByShardIndex.put(shardIndex, replica);
+        purgers.add(new TombstonePurger(replica, shard, isFirstReplica, clock));
       }
     }
     keyspace = new Keyspace(topology, shards);
   }
 
-  /** Starts catch-up and background repair. */
+  /** Starts catch-up, background repair and the purge of tombstones. */
   public void start() {
     for (Replica replica : replicasByShardIndex.values()) {
       backgroundThreads.add(Thread.startVirtualThread(new ReplicaSynchronizer(replica, clock)));
     }
+    purgers.forEach(purger -> backgroundThreads.add(Thread.startVirtualThread(purger)));
     backgroundThreads.add(Thread.startVirtualThread(this::runNotifier));
+  }
+
+  @VisibleForTesting
+  void purgeTombstones() throws IOException {
+    for (TombstonePurger purger : purgers) {
+      purger.purgeTombstones();
+    }
   }
 
   public Keyspace getKeyspace() {

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ final class Quorum {
   private final List<Member> members;
   private final Map<Member, Long> sessionIds = new ConcurrentHashMap<>();
   private final Set<Member> laggingMembers = Sets.newConcurrentHashSet();
+  private final AtomicLong minRound = new AtomicLong();
   private volatile @Nullable String storeId;
 
   Quorum(int shardIndex, List<Member> members) {
@@ -63,6 +65,11 @@ final class Quorum {
   /** Returns the {@link StoreIdentity} of the shard, once a caught-up replica has reported it. */
   Optional<String> findStoreId() {
     return Optional.ofNullable(storeId);
+  }
+
+  /** Returns the lowest round that no replica is known to refuse for every key. */
+  long getMinRound() {
+    return minRound.get();
   }
 
   int getMajoritySize() {
@@ -117,6 +124,7 @@ final class Quorum {
     try {
       response = member.sendRequest(request);
       sessionIds.put(member, response.getSessionId());
+      minRound.accumulateAndGet(response.getWatermarks().getMinRound(), Math::max);
       if (response.getStatus() == Status.OK && !response.getStoreId().isEmpty()) {
         storeId = response.getStoreId();
       }

@@ -2,18 +2,24 @@ package dev.lockstep.storeserver.replication;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterators;
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
+import dev.lockstep.common.Futures;
 import dev.lockstep.storeserver.disk.Disk;
 import dev.lockstep.storeserver.disk.StagedContent;
 import dev.lockstep.storeserver.proto.Ballot;
 import dev.lockstep.storeserver.proto.Entry;
+import dev.lockstep.storeserver.proto.EntryPage;
 import dev.lockstep.storeserver.proto.ObjectVersion;
 import dev.lockstep.storeserver.proto.Register;
 import dev.lockstep.storeserver.proto.ReplicaRequest;
 import dev.lockstep.storeserver.proto.ReplicaResponse;
 import dev.lockstep.storeserver.proto.ReplicaResponse.Status;
+import dev.lockstep.storeserver.proto.Watermarks;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +32,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,8 +47,11 @@ import org.slf4j.LoggerFactory;
  * or can no longer complete.
  */
 final class Replica {
+  static final int PAGE_SIZE = 2048;
+
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final int KEY_LOCK_COUNT = 1 << 14;
+  private static final int MAX_CONCURRENT_REMOVALS = 64;
   private static final Duration MIN_CHECK_INTERVAL = Duration.ofMinutes(1);
 
   private final int shardIndex;
@@ -63,6 +73,9 @@ final class Replica {
   private volatile long sessionId;
   private volatile boolean isCaughtUp;
 
+  /** Changes only under the write lock of {@link #sessionLock}. */
+  private volatile Watermarks watermarks;
+
   Replica(
       int shardIndex,
       Disk disk,
@@ -77,6 +90,7 @@ final class Replica {
     this.memberLookup = memberLookup;
     this.random = random;
     this.sessionId = random.nextLong();
+    this.watermarks = disk.getWatermarks(shardIndex);
   }
 
   int getShardIndex() {
@@ -97,6 +111,70 @@ final class Replica {
 
   void markCaughtUp() {
     isCaughtUp = true;
+  }
+
+  Watermarks getWatermarks() {
+    return watermarks;
+  }
+
+  void raiseWatermarks(long minRound, long purgedRound) {
+    sessionLock.writeLock().lock();
+    try {
+      Watermarks raised =
+          Watermarks.newBuilder()
+              .setMinRound(Longs.max(watermarks.getMinRound(), minRound, purgedRound))
+              .setPurgedRound(Math.max(watermarks.getPurgedRound(), purgedRound))
+              .build();
+      if (!raised.equals(watermarks)) {
+        disk.putWatermarks(shardIndex, raised);
+        watermarks = raised;
+      }
+    } finally {
+      sessionLock.writeLock().unlock();
+    }
+  }
+
+  /** Returns whether {@code register} counts as missing, and only waits for its removal. */
+  boolean isPurged(Register register) {
+    return !register.getVersion().getExists()
+        && register.getPromised().getRound() < watermarks.getPurgedRound();
+  }
+
+  Stream<Entry> streamEntries() {
+    return EntryPages.streamEntries(startKey -> identity.scanOwnDisk(startKey, PAGE_SIZE));
+  }
+
+  /** Removes the versions of {@code entries}, except those that have been replaced since. */
+  void removeVersions(Stream<Entry> entries) {
+    Iterators.partition(entries.iterator(), MAX_CONCURRENT_REMOVALS)
+        .forEachRemaining(
+            batch -> Futures.mapConcurrently(batch, this::removeVersion, Futures.VIRTUAL_THREADS));
+  }
+
+  private Register removeVersion(Entry entry) {
+    try {
+      return updateRegister(
+          entry.getKey(),
+          current -> {
+            if (!current.getAccepted().equals(entry.getRegister().getAccepted())) {
+              return current;
+            }
+            Register promise = Register.newBuilder().setPromised(current.getPromised()).build();
+            return isPurged(promise) ? Register.getDefaultInstance() : promise;
+          },
+          null);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Sends a request about this shard, and throws unless it succeeds. */
+  ReplicaResponse sendRequest(Member member, ReplicaRequest.Builder request) throws IOException {
+    ReplicaResponse response = member.sendRequest(request.setShardIndex(shardIndex).build());
+    if (response.getStatus() != Status.OK) {
+      throw new IOException("status=" + response.getStatus());
+    }
+    return response;
   }
 
   /** Waits until a coordinator reports missed writes, or for {@code timeout}. */
@@ -120,7 +198,13 @@ final class Replica {
       case SCAN -> handleScan(request.getScan());
       case PREPARE -> handlePrepare(request.getSessionId(), request.getPrepare());
       case ACCEPT -> handleAccept(request.getSessionId(), request.getAccept());
-      case FENCE -> startSession();
+      case FENCE -> startSession(request.getSupportsWatermarks());
+      case RAISE_MIN_ROUND -> {
+        raiseWatermarks(request.getRaiseMinRound(), 0);
+        yield createResponse(Status.OK).build();
+      }
+      case RAISE_PURGED_ROUND ->
+          raisePurgedRound(request.getSessionId(), request.getRaisePurgedRound());
       case REPAIR -> {
         repairRequests.release();
         yield createResponse(Status.OK).build();
@@ -147,8 +231,13 @@ final class Replica {
         Disk.needsContent(local.getVersion(), version)
             ? copyContent(entry.getKey(), version)
             : null) {
-      updateRegister(
-          entry.getKey(), current -> mergeRegisters(current, entry.getRegister()), content);
+      sessionLock.readLock().lock();
+      try {
+        updateRegister(
+            entry.getKey(), current -> mergeRegisters(current, entry.getRegister()), content);
+      } finally {
+        sessionLock.readLock().unlock();
+      }
     }
   }
 
@@ -196,7 +285,7 @@ final class Replica {
     Register.Builder merged = local.toBuilder();
     // Once caught up, a replica keeps its promises: a copy is then just a late accept.
     if (Ballots.isBelow(local.getAccepted(), remote.getAccepted())
-        && !(isCaughtUp && Ballots.isBelow(remote.getAccepted(), local.getPromised()))) {
+        && !(isCaughtUp && Ballots.isBelow(remote.getAccepted(), getPromise(local)))) {
       merged
           .setAccepted(remote.getAccepted())
           .setVersion(remote.getVersion())
@@ -208,11 +297,20 @@ final class Replica {
     return merged.build();
   }
 
+  private Ballot getPromise(Register register) {
+    long minRound = watermarks.getMinRound();
+    return register.getPromised().getRound() >= minRound
+        ? register.getPromised()
+        : Ballot.newBuilder().setRound(minRound).setProposerId(Long.MIN_VALUE).build();
+  }
+
   private ReplicaResponse handleScan(ReplicaRequest.Scan scan) {
-    return createResponse(Status.OK)
-        .setPage(
-            disk.scanRegisters(shardIndex, scan.getPrefix(), scan.getStartKey(), scan.getLimit()))
-        .build();
+    // The watermarks must not be newer than the page.
+    ReplicaResponse.Builder response = createResponse(Status.OK);
+    EntryPage page =
+        disk.scanRegisters(shardIndex, scan.getPrefix(), scan.getStartKey(), scan.getLimit());
+    // A listing would otherwise write back each tombstone that another replica has removed.
+    return response.setPage(EntryPages.hideVersions(page, this::isPurged)).build();
   }
 
   private ReplicaResponse handlePrepare(long expectedSessionId, ReplicaRequest.Prepare prepare)
@@ -245,7 +343,7 @@ final class Replica {
       return new StagedContent.Inline(accept.getInlineContent());
     }
     Register current = disk.getRegister(shardIndex, accept.getKey());
-    if (Ballots.isBelow(accept.getBallot(), current.getPromised())) {
+    if (Ballots.isBelow(accept.getBallot(), getPromise(current))) {
       return null;
     }
     List<Member> sources = new ArrayList<>(peers);
@@ -272,10 +370,11 @@ final class Replica {
           updateRegister(
               key,
               current ->
-                  Ballots.isBelow(ballot, current.getPromised()) ? current : vote.apply(current),
+                  Ballots.isBelow(ballot, getPromise(current)) ? current : vote.apply(current),
               content);
-      return createResponse(register.getPromised().equals(ballot) ? Status.OK : Status.PREEMPTED)
-          .setRegister(register)
+      Ballot promise = getPromise(register);
+      return createResponse(promise.equals(ballot) ? Status.OK : Status.PREEMPTED)
+          .setRegister(register.toBuilder().setPromised(promise))
           .build();
     } finally {
       sessionLock.readLock().unlock();
@@ -299,9 +398,26 @@ final class Replica {
     }
   }
 
-  private ReplicaResponse startSession() {
+  /** After a fence, the restarted replica may already have copied the former watermarks. */
+  private ReplicaResponse raisePurgedRound(long expectedSessionId, long round) {
     sessionLock.writeLock().lock();
     try {
+      if (expectedSessionId != sessionId) {
+        return createResponse(Status.STALE_SESSION).build();
+      }
+      raiseWatermarks(round, round);
+      return createResponse(Status.OK).build();
+    } finally {
+      sessionLock.writeLock().unlock();
+    }
+  }
+
+  private ReplicaResponse startSession(boolean supportsWatermarks) throws IOException {
+    sessionLock.writeLock().lock();
+    try {
+      if (!supportsWatermarks && watermarks.getPurgedRound() > 0) {
+        throw new IOException("the store has purged tombstones; upgrade the restarted member");
+      }
       sessionId = random.nextLong();
       return createResponse(Status.OK).build();
     } finally {
@@ -313,6 +429,7 @@ final class Replica {
     return ReplicaResponse.newBuilder()
         .setStatus(status)
         .setSessionId(sessionId)
+        .setWatermarks(watermarks)
         .setStoreId(identity.getStoreId());
   }
 }

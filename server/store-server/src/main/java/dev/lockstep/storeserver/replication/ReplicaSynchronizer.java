@@ -1,31 +1,39 @@
 package dev.lockstep.storeserver.replication;
 
+import static dev.lockstep.storeserver.replication.EntryPages.getNextStartKey;
+
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storeserver.disk.Keys;
+import dev.lockstep.storeserver.proto.Ballot;
 import dev.lockstep.storeserver.proto.Entry;
 import dev.lockstep.storeserver.proto.EntryPage;
+import dev.lockstep.storeserver.proto.Register;
 import dev.lockstep.storeserver.proto.ReplicaRequest;
 import dev.lockstep.storeserver.proto.ReplicaResponse;
+import dev.lockstep.storeserver.proto.Watermarks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Catches one replica up at start-up, and afterwards copies the writes that it has missed. */
 final class ReplicaSynchronizer implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaSynchronizer.class);
-  private static final int PAGE_SIZE = 2048;
+  private static final int PAGE_SIZE = Replica.PAGE_SIZE;
   private static final int MAX_CONCURRENT_COPIES = 32;
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final int RETRIES_PER_LOG_MESSAGE = 50;
@@ -48,6 +56,11 @@ final class ReplicaSynchronizer implements Runnable {
 
   /** A peer cannot change its disk within one session. */
   private final Map<Member, Long> checkedSessionIds = new ConcurrentHashMap<>();
+
+  /** The watermarks of each peer when the catch-up fenced it. */
+  private final Map<Member, Watermarks> fencedWatermarks = new ConcurrentHashMap<>();
+
+  private volatile boolean hasPurgedRoundChanged;
 
   ReplicaSynchronizer(Replica replica, MonotonicClock clock) {
     this.replica = replica;
@@ -74,10 +87,27 @@ final class ReplicaSynchronizer implements Runnable {
 
   /** Needs every peer: a write that this replica has forgotten may be on only one of them. */
   private void catchUp(ExecutorService copiers) throws InterruptedException {
+    do {
+      hasPurgedRoundChanged = false;
+      copyPeers(copiers);
+    } while (hasPurgedRoundChanged);
+    retryStep(replica.getPeers(), this::adoptStoreId);
+    retryStep(replica.getPeers(), this::adoptWatermarks);
+    replica.markCaughtUp();
+    LOG.info("Shard {} has caught up", replica.getShardIndex());
+  }
+
+  private void copyPeers(ExecutorService copiers) throws InterruptedException {
     for (Member peer : replica.getPeers()) {
-      retryStep(List.of(peer), () -> sendRequest(peer, ReplicaRequest.newBuilder().setFence(true)));
+      var fence = ReplicaRequest.newBuilder().setFence(true).setSupportsWatermarks(true);
+      fencedWatermarks.put(
+          peer, retryStep(List.of(peer), () -> replica.sendRequest(peer, fence)).getWatermarks());
     }
     retryStep(replica.getPeers(), this::comparePeers);
+    Member newestPeer = getNewestPeer();
+    if (getPurgedRound(newestPeer) > replica.getWatermarks().getPurgedRound()) {
+      retryStep(List.of(newestPeer), () -> removePurgedVersions(newestPeer));
+    }
     for (Member peer : replica.getPeers()) {
       EntryPage page = null;
       do {
@@ -85,9 +115,54 @@ final class ReplicaSynchronizer implements Runnable {
         page = retryStep(List.of(peer), () -> copyPage(peer, startKey, copiers));
       } while (page.getTruncated());
     }
-    retryStep(replica.getPeers(), this::adoptStoreId);
-    replica.markCaughtUp();
-    LOG.info("Shard {} has caught up", replica.getShardIndex());
+  }
+
+  private Member getNewestPeer() {
+    return Collections.max(replica.getPeers(), Comparator.comparingLong(this::getPurgedRound));
+  }
+
+  private long getPurgedRound(Member peer) {
+    return fencedWatermarks.getOrDefault(peer, Watermarks.getDefaultInstance()).getPurgedRound();
+  }
+
+  /** Removes from an old disk the versions below the purged round of {@code peer} that it lacks. */
+  private Member removePurgedVersions(Member peer) throws IOException {
+    ByteString startKey = ByteString.EMPTY;
+    while (true) {
+      EntryPage ownPage = replica.getIdentity().scanOwnDisk(startKey, PAGE_SIZE);
+      ReplicaResponse response = checkPeer(peer, sendScan(peer, startKey, PAGE_SIZE));
+      MergedPages merged = MergedPages.merge(List.of(ownPage, response.getPage()));
+      long purgedRound = response.getWatermarks().getPurgedRound();
+      replica.removeVersions(
+          ownPage.getEntriesList().stream()
+              .filter(
+                  entry ->
+                      isPurgedOnPeer(merged.registersByKey().get(entry.getKey()), purgedRound)));
+      if (!merged.truncated() || ownPage.getEntriesCount() == 0) {
+        return peer;
+      }
+      startKey = Keys.getSuccessor(merged.registersByKey().lastKey());
+    }
+  }
+
+  /** Takes this replica's register and the peer's, if any, or null beyond the peer's page. */
+  private static boolean isPurgedOnPeer(@Nullable List<Register> registers, long purgedRound) {
+    if (registers == null) {
+      return false;
+    }
+    Ballot accepted = registers.getFirst().getAccepted();
+    return accepted.getRound() < purgedRound
+        && (registers.size() == 1 || Ballots.isBelow(registers.getLast().getAccepted(), accepted));
+  }
+
+  /**
+   * Comes last, because the purged round declares that this disk has all live versions below it.
+   */
+  private Watermarks adoptWatermarks() {
+    fencedWatermarks
+        .values()
+        .forEach(peer -> replica.raiseWatermarks(peer.getMinRound(), peer.getPurgedRound()));
+    return replica.getWatermarks();
   }
 
   /** An empty replica would otherwise merge two stores, and seem to belong to both. */
@@ -175,21 +250,22 @@ final class ReplicaSynchronizer implements Runnable {
   }
 
   private EntryPage scanPeer(Member peer, ByteString startKey, int limit) throws IOException {
-    return checkPeer(peer, sendScan(peer, startKey, limit)).getPage();
+    ReplicaResponse response = checkPeer(peer, sendScan(peer, startKey, limit));
+    long purgedRound =
+        Math.max(replica.getWatermarks().getPurgedRound(), getPurgedRound(getNewestPeer()));
+    // An old disk can have objects whose tombstones are gone.
+    boolean isOldDisk = response.getWatermarks().getPurgedRound() < purgedRound;
+    return EntryPages.hideVersions(
+        response.getPage(),
+        register -> isOldDisk && register.getAccepted().getRound() < purgedRound);
   }
 
   private ReplicaResponse sendScan(Member peer, ByteString startKey, int limit) throws IOException {
     var scan =
         ReplicaRequest.Scan.newBuilder().setStartKey(startKey).setLimit(limit).setForCatchUp(true);
-    return sendRequest(peer, ReplicaRequest.newBuilder().setScan(scan));
-  }
-
-  private ReplicaResponse sendRequest(Member peer, ReplicaRequest.Builder request)
-      throws IOException {
-    ReplicaResponse response =
-        peer.sendRequest(request.setShardIndex(replica.getShardIndex()).build());
-    if (response.getStatus() != ReplicaResponse.Status.OK) {
-      throw new IOException("status=" + response.getStatus());
+    ReplicaResponse response = replica.sendRequest(peer, ReplicaRequest.newBuilder().setScan(scan));
+    if (response.getWatermarks().getPurgedRound() != getPurgedRound(peer)) {
+      hasPurgedRoundChanged = true;
     }
     return response;
   }
@@ -205,9 +281,5 @@ final class ReplicaSynchronizer implements Runnable {
         Thread.sleep(RETRY_DELAY);
       }
     }
-  }
-
-  private static ByteString getNextStartKey(EntryPage page) {
-    return Keys.getSuccessor(page.getEntriesList().getLast().getKey());
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.Backoff;
@@ -30,7 +31,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +92,7 @@ final class ReplicatedShard implements Shard {
   @Override
   public boolean applyWrite(Write write) {
     WriteProposal proposal = new WriteProposal(write);
-    return proposal.isAppliedIn(changeRegister(write.key(), proposal, write));
+    return proposal.isAppliedIn(changeRegister(write.key(), proposal));
   }
 
   @Override
@@ -129,13 +129,18 @@ final class ReplicatedShard implements Shard {
     return quorum.getMembers();
   }
 
+  /** Has a majority accept the current version of {@code key} with a new ballot. */
+  ObjectVersion rewriteVersion(ByteString key) {
+    return changeRegister(key, null);
+  }
+
   /** Makes the newest version durable on a majority, so that no later read can miss it. */
   private ObjectVersion runRepair(ByteString key, CompletableFuture<ObjectVersion> repair) {
     var _ =
         repair.completeAsync(
             () -> {
               try {
-                return changeRegister(key, UnaryOperator.identity(), null);
+                return rewriteVersion(key);
               } finally {
                 repairsByKey.remove(key);
               }
@@ -152,20 +157,19 @@ final class ReplicatedShard implements Shard {
         .map(group -> Iterables.getLast(group).getVersion());
   }
 
-  private ObjectVersion changeRegister(
-      ByteString key, UnaryOperator<ObjectVersion> change, @Nullable Write write) {
+  private ObjectVersion changeRegister(ByteString key, @Nullable WriteProposal proposal) {
     long startNanos = clock.getNanos();
     long promisedRound = 0;
     for (int attemptCount = 1; ; attemptCount++) {
       // The wall clock only makes the first round likely to win; any value is safe.
       Ballot ballot =
           Ballot.newBuilder()
-              .setRound(Math.max(promisedRound + 1, wallClock.millis()))
+              .setRound(Longs.max(promisedRound + 1, quorum.getMinRound(), wallClock.millis()))
               .setProposerId(random.nextLong())
               .build();
       long roundStartNanos = clock.getNanos();
       Duration minDelay = Duration.ZERO;
-      switch (runRound(key, ballot, change, write)) {
+      switch (runRound(key, ballot, proposal)) {
         case Majority majority -> {
           return majority.responses().getFirst().getRegister().getVersion();
         }
@@ -184,8 +188,7 @@ final class ReplicatedShard implements Shard {
   }
 
   /** On success, every response holds the chosen version. */
-  private Quorum.Result runRound(
-      ByteString key, Ballot ballot, UnaryOperator<ObjectVersion> change, @Nullable Write write) {
+  private Quorum.Result runRound(ByteString key, Ballot ballot, @Nullable WriteProposal proposal) {
     Map<Member, Long> sessions = quorum.snapshotSessions();
     var prepare = ReplicaRequest.Prepare.newBuilder().setKey(key).setBallot(ballot);
     Quorum.Result promises =
@@ -197,16 +200,23 @@ final class ReplicatedShard implements Shard {
     ObjectVersion current =
         Collections.max(registers, Comparator.comparing(Register::getAccepted, Ballots.ORDER))
             .getVersion();
-    ObjectVersion next = change.apply(current);
+    long purgedRound =
+        Collections.max(
+            Lists.transform(
+                majority.responses(), response -> response.getWatermarks().getPurgedRound()));
+    ObjectVersion next =
+        proposal == null
+            ? current
+            : proposal.chooseVersion(current, ballot.getRound(), purgedRound);
     var accept =
         ReplicaRequest.Accept.newBuilder()
             .setKey(key)
             .setBallot(ballot)
             .setVersion(next)
             .setCoordinatorIndex(selfIndex);
-    if (write != null
-        && next.getId().equals(write.version().getId())
-        && write.content() instanceof StagedContent.Inline(ByteString bytes)) {
+    if (proposal != null
+        && next.getId().equals(proposal.getWrite().version().getId())
+        && proposal.getWrite().content() instanceof StagedContent.Inline(ByteString bytes)) {
       accept.setInlineContent(bytes);
     }
     // An unchanged version is accepted too. That supersedes an earlier round of this write that

@@ -5,24 +5,29 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.storeserver.proto.ObjectVersion;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 
 /**
  * Chooses the version to propose in each round of one write, so that it applies at most once: an
  * earlier round that seemed to fail may have been completed by another proposer.
  */
-final class WriteProposal implements UnaryOperator<ObjectVersion> {
+final class WriteProposal {
   private final Write write;
 
   /** The versions that earlier rounds tried to replace. */
   private final Set<String> parentIds = new HashSet<>();
 
+  private long firstProposedRound = Long.MAX_VALUE;
+
   WriteProposal(Write write) {
     this.write = write;
   }
 
-  @Override
-  public ObjectVersion apply(ObjectVersion current) {
+  Write getWrite() {
+    return write;
+  }
+
+  /** Returns the version for {@code round}. Below {@code purgedRound}, history may be missing. */
+  ObjectVersion chooseVersion(ObjectVersion current, long round, long purgedRound) {
     if (isAppliedIn(current)) {
       return current;
     }
@@ -30,13 +35,14 @@ final class WriteProposal implements UnaryOperator<ObjectVersion> {
         parentIds.isEmpty()
             || parentIds.contains(current.getId())
             || parentIds.contains(current.getParentId());
-    if (!isKnownUnapplied) {
+    if (!isKnownUnapplied || firstProposedRound < purgedRound) {
       throw new LockstepException(
           ErrorCode.UNAVAILABLE, "concurrent writes to the key left the outcome unknown");
     }
     if (!write.precondition().test(current)) {
       return current;
     }
+    firstProposedRound = Math.min(firstProposedRound, round);
     parentIds.add(current.getId());
     return write.version().toBuilder().setParentId(current.getId()).build();
   }
