@@ -24,6 +24,7 @@ public record StoreLocation(String bucket, String prefix) {
 
   public StoreLocation {
     checkBucket(bucket);
+    checkOrderedListing(bucket);
     List<String> segments = Splitter.on('/').omitEmptyStrings().splitToList(prefix);
     if (segments.contains(".") || segments.contains("..")) {
       throw createInvalidRequest("prefix '%s' has a '.' or '..' segment".formatted(prefix));
@@ -40,6 +41,14 @@ public record StoreLocation(String bucket, String prefix) {
   /** Returns whether {@code key} is an absolute URI rather than relative to a location. */
   public static boolean isAbsolute(String key) {
     return key.contains("://") && URI_PATTERN.matcher(key).matches();
+  }
+
+  public static void checkOrderedListing(String bucket) {
+    if (bucket.endsWith("--x-s3")) {
+      throw createInvalidRequest(
+          "'%s' is a directory bucket, which does not list keys in order; use a general purpose bucket"
+              .formatted(bucket));
+    }
   }
 
   /** Resolves a relative or absolute key. */

@@ -217,6 +217,7 @@ final class ObjectReader {
             if (S3Errors.isRangeUnsatisfiable(e)) {
               return Optional.empty();
             }
+            S3Errors.checkForeignBucketExists(e, address.bucket(), location);
             throw e;
           }
         };

@@ -310,7 +310,14 @@ final class ObjectWriter {
         isEqual = containsBytes(content, offset, reader.getRange(key, offset, length));
       }
       return isEqual;
-    } catch (ObjectNotFoundException e) {
+    } catch (LockstepException e) {
+      // Without s3:ListBucket, which a Java client does not need, a missing object gives 403.
+      boolean mayBeMissing =
+          e instanceof ObjectNotFoundException
+              || (e.getCause() instanceof S3Exception cause && S3Errors.isAccessDenied(cause));
+      if (!mayBeMissing) {
+        throw e;
+      }
       throw new LockstepException(
           ErrorCode.UNAVAILABLE,
           "object %s was deleted, or its upload aborted, while it was written".formatted(key),

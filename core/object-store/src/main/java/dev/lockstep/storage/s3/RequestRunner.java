@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import software.amazon.awssdk.core.exception.SdkClientException;
@@ -35,6 +36,7 @@ final class RequestRunner {
 
   private final RequestBudget budget =
       new RequestBudget(MAX_FAST_RETRIES_PER_REQUEST, MAX_FAST_RETRY_BURST);
+  private final AtomicBoolean isThrottled = new AtomicBoolean();
   private final EndpointPool<S3Client> endpoints;
   private final EndpointVerifier verifier;
   private final Duration retryTimeout;
@@ -59,6 +61,15 @@ final class RequestRunner {
     return hedger.runRequest(
         isAbandoned ->
             runWithRetries(description, () -> sendToPool(attempt), retryTimeout, isAbandoned));
+  }
+
+  void markThrottled() {
+    isThrottled.set(true);
+  }
+
+  /** Returns whether the store has throttled any request since the last call. */
+  boolean clearThrottled() {
+    return isThrottled.getAndSet(false);
   }
 
   /** Bypasses the pool and hedging, which would let another endpoint respond in its place. */
@@ -87,6 +98,9 @@ final class RequestRunner {
       } catch (SdkException e) {
         if (e instanceof S3Exception response && !S3Errors.isTransient(e)) {
           throw S3Errors.convertError(response, description);
+        }
+        if (S3Errors.isThrottling(e)) {
+          markThrottled();
         }
         boolean isExpired =
             attemptCount >= MIN_ATTEMPT_COUNT && clock.hasElapsed(startNanos, timeout);

@@ -2,11 +2,13 @@ package dev.lockstep.storage.s3;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.storage.StoreLocation;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Classifies S3 failures. */
@@ -49,6 +51,23 @@ final class S3Errors {
             || response.isClockSkewException());
   }
 
+  /** Classifies the failure of one key in a successful DeleteObjects. */
+  static boolean isTransient(S3Error error) {
+    return TRANSIENT_CODES.contains(String.valueOf(error.code()));
+  }
+
+  static boolean isAccessDenied(S3Exception error) {
+    return getErrorCode(error).equals("AccessDenied");
+  }
+
+  /** A bucket other than the warehouse's was named by a user. */
+  static void checkForeignBucketExists(S3Exception error, String bucket, StoreLocation location) {
+    if (getErrorCode(error).equals("NoSuchBucket") && !bucket.equals(location.bucket())) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST, "bucket '%s' does not exist".formatted(bucket), error);
+    }
+  }
+
   static boolean isThrottling(SdkException error) {
     return error instanceof S3Exception response
         && (response.statusCode() == 503
@@ -86,6 +105,13 @@ final class S3Errors {
           ErrorCode.DATA_CORRUPTED,
           "the object store has no intact copy for %s: %s"
               .formatted(description, error.awsErrorDetails().errorMessage()),
+          error);
+    }
+    if (getErrorCode(error).equals("InvalidObjectState")) {
+      return new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "the object of %s is archived; restore it to a storage class that can be read at once"
+              .formatted(description),
           error);
     }
     boolean isDenied = error.statusCode() == 401 || error.statusCode() == 403;

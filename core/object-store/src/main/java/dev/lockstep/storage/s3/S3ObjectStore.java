@@ -1,6 +1,5 @@
 package dev.lockstep.storage.s3;
 
-import com.google.common.collect.Iterables;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.common.WritePosition;
@@ -18,7 +17,6 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -30,19 +28,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
-import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** An {@link ObjectStore} on Amazon S3 or a compatible server. */
 public final class S3ObjectStore implements ObjectStore {
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(5);
-  private static final int MAX_KEYS_PER_DELETE = 1000;
 
   private final StoreLocation location;
   private final Duration retryTimeout;
@@ -54,6 +49,7 @@ public final class S3ObjectStore implements ObjectStore {
   private final RequestRunner runner;
   private final ObjectReader reader;
   private final ObjectWriter writer;
+  private final ObjectDeleter deleter;
   private final Hedger listHedger;
   private final ServerClock serverClock;
 
@@ -65,6 +61,7 @@ public final class S3ObjectStore implements ObjectStore {
     runner = new RequestRunner(clients, endpointVerifier, retryTimeout, clock);
     reader = new ObjectReader(location, runner, clock);
     writer = new ObjectWriter(config, runner, reader, clock, isSentTwice);
+    deleter = new ObjectDeleter(location, runner);
     listHedger = new Hedger(clock);
     serverClock = new ServerClock(clock);
   }
@@ -163,6 +160,7 @@ public final class S3ObjectStore implements ObjectStore {
   @Override
   public ObjectPage listObjects(String prefix, @Nullable String startAfter) {
     Address address = location.resolveKey(prefix);
+    StoreLocation.checkOrderedListing(address.bucket());
     ListObjectsV2Request firstRequest =
         ListObjectsV2Request.builder()
             .bucket(address.bucket())
@@ -189,24 +187,7 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public List<DeleteFailure> deleteObjects(Collection<String> keys) {
-    List<ObjectIdentifier> objects =
-        keys.stream()
-            .map(key -> ObjectIdentifier.builder().key(location.resolveOwnedKey(key).key()).build())
-            .toList();
-    List<DeleteFailure> failures = new ArrayList<>();
-    for (List<ObjectIdentifier> batch : Iterables.partition(objects, MAX_KEYS_PER_DELETE)) {
-      DeleteObjectsRequest request =
-          DeleteObjectsRequest.builder()
-              .bucket(location.bucket())
-              .delete(delete -> delete.objects(batch).quiet(true))
-              .build();
-      for (var error :
-          runner.runRequest("DeleteObjects", client -> client.deleteObjects(request)).errors()) {
-        failures.add(
-            new DeleteFailure(toRelativeKey(error.key()), error.code() + ": " + error.message()));
-      }
-    }
-    return failures;
+    return deleter.deleteObjects(keys);
   }
 
   @Override
@@ -309,10 +290,15 @@ public final class S3ObjectStore implements ObjectStore {
         listHedger,
         "LIST " + request.prefix(),
         client -> {
-          ListObjectsV2Response response =
-              serverClock.sendRequest(() -> client.listObjectsV2(request));
-          S3Errors.requireField("IsTruncated", response.isTruncated());
-          return response;
+          try {
+            ListObjectsV2Response response =
+                serverClock.sendRequest(() -> client.listObjectsV2(request));
+            S3Errors.requireField("IsTruncated", response.isTruncated());
+            return response;
+          } catch (S3Exception e) {
+            S3Errors.checkForeignBucketExists(e, request.bucket(), location);
+            throw e;
+          }
         });
   }
 

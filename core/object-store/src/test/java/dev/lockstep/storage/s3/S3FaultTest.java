@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Responses that a healthy server does not give on demand. */
@@ -238,6 +239,47 @@ class S3FaultTest {
 
     assertThat(store.deleteObjects(List.of("a", "b")))
         .containsExactly(new DeleteFailure("b", "InternalError: retry"));
+  }
+
+  @Test
+  void retriesKeysThatABatchDeleteFailedToRemove() throws IOException {
+    startServer(
+        respondWith(
+            200,
+            "<DeleteResult><Error><Key>prefix/b</Key><Code>SlowDown</Code></Error></DeleteResult>"),
+        respondWith(200, "<DeleteResult/>"));
+
+    assertThat(store.deleteObjects(List.of("a", "b"))).isEmpty();
+    assertThat(server.getMethods()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"403, InvalidObjectState, archived", "404, NoSuchBucket, does not exist"})
+  void namesTheCauseOfAnUnreadableImport(int status, String code, String message)
+      throws IOException {
+    startServer(failWith(status, code));
+
+    assertThatThrownBy(() -> store.getObject("s3://lake/a"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_REQUEST)
+        .hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"lake, does not exist", "lake--use1-az4--x-s3, directory bucket"})
+  void namesTheCauseOfAnUnlistableBucket(String bucket, String message) throws IOException {
+    startServer(failWith(404, "NoSuchBucket"));
+
+    assertThatThrownBy(() -> store.listObjects("s3://" + bucket + "/", null))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_REQUEST)
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void reportsAnAbortedUploadAsRetryableWithoutTheRightToList() throws IOException {
+    startServer(UPLOAD, OK, OK, failWith(404, "NoSuchUpload"), OK, failWith(403, "AccessDenied"));
+
+    assertThatThrownBy(() -> store.putIfAbsent("a", new byte[17 << 20]))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
   }
 
   @Test
