@@ -92,7 +92,7 @@ The defect is Iceberg's, but an export can avoid it.
 | **Read the dictionary pages, and rewrite the files that hold -0.0 without dictionaries** | Chosen and the only one built. The four tests pass, and a file with +0.0 stays in place. |
 
 The check costs one GET for the footer of each standalone file whose bounds allow a zero, and one for
-each dictionary whose statistics do. A node caches the result, except for imported files. Its time on
+each dictionary whose statistics do. A node caches the result. Its time on
 a large table was not measured. Lockstep's own encoder now writes no dictionary for a chunk with
 -0.0, so only files from DuckDB and imports are rewritten.
 
@@ -102,6 +102,24 @@ a large table was not measured. Lockstep's own encoder now writes no dictionary 
   `DROP TABLE ... PURGE`.
 - Spark can answer `min` and `max` from manifest bounds, and Lockstep's bounds need not be tight.
   Exports declare the metrics mode `counts`, which turns that off but not pruning.
-- Iceberg's name mapping is one per table, case-sensitive, and ignored for a file with field ids.
-  After two columns swap names it would swap their values. Each imported file's footer is therefore
-  checked against the current schema, at one GET per file and export.
+
+## Imported files
+
+Imported files were first referenced in place, unless a check of the footer predicted that a reader would fail. That list grew with every test: names in another case, field ids,
+JSON, four Arrow types, RLE booleans, `#` in a key. The next two cases were silent and not visible in a footer: empty data pages (PyIceberg read 0 of 3 rows), and a changed file.
+
+| Option | Verdict |
+|---|---|
+| Check more properties | Cannot detect a later change, and guesses about every reader |
+| Copy the bytes | Detects a change, but keeps the foreign encodings |
+| Rewrite for each export | Costs the table's size for every version that is loaded |
+| Reuse the files of a retained export | A daily job finds none, since exports expire after an hour |
+| Let compaction replace an exported table's imports | A reader would change the table, and a tagged version would gain nothing |
+| **One rewrite per file entry and schema, shared by all versions** | Chosen, and the only one built |
+
+The copy has a fixed name, so nodes need no coordination: the first conditional PUT wins. The rewrite verifies the import's checksums. A later export costs one GET
+of each copy's footer and no PUT (`TableExportTest`), as the footer check did before.
+
+The orphan scan deletes a copy once no retained version has its entry and schema, so deleted rows and dropped columns leave it as they leave other files. Naming the schema makes that test
+simple, because a schema id only grows. The price is that any `ALTER TABLE` causes new copies. A name from the file's column types would avoid that, but
+could be valid only in the middle of a range of versions, which the scan does not read.

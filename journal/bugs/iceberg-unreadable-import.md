@@ -1,7 +1,7 @@
 # An imported file makes a table unreadable in PyIceberg or Spark
 
 - Ids: clients-13
-- Rank: 3
+- Rank: 1
 - Status: fixed
 - Finder: an independent tester (a model), testing the clients and connectors
 
@@ -15,16 +15,17 @@ PyIceberg failed on an imported file with a time zone other than UTC, a duration
 
 ## Fix
 
-The export rewrites such files. `RecordedArrowTypes` lists the types that PyIceberg accepts, so an unknown one causes a rewrite too. An export that already exists is not rebuilt.
+Exports reference no imported file, only a rewrite of it; see [imported files](../iceberg-export.md#imported-files).
 
 ## Failed attempts
 
-None.
+The first fix listed the properties of a file that readers fail on, and rewrote only those files. Two silent errors remained: PyIceberg returned 0 of 3 rows
+for a file with empty data pages, and every reader returned the new values of a file that had changed behind an intact footer.
 
 ## Cost
 
-These files are copied once for each export. Speed was not measured.
+The first export of an imported table rewrites it, and the store keeps that copy.
 
 ## Tests
 
-`test_reads_imported_column_of_unusual_type`, `test_reads_imported_file_with_delimiter_in_its_key` and `test_rewrites_booleans_that_spark_cannot_decode` in `test_pyiceberg.py` failed without the fix. The PyIceberg reproduction holds; the one with Spark was not run.
+`TableExportTest.failsOnReplacedImportedFileAndRetriesLater` and `sharesCopyOfImportedFileBetweenVersionsAndNodes`, and the `test_reads_imported_` tests in `test_pyiceberg.py`.

@@ -138,12 +138,12 @@ def import_rows(table, rows, key_suffix="", **options):
     return post_json("/v1/commits", {"operations": [operation]})["version"]
 
 
-def test_reads_imported_file_in_place():
+def test_reads_copy_of_imported_file():
     table = create_dataset() + ".archive"
     commit_sql(f"CREATE TABLE {table} (added DATE, note VARCHAR, id BIGINT)")
     version = import_rows(table, pa.table({"id": [1, 2], "note": ["a", "b"]}))
 
-    assert list_data_files(version, table) == [f"s3://archive/{table}"]
+    assert ["/exports/imports/" in path for path in list_data_files(version, table)] == [True]
     assert_same_rows(version, table, "id > 1")
 
 
@@ -174,14 +174,12 @@ def test_reads_imported_file_with_delimiter_in_its_key(key_suffix):
     assert_same_rows(import_rows(table, pa.table({"id": [1]}), key_suffix), table)
 
 
-@pytest.mark.parametrize(("page_version", "is_rewritten"), [("1.0", False), ("2.0", True)])
-def test_rewrites_booleans_that_spark_cannot_decode(page_version, is_rewritten):
+def test_reads_imported_booleans_of_version_2_pages():
     table = create_dataset() + ".archive"
     commit_sql(f"CREATE TABLE {table} (id BIGINT, active BOOLEAN, seen_at TIMESTAMPTZ)")
     rows = pa.table({"id": [1], "active": [True], "seen_at": [datetime(2027, 1, 7, tzinfo=UTC)]})
-    version = import_rows(table, rows, data_page_version=page_version)
+    version = import_rows(table, rows, data_page_version="2.0")
 
-    assert ["/exports/" in path for path in list_data_files(version, table)] == [is_rewritten]
     assert_same_rows(version, table)
 
 

@@ -79,12 +79,20 @@ public final class IcebergApi {
     return new Route(
         method,
         BASE_PATH + template,
-        exchange ->
+        exchange -> {
+          try {
             services
                 .resolver()
                 .runRead(
                     Warehouses.parsePrefix(exchange.getPathParameter("prefix")),
-                    snapshot -> handler.handleRequest(exchange, snapshot)));
+                    snapshot -> handler.handleRequest(exchange, snapshot));
+          } catch (LockstepException e) {
+            // Clients take any 404 of these routes for a missing table or namespace.
+            throw e.getCode() == ErrorCode.VERSION_NOT_FOUND
+                ? new LockstepException(ErrorCode.INVALID_REQUEST, e.getMessage(), e)
+                : e;
+          }
+        });
   }
 
   /** Refuses the writes of clients that ignore the advertised endpoints. */
@@ -124,7 +132,10 @@ public final class IcebergApi {
     config.putObject("overrides").put("prefix", Long.toString(version));
     Backends backends = services.backends();
     ObjectNode defaults = config.putObject("defaults").put("client.region", backends.storeRegion());
-    if (!backends.storeEndpoints().isEmpty()) {
+    if (backends.storeEndpoints().isEmpty()) {
+      // Nodes follow the bucket's region, so store-region need not name it.
+      defaults.put("s3.cross-region-access-enabled", "true");
+    } else {
       defaults
           .put("s3.endpoint", backends.storeEndpoints().getFirst().toString())
           .put("s3.path-style-access", "true");

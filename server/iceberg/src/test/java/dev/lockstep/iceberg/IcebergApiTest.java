@@ -155,7 +155,7 @@ final class IcebergApiTest {
     "GET, latest/namespaces, 400, not a version number",
     "GET, -1/namespaces, 400, not a version number",
     "GET, 9223372036854775807/namespaces, 400, not a version number",
-    "GET, 999999/namespaces, 404, 999999",
+    "GET, 999999/namespaces, 400, 999999",
     "GET, 1/unknown, 404, no such operation"
   })
   void refusesRequestInIcebergErrorFormat(String method, String path, int status, String message)

@@ -9,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Bytes;
 import dev.lockstep.common.Futures;
 import dev.lockstep.format.data.ExportPrefix;
+import dev.lockstep.format.data.ImportCopy;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.storage.RequestType;
 import java.math.BigDecimal;
@@ -155,7 +157,7 @@ final class TableExportTest {
     Table table = loadTable(name);
 
     String file = Iterables.getOnlyElement(planFiles(table, Expressions.alwaysTrue()));
-    assertThat(file.contains(ExportPrefix.ROOT)).isEqualTo(isRewritten);
+    assertThat(file.contains(ExportPrefix.ROOT)).isEqualTo(isRewritten || isImported);
     assertThat(queryFiles(table, "SELECT min(#1)::VARCHAR FROM %s")).containsExactly(zero);
     assertThat(
             queryFiles(
@@ -210,10 +212,55 @@ final class TableExportTest {
   }
 
   @Test
-  void referencesImportedFileUntilItsNamesChangeMeaning() throws Exception {
+  void sharesCopyOfImportedFileBetweenVersionsAndNodes() throws Exception {
+    String name = createTable("id BIGINT");
+    String uri = importQuery(name, "(FROM range(3) t(id))", "");
+    String copy = Iterables.getOnlyElement(planFiles(loadTable(name), Expressions.alwaysTrue()));
+    assertThat(copy).contains(ImportCopy.ROOT);
+    warehouse.commitSql("INSERT INTO %s VALUES (10)".formatted(name));
+    warehouse.store.overwriteObject(uri, new byte[1]);
+    warehouse.storeCounter.resetCounts();
+
+    Table table =
+        warehouse
+            .openCatalog(1, "latest", TestWarehouse.ADMIN_TOKEN)
+            .loadTable(TableIdentifier.parse(name));
+
+    // It stores the new row and three metadata files, and reads the metadata file and one footer.
+    assertThat(warehouse.storeCounter.getRequestCount(RequestType.PUT, ExportPrefix.ROOT))
+        .isEqualTo(4);
+    assertThat(warehouse.storeCounter.getRequestCount(RequestType.GET, ExportPrefix.ROOT))
+        .isEqualTo(2);
+    assertThat(planFiles(table, lessThan("id", 3))).containsExactly(copy);
+    assertThat(planFiles(table, greaterThan("id", 3))).doesNotContain(copy);
+    assertThat(queryFiles(table, "SELECT sum(c1) FROM %s")).containsExactly("13");
+  }
+
+  @Test
+  void appliesDeleteToImportedFileThatHasACopy() throws Exception {
+    String name = createTable("id BIGINT");
+    importQuery(name, "(FROM range(3) t(id))", "");
+    Table earlierTable = loadTable(name);
+
+    warehouse.commitSql("DELETE FROM %s WHERE id = 2".formatted(name));
+
+    assertThat(queryFiles(loadTable(name), "SELECT sum(c1) FROM %s")).containsExactly("1");
+    assertThat(queryFiles(earlierTable, "SELECT sum(c1) FROM %s")).containsExactly("3");
+  }
+
+  @Test
+  void keepsTableUuidAcrossVersions() throws Exception {
+    String name = createTable("id BIGINT");
+    Table earlierTable = loadTable(name);
+
+    assertThat(loadTable(createTable("id BIGINT")).uuid()).isNotEqualTo(earlierTable.uuid());
+    assertThat(loadTable(name).uuid()).isEqualTo(earlierTable.uuid());
+  }
+
+  @Test
+  void keepsValuesOfImportedColumnsThatSwapNames() throws Exception {
     String name = createTable("a BIGINT, b BIGINT");
-    String uri = importQuery(name, "(SELECT 1::BIGINT AS a, 2::BIGINT AS b)", "");
-    assertThat(planFiles(loadTable(name), Expressions.alwaysTrue())).containsExactly(uri);
+    importQuery(name, "(SELECT 1::BIGINT AS a, 2::BIGINT AS b)", "");
 
     for (String rename : List.of("a TO c", "b TO a", "c TO b")) {
       warehouse.commitSql("ALTER TABLE %s RENAME %s".formatted(name, rename));
@@ -277,13 +324,16 @@ final class TableExportTest {
     Catalog catalog = warehouse.openCatalog("latest");
     byte[] content = warehouse.store.getObject(uri);
 
-    warehouse.store.overwriteObject(uri, new byte[content.length]);
+    // The footer stays intact.
+    byte[] changedContent = content.clone();
+    changedContent[Bytes.indexOf(content, (byte) 7)] = 8;
+    warehouse.store.overwriteObject(uri, changedContent);
     assertThatThrownBy(() -> catalog.loadTable(TableIdentifier.parse(name)))
         .hasMessageContaining("checksum");
 
     warehouse.store.overwriteObject(uri, content);
-    assertThat(planFiles(catalog.loadTable(TableIdentifier.parse(name)), Expressions.alwaysTrue()))
-        .containsExactly(uri);
+    assertThat(queryFiles(catalog.loadTable(TableIdentifier.parse(name)), "SELECT c1 FROM %s"))
+        .containsExactly("7");
   }
 
   @Test

@@ -263,14 +263,14 @@ final class SparkReadTest extends SparkTestBase {
   }
 
   @Test
-  void readsImportedFileInPlace(@TempDir Path directory) throws Exception {
+  void readsCopyOfImportedFile(@TempDir Path directory) throws Exception {
     String table = createDataset() + ".archive";
     commitSql("CREATE TABLE %s (added DATE, note VARCHAR, id BIGINT)".formatted(table));
     long version = importRows(table, directory, "id", "'row ' || id AS note");
 
     useWarehouse(version);
 
-    assertThat(listDataFiles(table)).containsExactly("s3://archive/" + table);
+    assertThat(listDataFiles(table)).singleElement().asString().contains("/exports/imports/");
     assertSameRows(
         version, "SELECT * FROM %s WHERE id > 3 AND added IS NULL ORDER BY id".formatted(table));
   }

@@ -40,10 +40,11 @@ public record ExportPrefix(long version, long tableId) {
 
   /**
    * Returns the key of the table metadata, which is written last and so completes the export. Its
-   * paths are absolute, so a copy of the warehouse at another {@code location} needs its own.
+   * paths are absolute, so a copy of the warehouse at another {@code location} needs its own. The
+   * "v1" files of earlier releases are ignored, because they reference imported files in place.
    */
   public String getMetadataKey(String location) {
     return getKey(
-        Hashing.farmHashFingerprint64().hashString(location, UTF_8) + "/v1.metadata.json");
+        Hashing.farmHashFingerprint64().hashString(location, UTF_8) + "/v2.metadata.json");
   }
 }

@@ -10,6 +10,7 @@ import dev.lockstep.commit.warehouse.PackHistory;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.ExportPrefix;
+import dev.lockstep.format.data.ImportCopy;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.root.RootPointer;
@@ -75,6 +76,7 @@ public final class OrphanScanner {
             () -> abortUploads(dryRun),
             () -> deleteOrphans(SettingsBackups.listObsoleteKeys(context.store()), dryRun),
             () -> deleteExpiredExports(dryRun),
+            () -> deleteUnusedImportCopies(dryRun),
             () -> dryRun ? runPass(createPass(), /* dryRun= */ true) : resumePass());
     CleanupReport report = CleanupReport.EMPTY;
     RuntimeException failure = null;
@@ -216,6 +218,21 @@ public final class OrphanScanner {
                 .filter(upload -> isExpired.test(upload.key()))
                 .toList(),
             dryRun));
+  }
+
+  private CleanupReport deleteUnusedImportCopies(boolean dryRun) {
+    List<MultipartUpload> uploads = context.store().listMultipartUploads(ImportCopy.ROOT);
+    Set<String> abandonedKeys =
+        Set.copyOf(
+            UnusedImportCopies.selectKeys(context, uploads.stream().map(MultipartUpload::key)));
+    List<String> unusedKeys =
+        UnusedImportCopies.selectKeys(
+            context, context.store().streamObjects(ImportCopy.ROOT).map(ObjectSummary::key));
+    return deleteOrphans(unusedKeys, dryRun)
+        .merge(
+            abortUploads(
+                uploads.stream().filter(upload -> abandonedKeys.contains(upload.key())).toList(),
+                dryRun));
   }
 
   private CleanupReport deleteOrphans(List<String> keys, boolean dryRun) {

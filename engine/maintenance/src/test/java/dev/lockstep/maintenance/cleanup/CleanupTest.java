@@ -18,6 +18,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.data.ExportPrefix;
+import dev.lockstep.format.data.ImportCopy;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.pack.PackId;
@@ -293,32 +294,8 @@ class CleanupTest {
   @Test
   void leavesImportedObjectUntouchedWhenItsRowsAreDeleted(@TempDir Path directory)
       throws IOException {
-    Path local = directory.resolve("import.parquet");
-    try (InternalSession session =
-        warehouse.engine.openSession(
-            QueryContext.of(warehouse.getLatest(), AccessPolicy.ALLOW_ALL))) {
-      Path output = session.createTemporaryPath();
-      session.execute(
-          "COPY (SELECT range AS id, range % 2 + 5 AS customer, 'imported' AS payload FROM range(10)) TO '"
-              + output
-              + "' (FORMAT parquet)");
-      Files.copy(output, local);
-    }
     String key = "s3://lake/import.parquet";
-    warehouse.objects.overwriteObject(key, Files.readAllBytes(local));
-    Table events = warehouse.getTable(table);
-    DataFile imported =
-        new ParquetImporter(
-                warehouse.objects,
-                new Stager(
-                    warehouse.objects, new StagingPrefix("0123456789"), directory, new Random(1)))
-            .importFile(key, events.getSchema())
-            .getFirst();
-    warehouse.commit(
-        _ ->
-            List.of(
-                new Change.WriteRows(
-                    TableTarget.of(events), List.of(new EntryContent.Rows(imported)), null)));
+    Path local = importRows(directory, key);
     assertThat(warehouse.verify().problems()).isEmpty();
 
     warehouse.deleteRows(table, "customer = 5");
@@ -327,6 +304,51 @@ class CleanupTest {
 
     assertThat(warehouse.readRowsCold(new VersionSelector.Latest(), table)).hasSize(6);
     assertThat(warehouse.objects.getObject(key)).isEqualTo(Files.readAllBytes(local));
+  }
+
+  @Test
+  void orphanScanDeletesImportCopyOnceNoRetainedVersionHasItsEntry(@TempDir Path directory)
+      throws IOException {
+    var _ = importRows(directory, "s3://lake/import.parquet");
+    Table events = warehouse.getTable(table);
+    long entryId = events.listEntries(Filter.all()).getLast().id();
+    String copy = new ImportCopy(events.getId(), events.getSchema().id(), entryId).getObjectKey();
+    warehouse.objects.putIfAbsent(copy, new byte[1]);
+    warehouse.orphanScanner.scan(false);
+    warehouse.writeRows(table, List.of(KEPT_ROW));
+    assertThat(listImportCopiesAfterExpiry()).containsExactly(copy);
+
+    warehouse.context.retention().createTag("audit", warehouse.writeRows(table, List.of(KEPT_ROW)));
+    warehouse.deleteRows(table, "customer = 5");
+    warehouse.compactFully();
+    assertThat(listImportCopiesAfterExpiry()).containsExactly(copy);
+
+    warehouse.context.retention().deleteTag("audit");
+    assertThat(listImportCopiesAfterExpiry()).isEmpty();
+  }
+
+  @Test
+  void orphanScanDeletesImportCopyWithDroppedColumn(@TempDir Path directory) throws IOException {
+    var _ = importRows(directory, "s3://lake/import.parquet");
+    Table events = warehouse.getTable(table);
+    long entryId = events.listEntries(Filter.all()).getLast().id();
+    TableSchema newSchema =
+        events.getSchema().evolve(events.getSchema().columns().subList(0, 2), List.of());
+    List<String> copies =
+        Stream.of(events.getSchema(), newSchema)
+            .map(schema -> new ImportCopy(events.getId(), schema.id(), entryId).getObjectKey())
+            .toList();
+    copies.forEach(key -> warehouse.objects.putIfAbsent(key, new byte[1]));
+
+    warehouse.commit(_ -> List.of(new Change.AlterTable(TableTarget.of(events), newSchema)));
+
+    assertThat(listImportCopiesAfterExpiry()).containsExactly(copies.getLast());
+  }
+
+  private List<String> listImportCopiesAfterExpiry() {
+    warehouse.passTime(RETENTION.multipliedBy(2));
+    warehouse.orphanScanner.scan(false);
+    return warehouse.listKeys(ImportCopy.ROOT);
   }
 
   @Test
@@ -373,5 +395,35 @@ class CleanupTest {
     assertThatThrownBy(
             () -> warehouse.context.snapshots().createPin(new VersionSelector.Exact(version)))
         .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_EXPIRED);
+  }
+
+  /** Imports ten rows from {@code key}, and returns a local copy of the file. */
+  private Path importRows(Path directory, String key) throws IOException {
+    Path local = directory.resolve("import.parquet");
+    try (InternalSession session =
+        warehouse.engine.openSession(
+            QueryContext.of(warehouse.getLatest(), AccessPolicy.ALLOW_ALL))) {
+      Path output = session.createTemporaryPath();
+      session.execute(
+          "COPY (SELECT range AS id, range % 2 + 5 AS customer, 'imported' AS payload FROM range(10)) TO '"
+              + output
+              + "' (FORMAT parquet)");
+      Files.copy(output, local);
+    }
+    warehouse.objects.overwriteObject(key, Files.readAllBytes(local));
+    Table events = warehouse.getTable(table);
+    DataFile imported =
+        new ParquetImporter(
+                warehouse.objects,
+                new Stager(
+                    warehouse.objects, new StagingPrefix("0123456789"), directory, new Random(1)))
+            .importFile(key, events.getSchema())
+            .getFirst();
+    warehouse.commit(
+        _ ->
+            List.of(
+                new Change.WriteRows(
+                    TableTarget.of(events), List.of(new EntryContent.Rows(imported)), null)));
+    return local;
   }
 }

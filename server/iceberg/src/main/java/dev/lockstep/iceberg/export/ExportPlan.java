@@ -16,9 +16,12 @@ import java.util.Set;
  * Divides a table's data files by whether an Iceberg reader can use them unchanged.
  *
  * @param referencedFiles whole objects in which every row is live
+ * @param imports imported files in which every row is live. Readers get a rewrite, because they
+ *     verify no checksums and decode foreign files differently.
  * @param rewrites the other entries with rows, in groups that each become one file
  */
-record ExportPlan(List<DataFile> referencedFiles, List<List<FileEntry>> rewrites) {
+record ExportPlan(
+    List<DataFile> referencedFiles, List<FileEntry> imports, List<List<FileEntry>> rewrites) {
   /** One rewrite takes at most this many input bytes, unless it has a single input. */
   static final long MAX_REWRITE_BYTES = 64 << 20;
 
@@ -26,6 +29,7 @@ record ExportPlan(List<DataFile> referencedFiles, List<List<FileEntry>> rewrites
 
   ExportPlan {
     referencedFiles = List.copyOf(referencedFiles);
+    imports = List.copyOf(imports);
     rewrites = List.copyOf(rewrites);
   }
 
@@ -43,27 +47,37 @@ record ExportPlan(List<DataFile> referencedFiles, List<List<FileEntry>> rewrites
         new BoundsTree(
             dataEntries.stream()
                 .filter(entry -> !misreadEntryIds.contains(entry.id()))
-                .filter(entry -> !getFile(entry).location().isPacked())
-                .filter(entry -> getFile(entry).listUncheckedColumnIds().isEmpty())
-                .filter(entry -> !hasConvertedColumn(schema, getFile(entry)))
+                .filter(
+                    entry ->
+                        getFile(entry).location().isImported()
+                            || isReadableInPlace(schema, getFile(entry)))
                 .toList(),
             schema.primaryKey());
     for (FileEntry entry : entries) {
       findRemovedRows(schema, entry)
           .ifPresent(filter -> candidates.removeOlderEntries(entry.sequence(), filter::mayMatch));
     }
-    Set<Long> referencedIds =
+    Set<Long> unchangedIds =
         candidates.streamRemainingEntries().map(FileEntry::id).collect(toSet());
     List<DataFile> referencedFiles = new ArrayList<>();
+    List<FileEntry> imports = new ArrayList<>();
     List<FileEntry> inputs = new ArrayList<>();
     for (FileEntry entry : dataEntries) {
-      if (referencedIds.contains(entry.id())) {
-        referencedFiles.add(getFile(entry));
-      } else {
+      if (!unchangedIds.contains(entry.id())) {
         inputs.add(entry);
+      } else if (getFile(entry).location().isImported()) {
+        imports.add(entry);
+      } else {
+        referencedFiles.add(getFile(entry));
       }
     }
-    return new ExportPlan(referencedFiles, groupInputs(inputs));
+    return new ExportPlan(referencedFiles, imports, groupInputs(inputs));
+  }
+
+  private static boolean isReadableInPlace(TableSchema schema, DataFile file) {
+    return !file.location().isPacked()
+        && file.listUncheckedColumnIds().isEmpty()
+        && !hasConvertedColumn(schema, file);
   }
 
   private static DataFile getFile(FileEntry entry) {

@@ -1,9 +1,11 @@
 package dev.lockstep.iceberg.export;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import dev.lockstep.format.data.ExportPrefix;
+import dev.lockstep.format.data.ImportCopy;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
@@ -21,12 +23,15 @@ import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.sql.SqlLiterals;
+import dev.lockstep.storage.ObjectAlreadyExistsException;
+import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSuffix;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +44,7 @@ final class Materializer {
   static final int MAX_CONCURRENT_REWRITES = 4;
 
   private static final int ROW_GROUP_ROW_COUNT = 122_880;
+  private static final int FOOTER_READ_BYTES = 64 << 10;
 
   private final ObjectStore store;
   private final QueryEngine engine;
@@ -49,9 +55,52 @@ final class Materializer {
     this.engine = engine;
   }
 
+  /** Returns the {@link ImportCopy} of {@code entry}, if an export has stored it. */
+  Optional<DataFile> findCopy(Table table, FileEntry entry) {
+    String key = getCopyKey(table, entry);
+    try {
+      ObjectSuffix suffix = store.getSuffix(key, FOOTER_READ_BYTES);
+      byte[] bytes = suffix.bytes();
+      int tailLength = ParquetFooter.getTailLength(bytes, suffix.objectSize());
+      byte[] tail =
+          tailLength <= bytes.length
+              ? Arrays.copyOfRange(bytes, bytes.length - tailLength, bytes.length)
+              : store.getSuffix(key, tailLength).bytes();
+      return Optional.of(
+          describeFile(
+              key,
+              ParquetFooter.parse(tail, suffix.objectSize()),
+              suffix.objectSize(),
+              table.getSchema()));
+    } catch (ObjectNotFoundException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Stores the {@link ImportCopy} of {@code entry}, in which every row must be live. */
+  DataFile writeCopy(Snapshot snapshot, Table table, FileEntry entry) {
+    // An export of another version may have stored it while this one wrote its earlier files.
+    try {
+      return findCopy(table, entry)
+          .or(() -> writeFile(getCopyKey(table, entry), snapshot, table, List.of(entry)))
+          .orElseThrow();
+    } catch (ObjectAlreadyExistsException _) {
+      return findCopy(table, entry).orElseThrow();
+    }
+  }
+
   /** Returns the file under {@code prefix}, or empty if no row of {@code inputs} is live. */
   Optional<DataFile> writeLiveRows(
       ExportPrefix prefix, Snapshot snapshot, Table table, List<FileEntry> inputs) {
+    return writeFile(prefix.getKey(UUID.randomUUID() + ".parquet"), snapshot, table, inputs);
+  }
+
+  private static String getCopyKey(Table table, FileEntry entry) {
+    return new ImportCopy(table.getId(), table.getSchema().id(), entry.id()).getObjectKey();
+  }
+
+  private Optional<DataFile> writeFile(
+      String key, Snapshot snapshot, Table table, List<FileEntry> inputs) {
     TableSchema schema = table.getSchema();
     List<Column> columns = schema.columns().stream().map(Materializer::getWrittenColumn).toList();
     permits.acquireUninterruptibly();
@@ -63,23 +112,33 @@ final class Materializer {
       if (output.rowCount() == 0) {
         return Optional.empty();
       }
-      String key = prefix.getKey(UUID.randomUUID() + ".parquet");
       LocalFile file = output.file();
-      DataFile description = describeFile(key, file.path(), schema, columns);
+      DataFile description = describeFile(key, file.path(), schema);
       if (hidesNegativeZero(schema, description, file.path())) {
         file = copyWithoutDictionaries(session, file, columns);
-        description = describeFile(key, file.path(), schema, columns);
+        description = describeFile(key, file.path(), schema);
       }
-      store.putFileIfAbsent(key, file.path());
-      // Last, so that they cover every read of the files.
+      // After the reads of the files, so that the checks cover them.
       for (LocalFile readFile : ImmutableSet.of(output.file(), file)) {
         readFile.verifyContent();
       }
+      uploadFile(key, file);
       return Optional.of(description);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read a file that was written for export", e);
     } finally {
       permits.release();
+    }
+  }
+
+  /** A copy that was damaged during its upload must not stay for later exports. */
+  private void uploadFile(String key, LocalFile file) throws IOException {
+    store.putFileIfAbsent(key, file.path());
+    try {
+      file.verifyContent();
+    } catch (IOException | RuntimeException e) {
+      var _ = store.deleteObjects(List.of(key));
+      throw e;
     }
   }
 
@@ -114,24 +173,26 @@ final class Materializer {
         .file();
   }
 
-  private static DataFile describeFile(
-      String key, Path file, TableSchema schema, List<Column> columns) {
+  private static DataFile describeFile(String key, Path file, TableSchema schema)
+      throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
-      ParquetFooter footer = ParquetFooter.read(channel);
-      Map<Column, ParquetColumn> fileColumns = new HashMap<>();
-      footer
-          .getColumns()
-          .forEach(column -> fileColumns.put(columns.get(column.getIndex()), column));
-      // Iceberg manifests have no field for a checksum.
-      return new DataFile(
-          new FileLocation(key, 0, channel.size(), /* checksum= */ 0, /* tail= */ null),
-          footer.getRowCount(),
-          schema.id(),
-          schema.getColumnIds(),
-          List.of(),
-          footer.computeBounds(fileColumns));
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read the footer of " + file, e);
+      return describeFile(key, ParquetFooter.read(channel), channel.size(), schema);
     }
+  }
+
+  private static DataFile describeFile(
+      String key, ParquetFooter footer, long size, TableSchema schema) {
+    Map<Column, ParquetColumn> fileColumns =
+        Maps.uniqueIndex(
+            footer.getColumns(),
+            column -> getWrittenColumn(schema.columns().get(column.getIndex())));
+    // Iceberg manifests have no field for a checksum.
+    return new DataFile(
+        new FileLocation(key, 0, size, /* checksum= */ 0, /* tail= */ null),
+        footer.getRowCount(),
+        schema.id(),
+        schema.getColumnIds(),
+        List.of(),
+        footer.computeBounds(fileColumns));
   }
 }

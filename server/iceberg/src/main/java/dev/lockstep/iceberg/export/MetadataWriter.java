@@ -1,5 +1,7 @@
 package dev.lockstep.iceberg.export;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.lockstep.common.Futures;
 import dev.lockstep.format.data.ExportPrefix;
@@ -15,13 +17,10 @@ import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.Schema;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.mapping.MappingUtil;
-import org.apache.iceberg.mapping.NameMappingParser;
 
 /** Describes data files as an unpartitioned Iceberg table with one snapshot. */
 final class MetadataWriter {
@@ -59,25 +58,21 @@ final class MetadataWriter {
 
   // TableMetadata.newTableMetadata would renumber the fields, which must keep their column ids.
   private TableMetadata createEmptyTable() {
-    Schema icebergSchema = IcebergTypes.convertSchema(schema);
+    String tableIdentity = store.getLocation().toString() + prefix.tableId();
     return TableMetadata.buildFromEmpty(FORMAT_VERSION)
-        .assignUUID(new UUID(prefix.version(), prefix.tableId()).toString())
+        .assignUUID(UUID.nameUUIDFromBytes(tableIdentity.getBytes(UTF_8)).toString())
         .setLocation(store.getLocation().toAbsoluteKey(prefix.getDirectory()))
-        .setCurrentSchema(icebergSchema, schema.lastColumnId())
+        .setCurrentSchema(IcebergTypes.convertSchema(schema), schema.lastColumnId())
         .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
         .setDefaultSortOrder(SortOrder.unsorted())
-        .setProperties(createProperties(icebergSchema))
+        .setProperties(createProperties())
         .discardChanges()
         .build();
   }
 
-  private Map<String, String> createProperties(Schema icebergSchema) {
+  private Map<String, String> createProperties() {
     Map<String, String> properties = new HashMap<>();
     properties.put(TableExport.VERSION_PROPERTY, Long.toString(prefix.version()));
-    // Applies only to files without field ids, which are imported files.
-    properties.put(
-        TableProperties.DEFAULT_NAME_MAPPING,
-        NameMappingParser.toJson(MappingUtil.create(icebergSchema)));
     // Stops PURGE and Spark's cleanup procedures from deleting the warehouse's own data files.
     properties.put(TableProperties.GC_ENABLED, "false");
     // Bounds need not be tight. In this mode Spark prunes by them, but computes min and max from

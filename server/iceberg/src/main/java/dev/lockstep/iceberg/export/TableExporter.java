@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.lockstep.common.Futures;
 import dev.lockstep.format.data.ExportPrefix;
 import dev.lockstep.format.filter.Filter;
@@ -19,8 +20,10 @@ import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class TableExporter {
   private static final Logger LOG = LoggerFactory.getLogger(TableExporter.class);
   private static final long MAX_CACHED_CHARACTERS = 16 << 20;
+  private static final int MAX_CONCURRENT_READS = 32;
 
   private final ObjectStore store;
   private final Materializer materializer;
@@ -94,22 +98,46 @@ public final class TableExporter {
         ExportPlan.create(
             table.getSchema(), entries, fileChecker.findMisreadEntries(table.getSchema(), entries));
     List<DataFile> files = new ArrayList<>(plan.referencedFiles());
-    for (List<List<FileEntry>> batch :
-        Lists.partition(plan.rewrites(), Materializer.MAX_CONCURRENT_REWRITES)) {
-      Futures.mapConcurrently(
-              batch,
-              inputs -> materializer.writeLiveRows(prefix, snapshot, table, inputs),
-              Futures.VIRTUAL_THREADS)
-          .forEach(file -> file.ifPresent(files::add));
-    }
+    files.addAll(copyImports(snapshot, table, plan.imports()));
+    mapInBatches(
+            plan.rewrites(),
+            Materializer.MAX_CONCURRENT_REWRITES,
+            inputs -> materializer.writeLiveRows(prefix, snapshot, table, inputs))
+        .forEach(file -> file.ifPresent(files::add));
     byte[] metadata =
         new MetadataWriter(store, prefix, table.getSchema()).writeManifests(files).getBytes(UTF_8);
     LOG.info(
-        "exported: table_id={} version={} referenced_files={} written_files={}",
+        "exported: table_id={} version={} referenced_files={} import_copies={} written_files={}",
         prefix.tableId(),
         prefix.version(),
         plan.referencedFiles().size(),
-        files.size() - plan.referencedFiles().size());
+        plan.imports().size(),
+        files.size() - plan.referencedFiles().size() - plan.imports().size());
     return metadata;
+  }
+
+  private List<DataFile> copyImports(Snapshot snapshot, Table table, List<FileEntry> imports) {
+    List<Optional<DataFile>> storedCopies =
+        mapInBatches(imports, MAX_CONCURRENT_READS, entry -> materializer.findCopy(table, entry));
+    List<DataFile> copies = new ArrayList<>();
+    List<FileEntry> uncopiedImports = new ArrayList<>();
+    Streams.forEachPair(
+        imports.stream(),
+        storedCopies.stream(),
+        (entry, copy) -> copy.ifPresentOrElse(copies::add, () -> uncopiedImports.add(entry)));
+    copies.addAll(
+        mapInBatches(
+            uncopiedImports,
+            Materializer.MAX_CONCURRENT_REWRITES,
+            entry -> materializer.writeCopy(snapshot, table, entry)));
+    return copies;
+  }
+
+  private static <T, R> List<R> mapInBatches(
+      List<T> inputs, int batchSize, Function<T, R> function) {
+    return Lists.partition(inputs, batchSize).stream()
+        .flatMap(
+            batch -> Futures.mapConcurrently(batch, function, Futures.VIRTUAL_THREADS).stream())
+        .toList();
   }
 }
