@@ -21,7 +21,7 @@ Only the last one was built. The others were rejected on estimates.
 Each batch adds a segment, and eight segments of one level merge into one inside the same pack. At
 65,536 outcomes, or after about an hour, they become a sorted run with a Bloom filter. A run expires
 whole. Because runs are not merged, a new key meets about 130 filters, so they have 24 bits per key
-rather than the usual 10.
+rather than the usual 10. [Mergeable filters](outcome-filters.md) have since replaced them.
 
 ## Measurements
 

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class EarlierRefusalsTest {
   /** Each batch is a run of its own. */
-  private static final OutcomePolicy POLICY = new OutcomePolicy(Duration.ofHours(25), 1);
+  private static final OutcomePolicy POLICY = new OutcomePolicy(Duration.ofHours(25), 1, 2);
 
   private final AtomicLong shiftNanos = new AtomicLong();
   @AutoClose private final TestCluster cluster = new TestCluster();

@@ -22,7 +22,7 @@ public final class OutcomeIndex {
   private static final Pattern RUN_KEY = Pattern.compile("(.*#)([0-9]{1,9})");
 
   /** Replaced whole, so that a lookup never falls between the recent outcomes and a new run. */
-  private record View(Map<KeyHash, KeyOutcome> recent, RunList runList, List<KeyFilter> filters) {}
+  private record View(Map<KeyHash, KeyOutcome> recent, RunList runList) {}
 
   private final NodeReader reader;
   private final FilterCache filterCache;
@@ -33,7 +33,7 @@ public final class OutcomeIndex {
   public OutcomeIndex(NodeReader reader, FilterCache filterCache, List<KeyOutcome> recent) {
     this.reader = reader;
     this.filterCache = filterCache;
-    View initial = new View(new ConcurrentHashMap<>(), new RunList(0, List.of()), List.of());
+    View initial = new View(new ConcurrentHashMap<>(), new RunList(0, List.of()));
     recent.forEach(outcome -> initial.recent().put(outcome.keyHash(), outcome));
     this.view = initial;
   }
@@ -74,21 +74,18 @@ public final class OutcomeIndex {
 
   private Optional<StoredOutcome> findStored(KeyHash keyHash) {
     View current = view;
-    Optional<StoredOutcome> stored =
-        Optional.ofNullable(current.recent().get(keyHash))
-            .map(outcome -> new StoredOutcome(outcome, current.runList().getNextRunId()));
-    List<Run> runs = current.runList().runs();
-    for (int index = runs.size() - 1; index >= 0 && stored.isEmpty(); index--) {
-      if (current.filters().get(index).mayContain(keyHash)) {
-        Run run = runs.get(index);
-        stored =
-            reader
-                .read(run.directory(), SortedRun.CODEC)
-                .findOutcome(reader, keyHash)
-                .map(outcome -> new StoredOutcome(outcome, run.id()));
+    KeyOutcome recent = current.recent().get(keyHash);
+    if (recent != null) {
+      return Optional.of(new StoredOutcome(recent, current.runList().getNextRunId()));
+    }
+    for (Run run : filterCache.findCandidates(current.runList(), keyHash)) {
+      Optional<KeyOutcome> outcome =
+          reader.read(run.directory(), SortedRun.CODEC).findOutcome(reader, keyHash);
+      if (outcome.isPresent()) {
+        return Optional.of(new StoredOutcome(outcome.get(), run.id()));
       }
     }
-    return stored;
+    return Optional.empty();
   }
 
   /**
@@ -122,7 +119,8 @@ public final class OutcomeIndex {
       recent = new ConcurrentHashMap<>();
     }
     if (!update.runs.equals(current.runList())) {
-      view = new View(recent, update.runs, filterCache.loadFilters(update.runs));
+      filterCache.loadFilters(update.runs);
+      view = new View(recent, update.runs);
     }
   }
 }

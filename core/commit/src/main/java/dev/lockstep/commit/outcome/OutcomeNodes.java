@@ -15,7 +15,7 @@ import java.util.List;
  *
  * <pre>
  * Manifest -> segments of recent outcomes
- *          -> RunList -> for each run: KeyFilter, {@link SortedRun} -> blocks
+ *          -> RunList -> for each run: filter, {@link SortedRun} -> blocks
  * </pre>
  */
 final class OutcomeNodes {
@@ -30,7 +30,8 @@ final class OutcomeNodes {
   }
 
   /** Runs have consecutive ids, which identify them even after a checkpoint has moved them. */
-  record Run(long id, long sealedAtMillis, NodeRef filter, NodeRef directory) {}
+  record Run(
+      long id, long sealedAtMillis, boolean hasBloomFilter, NodeRef filter, NodeRef directory) {}
 
   /** The unexpired runs, oldest first. */
   record RunList(long firstRunId, List<Run> runs) {
@@ -43,7 +44,8 @@ final class OutcomeNodes {
     }
   }
 
-  static final NodeCodec<KeyFilter> FILTER = NodeCodec.ofLeaf(KeyFilter::bits, KeyFilter::new);
+  static final NodeCodec<EliasFanoSet> FILTER =
+      NodeCodec.ofLeaf(EliasFanoSet::toBytes, EliasFanoSet::fromBytes);
 
   static final NodeCodec<List<KeyOutcome>> OUTCOME_LIST =
       NodeCodec.ofLeaf(
@@ -94,6 +96,7 @@ final class OutcomeNodes {
           var proto = CommitProtos.RunList.newBuilder().setFirstRunId(list.firstRunId());
           for (Run run : list.runs()) {
             proto.addSealedAtMillis(run.sealedAtMillis());
+            proto.setPrefixRunCount(run.hasBloomFilter() ? 0 : proto.getPrefixRunCount() + 1);
             children.addAll(List.of(run.filter(), run.directory()));
           }
           return proto.build().toByteString();
@@ -105,7 +108,9 @@ final class OutcomeNodes {
           List<Run> runs = new ArrayList<>();
           for (long sealedAtMillis : proto.getSealedAtMillisList()) {
             long id = proto.getFirstRunId() + runs.size();
-            runs.add(new Run(id, sealedAtMillis, children.next(), children.next()));
+            boolean hasBloomFilter =
+                runs.size() < proto.getSealedAtMillisCount() - proto.getPrefixRunCount();
+            runs.add(new Run(id, sealedAtMillis, hasBloomFilter, children.next(), children.next()));
           }
           return new RunList(proto.getFirstRunId(), runs);
         }

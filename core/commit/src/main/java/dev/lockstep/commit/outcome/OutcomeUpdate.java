@@ -12,10 +12,10 @@ public final class OutcomeUpdate {
   final List<KeyOutcome> added;
 
   /** If set, all recent outcomes, {@code added} included, moved to the last of {@code runs}. */
-  final @Nullable KeyFilter newRunFilter;
+  final @Nullable EliasFanoSet newRunFilter;
 
   OutcomeUpdate(
-      NodeRef manifest, RunList runs, List<KeyOutcome> added, @Nullable KeyFilter newRunFilter) {
+      NodeRef manifest, RunList runs, List<KeyOutcome> added, @Nullable EliasFanoSet newRunFilter) {
     this.manifest = manifest;
     this.runs = runs;
     this.added = List.copyOf(added);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A batch becomes a segment, and {@link #MERGE_FAN_IN} segments of one level merge into one, so
  * the next sequencer loads all recent outcomes in one round of GETs. When they are many, they
- * become a sorted run, which is never merged and expires whole.
+ * become a sorted run, which is never rewritten and expires whole.
  *
  * <p>Age is measured on a clock that each sequencer continues from the stored value with its own
  * monotonic clock. Time without a sequencer is not counted, so outcomes never expire early.
@@ -85,10 +85,10 @@ public final class OutcomeWriter {
     RunList storedRuns = writer.read(manifest.runs(), OutcomeNodes.RUN_LIST);
     RunList runs = removeExpired(storedRuns, nowMillis);
     List<Segment> segments = new ArrayList<>(manifest.segments());
-    KeyFilter newRunFilter = null;
+    EliasFanoSet newRunFilter = null;
     if (recent.size() >= policy.runSize()
         || nowMillis - recentSinceMillis > policy.getMaxRecentAge().toMillis()) {
-      newRunFilter = KeyFilter.build(recent);
+      newRunFilter = PrefixFilter.collectPrefixes(recent);
       runs = appendRun(writer, runs, newRunFilter, nowMillis);
       segments.forEach(segment -> writer.supersede(segment.ref()));
       segments.clear();
@@ -105,17 +105,21 @@ public final class OutcomeWriter {
 
   private RunList removeExpired(RunList list, long nowMillis) {
     long expiredBeforeMillis = nowMillis - policy.retention().toMillis();
+    if (list.runs().isEmpty() || list.runs().getFirst().sealedAtMillis() >= expiredBeforeMillis) {
+      return list;
+    }
     List<Run> kept =
         list.runs().stream().dropWhile(run -> run.sealedAtMillis() < expiredBeforeMillis).toList();
     return new RunList(list.getNextRunId() - kept.size(), kept);
   }
 
-  private RunList appendRun(NodeWriter writer, RunList list, KeyFilter filter, long nowMillis) {
+  private RunList appendRun(NodeWriter writer, RunList list, EliasFanoSet filter, long nowMillis) {
     List<Run> runs = new ArrayList<>(list.runs());
     runs.add(
         new Run(
             list.getNextRunId(),
             nowMillis,
+            /* hasBloomFilter= */ false,
             writer.write(OutcomeNodes.FILTER, filter),
             SortedRun.writeRun(writer, recent)));
     return new RunList(list.firstRunId(), runs);

@@ -61,7 +61,8 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     this.scheduler = context.scheduler();
     this.dutyChanged = new Signal(scheduler);
     this.candidate = new Candidate(context.catalog(), identity, scheduler);
-    this.filterCache = new FilterCache(context.store()::getRange, scheduler);
+    this.filterCache =
+        new FilterCache(context.store()::getRange, scheduler, context.outcomePolicy());
     this.transport = transport;
     this.warmer = new StandbyWarmer(context, filterCache);
     this.storeProbe = new StoreProbe(context.store(), scheduler);

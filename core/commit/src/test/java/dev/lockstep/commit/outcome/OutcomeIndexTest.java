@@ -9,6 +9,7 @@ import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.edit.HeadEditor;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeCache;
+import dev.lockstep.format.pack.NodeFetcher;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.root.Head;
@@ -24,14 +25,16 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
+@Timeout(300)
 class OutcomeIndexTest {
   /** The size of the run: {@code -Doutcome.keys=8640000} is a day at 100 commits/s. */
   private static final int LARGE_KEY_COUNT = Integer.getInteger("outcome.keys", 300_000);
 
   private final CountingObjectStore store = new CountingObjectStore(new InMemoryObjectStore());
 
-  private OutcomePolicy policy = new OutcomePolicy(Duration.ofHours(25), 700);
+  private OutcomePolicy policy = new OutcomePolicy(Duration.ofHours(25), 700, 3);
   private RootPointer root = storePack(HeadEditor.createWarehouse(0, Instant.EPOCH));
   private long nanos;
   private long epoch;
@@ -39,6 +42,7 @@ class OutcomeIndexTest {
   private NodeCache cache;
   private OutcomeWriter writer;
   private OutcomeIndex index;
+  private FilterCache filters;
 
   @Test
   void findsEveryOutcomeAcrossMergesRunsAndFailovers() {
@@ -90,6 +94,60 @@ class OutcomeIndexTest {
   }
 
   @Test
+  void expiresTheRunsOfAMergedFilterOneByOne() {
+    policy = new OutcomePolicy(Duration.ofMinutes(200), 10, 64);
+    startEpoch();
+    for (int minute = 0; minute < 200; minute++) {
+      nanos += Duration.ofMinutes(1).toNanos();
+      publishBatch(10);
+    }
+    waitForFilterCount(200 / 64 + 200 % 64);
+    assertAllFound();
+
+    nanos += Duration.ofMinutes(31).toNanos();
+    publishBatch(0);
+    assertFoundFrom(300);
+
+    startEpoch();
+    waitForFilterCount(200 / 64 + 200 % 64);
+    assertFoundFrom(300);
+  }
+
+  @Test
+  void findsTheLastCopyOfARenewedRefusalInAMergedFilter() {
+    policy = new OutcomePolicy(Duration.ofHours(25), 1, 4);
+    startEpoch();
+    for (int keyIndex : List.of(0, 1, 0, 2)) {
+      publishPack(HeadEditor.open(cache, root, epoch), List.of(createOutcome(keyIndex)));
+    }
+    waitForFilterCount(1);
+
+    assertThat(index.findExpiringRefusal("key0")).contains(new StoredOutcome(createOutcome(0), 2));
+  }
+
+  @Test
+  void readsRunsWithBloomFiltersBesideMergedOnes() {
+    HeadEditor editor = HeadEditor.open(new NodeFetcher(store::getRange), root, epoch);
+    SeededRuns seeded = new SeededRuns();
+    for (; keyCount < 400; keyCount += 100) {
+      List<KeyOutcome> outcomes =
+          IntStream.range(keyCount, keyCount + 100)
+              .mapToObj(OutcomeIndexTest::createOutcome)
+              .toList();
+      seeded.addRun(editor, outcomes, outcomes, /* hasBloomFilter= */ true);
+    }
+    seeded.writeManifest(editor);
+    root = storePack(editor.seal());
+
+    startEpoch();
+    IntStream.range(0, 5).forEach(_ -> publishBatch(policy.runSize()));
+    startEpoch();
+
+    waitForFilterCount(4 + 2);
+    assertAllFound();
+  }
+
+  @Test
   void readsNothingForNewKeysAndLittleForOldOnes() {
     policy = OutcomePolicy.DEFAULT;
     startEpoch();
@@ -125,9 +183,8 @@ class OutcomeIndexTest {
     cache = new NodeCache(store::getRange, 100_000_000);
     NodeRef outcomes = Head.read(cache, root).outcomes();
     writer = new OutcomeWriter(cache, outcomes, policy, () -> nanos);
-    index =
-        new OutcomeIndex(
-            cache, new FilterCache(store::getRange, SystemScheduler.INSTANCE), writer.listRecent());
+    filters = new FilterCache(store::getRange, SystemScheduler.INSTANCE, policy);
+    index = new OutcomeIndex(cache, filters, writer.listRecent());
     publishBatch(0);
   }
 
@@ -155,9 +212,20 @@ class OutcomeIndexTest {
     return pack.getPointer();
   }
 
+  private void waitForFilterCount(int expectedCount) {
+    while (filters.countFilters() > expectedCount) {
+      SystemScheduler.INSTANCE.sleep(Duration.ofMillis(1));
+    }
+  }
+
   private void assertAllFound() {
+    assertFoundFrom(0);
+  }
+
+  private void assertFoundFrom(int firstKeyIndex) {
     for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
-      assertThat(findOutcome(keyIndex)).contains(createOutcome(keyIndex));
+      assertThat(findOutcome(keyIndex).orElse(null))
+          .isEqualTo(keyIndex < firstKeyIndex ? null : createOutcome(keyIndex));
     }
   }
 

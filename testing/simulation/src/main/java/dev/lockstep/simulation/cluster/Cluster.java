@@ -51,7 +51,7 @@ public final class Cluster {
   private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(5);
 
   /** Tiny runs, so that lookups use filters and blocks as well as recent outcomes. */
-  private static final OutcomePolicy OUTCOMES = new OutcomePolicy(Duration.ofHours(24), 24);
+  private static final OutcomePolicy OUTCOMES = new OutcomePolicy(Duration.ofHours(24), 24, 3);
 
   private final EventLoop loop;
   private final FaultInjector faults;
