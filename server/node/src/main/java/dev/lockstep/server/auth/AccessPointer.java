@@ -37,7 +37,8 @@ final class AccessPointer {
                 : entry.toBuilder().clearChanges().build())
             .toByteString();
     for (int attemptCount = 0; attemptCount < MAX_ATTEMPTS; attemptCount++) {
-      Optional<Entry> pointer = catalog.read(PATH);
+      // The pointer never decreases, and the update checks its revision, so a stale read is safe.
+      Optional<Entry> pointer = attemptCount == 0 ? catalog.readStale(PATH) : catalog.read(PATH);
       if (parseEntry(pointer).getSequence() >= entry.getSequence()) {
         return;
       }

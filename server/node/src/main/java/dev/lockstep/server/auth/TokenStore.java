@@ -3,11 +3,13 @@ package dev.lockstep.server.auth;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.server.proto.AccessChange;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
@@ -26,6 +28,13 @@ public final class TokenStore {
   public static final int MAX_NAME_LENGTH = 200;
 
   private static final int MAX_TOKEN_BYTES = 256 * 1024;
+
+  /**
+   * Requests do not wait for a catalog notification, so the revocation does. Its caller then
+   * normally finds the token refused on every node.
+   */
+  private static final Duration REVOCATION_DELIVERY_TIME = Duration.ofMillis(25);
+
   private static final String ADMIN_TOKEN_ID = "admin";
   private static final Pattern TOKEN_PATTERN = Pattern.compile("lst_([0-9a-f]{16})_[0-9a-f]{64}");
 
@@ -132,6 +141,7 @@ public final class TokenStore {
     log.applyChange(
         state ->
             AccessChange.newBuilder().setRevokedTokenId(getToken(state, id).info().id()).build());
+    Uninterruptibles.sleepUninterruptibly(REVOCATION_DELIVERY_TIME);
   }
 
   /** Makes a token from a backup valid again. */
