@@ -53,6 +53,10 @@ public final class Cluster {
   /** Tiny runs, so that lookups use filters and blocks as well as recent outcomes. */
   private static final OutcomePolicy OUTCOMES = new OutcomePolicy(Duration.ofHours(24), 24, 3);
 
+  /** Even smaller runs, so that lookups also use merged filters. */
+  private static final OutcomePolicy MERGED_OUTCOMES =
+      new OutcomePolicy(Duration.ofHours(24), 1, 2);
+
   private final EventLoop loop;
   private final FaultInjector faults;
   private final Network network;
@@ -224,7 +228,7 @@ public final class Cluster {
                         catalog,
                         process)))
             .withScheduler(scheduler)
-            .withOutcomePolicy(OUTCOMES);
+            .withOutcomePolicy(nodeIndex == 1 ? MERGED_OUTCOMES : OUTCOMES);
     try {
       Node node = Node.startNode(config, catalog, nodeStore, checker, adapter);
       startedNode.complete(node);
