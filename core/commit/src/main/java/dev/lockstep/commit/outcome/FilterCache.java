@@ -106,7 +106,7 @@ public final class FilterCache {
     lastMerge = lastMerge.handle((_, _) -> listUnmergedGroups(list)).thenCompose(this::mergeGroups);
   }
 
-  private CompletableFuture<Void> mergeGroups(List<List<Run>> groups) {
+  private CompletableFuture<?> mergeGroups(List<List<Run>> groups) {
     return CompletableFuture.allOf(
         Lists.partition(groups, groups.size() / MAX_MERGE_THREADS + 1).stream()
             .map(
