@@ -36,24 +36,64 @@ class JsonComparisonTest extends WarehouseTestBase {
   }
 
   @Test
+  void comparesWithAConstantAsANumber() {
+    Assertions.assertAll(
+        """
+        s.t = 50 => []
+        s.t = 9 => [3]
+        CASE s.t WHEN 50 THEN true END => []
+        coalesce(s.t, 0) > 50 => [1, 2]
+        50 <> s.t => [1, 2, 3]
+        s.t > 50 => [1, 2]
+        s.t > -1 AND id < 2 => [1]
+        s.t <= 50.35 => [3]
+        s.t = 50.4 => [1]
+        (s -> 't') BETWEEN 9 AND 50 => [3]
+        (s ->> 't') = 50 => []
+        (raw ->> 't') IN (9, 50) => [3]
+        json_extract_string(raw, 't') = 9 => [3]
+        s.t IS NOT DISTINCT FROM 50 => []
+        s.t NOT IN (9, 50, 101) => [1, 2]
+        coalesce(s ->> 't', '0') = 50 => []
+        id IN (SELECT id FROM d.v WHERE t < 51) => [1, 3]
+        id IN (SELECT id FROM (SELECT id, s ->> 't' AS x FROM d.r) WHERE x = 50) => []
+        EXISTS (FROM json_each(s) WHERE value > 50) => [1, 2]
+        """
+            .lines()
+            .map(line -> line.split(" => ", 2))
+            .map(
+                parts ->
+                    () ->
+                        assertThat(
+                                warehouse.query(
+                                    "SELECT id FROM d.r WHERE %s ORDER BY id".formatted(parts[0])))
+                            .as(parts[0])
+                            .hasToString(parts[1])));
+  }
+
+  @Test
+  void comparesWithAConstantInViewsAndWrites() {
+    warehouse.execute(
+        "CREATE VIEW d.hot AS SELECT id FROM d.r WHERE s.t > 50",
+        "DELETE FROM d.r WHERE s.t = 50",
+        "MERGE INTO d.r USING d.v ON r.id = v.id WHEN MATCHED AND v.t = 101 THEN DELETE",
+        "UPDATE d.r SET raw = NULL WHERE s.t > 50");
+
+    assertThat(warehouse.query("FROM d.hot ORDER BY id")).containsExactly("1", "2");
+    assertThat(warehouse.query("SELECT count(*), count(raw) FROM d.r")).containsExactly("3|1");
+  }
+
+  @Test
   void refusesAComparisonWithANumber() {
     assertQueriesRefused(
         "SELECT count(*) FROM d.r WHERE %s",
         """
-        s.t = 50
-        50 <> s.t
-        s.t > 50
-        s.t <= 50.35
         s.t > '50'
+        s.t = 9007199254740993
+        s.t IN (9, 9007199254740993)
+        s.t BETWEEN 9 AND id
         s['t'] = id
-        s = 1
-        (s -> 't') BETWEEN 9 AND 50
         s.t BETWEEN '9' AND '50'
-        (s ->> 't') = 50
-        (raw ->> 't') IN (9, 50)
-        json_extract_string(raw, 't') = 50
-        s.t IS NOT DISTINCT FROM 50
-        s.t NOT IN (50, 101)
         s.t IN (SELECT 50)
         (s.t, 1) IN (SELECT 50, 1)
         50 IN (SELECT t FROM d.v)
@@ -63,16 +103,10 @@ class JsonComparisonTest extends WarehouseTestBase {
         s.t IN [50]
         (s.t, 1) = (50, 1)
         [s.t] > [50]
-        CASE s.t WHEN 50 THEN true END
         nullif(s.t, 50) IS NULL
-        coalesce(s.t, 0) > 50
         greatest(s.t, 50)::DOUBLE > 60
-        raw::JSON = 5
-        coalesce(s ->> 't', '0') = 50
-        EXISTS (FROM (SELECT s ->> 't' AS x FROM d.r) WHERE x = 50)
         EXISTS (FROM d.v WHERE t = r.id)
         EXISTS (FROM d.v JOIN (SELECT 50 AS t) USING (t))
-        EXISTS (FROM json_each(s) WHERE value > 50)
         """);
   }
 
@@ -100,11 +134,11 @@ class JsonComparisonTest extends WarehouseTestBase {
   void refusesAComparisonInAWrite() {
     Assertions.assertAll(
         """
-        DELETE FROM d.r WHERE s.t = 50
-        UPDATE d.r SET raw = NULL WHERE s.t > 50
-        INSERT INTO d.r (id) SELECT 10 + id FROM d.v WHERE t = 50
-        INSERT INTO d.r (id) VALUES (1) ON CONFLICT DO UPDATE SET raw = NULL WHERE r.s.t = 50
-        MERGE INTO d.r USING d.v ON r.id = v.id WHEN MATCHED AND v.t = 50 THEN DELETE
+        DELETE FROM d.r WHERE s.t = id
+        UPDATE d.r SET raw = NULL WHERE s.t > id
+        INSERT INTO d.r (id) SELECT 10 + id FROM d.v WHERE t = id
+        INSERT INTO d.r (id) VALUES (1) ON CONFLICT DO UPDATE SET raw = NULL WHERE r.s.t = r.id
+        MERGE INTO d.r USING d.v ON r.id = v.id WHEN MATCHED AND v.t = r.id THEN DELETE
         CREATE TABLE d.c AS SELECT max(t) AS t FROM d.v
         """
             .lines()
@@ -138,7 +172,7 @@ class JsonComparisonTest extends WarehouseTestBase {
     String sql = "SELECT count(s) FROM d.r WHERE id IN (%s)".formatted(ids);
 
     assertThat(warehouse.query(sql)).containsExactly("2");
-    assertRefused("long list", () -> warehouse.query(sql + " AND s.t = 101"));
+    assertRefused("long list", () -> warehouse.query(sql + " AND s.t = id"));
   }
 
   @Test

@@ -170,7 +170,7 @@ final class JsonComparisons {
             && !ACCEPTS_CONVERTED_NUMBER.matcher(getName(consumer)).matches())) {
       throw new LockstepException(
           ErrorCode.INVALID_SQL,
-          "a JSON value cannot be compared with a number; cast it, as in (doc ->> 'key')::FLOAT8");
+          "a JSON value can be compared only with a DOUBLE or a constant of up to 15 digits; cast it, as in (doc ->> 'key')::FLOAT8");
     }
   }
 

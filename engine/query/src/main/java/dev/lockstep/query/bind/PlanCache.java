@@ -177,6 +177,7 @@ public final class PlanCache {
       checkSupported(!binder.hasShadowedKeywords(), "column named like a session keyword");
       checkSupported(!binder.hasRewrittenCounts(), "correlated count beside a subquery");
       checkSupported(!binder.hasRewrittenRows(), "whole row of a renamed table");
+      checkSupported(!binder.castsJsonNumbers(), "JSON value compared without a cast");
       checkSupported(sql.length() <= MAX_EXPANDED_LENGTH, "long statement");
       return binder.hasNarrowedParameters()
           ? Optional.empty()

@@ -15,6 +15,7 @@ import dev.lockstep.query.sql.ConstantFolder;
 import dev.lockstep.query.sql.FilterBinder;
 import dev.lockstep.query.sql.Fragment;
 import dev.lockstep.query.sql.HexLiterals;
+import dev.lockstep.query.sql.JsonNumbers;
 import dev.lockstep.query.sql.RepeatedTotals;
 import dev.lockstep.query.sql.Scan;
 import dev.lockstep.query.sql.SessionKeywords;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the statements of one execution. Every table of a statement passes through it. */
@@ -58,6 +60,7 @@ public final class StatementBinder {
   private boolean hasRewrittenCounts;
   private boolean hasRewrittenRows;
   private boolean hasNarrowedParameters;
+  private boolean castsJsonNumbers;
 
   /** What binding one statement finds, in its views too. */
   private static final class Findings {
@@ -115,6 +118,7 @@ public final class StatementBinder {
 
   /** Binds a statement to {@code parameters}, which are SQL literals. */
   public BoundStatement bind(StatementParser.Parsed parsed, List<String> parameters) {
+    castsJsonNumbers = false;
     BoundStatement statement = bindExactly(parsed, parameters);
     List<String> narrowed = IntegerParameters.narrowAll(parsed.template(), parameters);
     hasNarrowedParameters =
@@ -122,6 +126,24 @@ public final class StatementBinder {
             && compiler.integerParameters.lacksOverload(
                 execution, statement.renderer().render(BoundScan::renderEmpty));
     BoundStatement bound = hasNarrowedParameters ? bindExactly(parsed, narrowed) : statement;
+    try {
+      return checkJsonComparisons(bound);
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.INVALID_SQL) {
+        throw e;
+      }
+      castsJsonNumbers = true;
+      return checkJsonComparisons(
+          bindExactly(parsed, hasNarrowedParameters ? narrowed : parameters));
+    }
+  }
+
+  /** Returns whether the last statement needed {@link JsonNumbers}. */
+  boolean castsJsonNumbers() {
+    return castsJsonNumbers;
+  }
+
+  private BoundStatement checkJsonComparisons(BoundStatement bound) {
     JsonComparisons.checkStatement(
         execution,
         exposedRelations.replaceWithStubs(bound.renderer().render(BoundScan::renderEmpty)));
@@ -190,7 +212,7 @@ public final class StatementBinder {
             defaultDataset,
             context.snapshot().getBaseVersion());
     arguments.checkParameterCount(template.parameterCount());
-    Arguments escaped = escapeBlobs(template, arguments, findings);
+    Arguments escaped = adaptLiterals(template, arguments, findings);
     List<BoundStatement.Renderer> relations = bindScans(template, escaped, inherited, findings);
     Fragment resolved = resolveShortNames(template, escaped, relations);
     hasRewrittenRows |= !resolved.equals(template.body());
@@ -284,9 +306,9 @@ public final class StatementBinder {
     return subqueries -> body.render(arguments, index -> relations.get(index).render(subqueries));
   }
 
-  private Arguments escapeBlobs(Template template, Arguments arguments, Findings findings) {
-    return HexLiterals.escapeBlobs(
-        arguments,
+  /** Respells the values whose meaning depends on the type that their context gives them. */
+  private Arguments adaptLiterals(Template template, Arguments arguments, Findings findings) {
+    Function<Arguments, String> renderer =
         placeholders -> {
           List<BoundStatement.Renderer> relations =
               bindScans(
@@ -296,9 +318,13 @@ public final class StatementBinder {
                   new Findings(findings.openViews));
           return createRenderer(template.body(), placeholders, relations)
               .render(BoundScan::renderEmpty);
-        },
-        // Some syntax takes a string but no parameter.
-        sql -> describeParameters(sql, _ -> {}));
+        };
+    // Some syntax takes a string but no parameter.
+    Function<String, List<String>> typeInferrer = sql -> describeParameters(sql, _ -> {});
+    Arguments escaped = HexLiterals.escapeBlobs(arguments, renderer, typeInferrer);
+    return castsJsonNumbers
+        ? JsonNumbers.castComparedNumbers(template, escaped, renderer, typeInferrer)
+        : escaped;
   }
 
   /** Returns no types for invalid {@code sql}. Execution reports the statement's own errors. */

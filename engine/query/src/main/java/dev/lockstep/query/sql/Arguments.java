@@ -1,7 +1,9 @@
 package dev.lockstep.query.sql;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,5 +26,33 @@ public record Arguments(
           "the statement needs %d parameters, but %d were given"
               .formatted(expectedCount, parameters.size()));
     }
+  }
+
+  /** Returns the literals, and then the parameters. */
+  List<String> listValues() {
+    return Stream.concat(literals.stream(), parameters.stream()).toList();
+  }
+
+  /** Returns the index of a literal or parameter in {@link #listValues}. */
+  int getValueIndex(Variable variable) {
+    return variable.index() + (variable.source() == Variable.Source.LITERAL ? 0 : literals.size());
+  }
+
+  Arguments withValues(List<String> values) {
+    return new Arguments(
+        values.subList(0, literals.size()),
+        values.subList(literals.size(), values.size()),
+        now,
+        defaultDataset,
+        version);
+  }
+
+  /** Replaces the values at {@code indexes} with $1, $2, ... */
+  Arguments insertPlaceholders(int... indexes) {
+    List<String> values = new ArrayList<>(listValues());
+    for (int i = 0; i < indexes.length; i++) {
+      values.set(indexes[i], "$" + (i + 1));
+    }
+    return withValues(values);
   }
 }

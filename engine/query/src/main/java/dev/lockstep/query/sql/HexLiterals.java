@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Makes a string such as {@code '\xdeadbeef'} mean four bytes where it is used as a BLOB, as it
@@ -53,13 +52,13 @@ public final class HexLiterals {
       Arguments arguments,
       Function<Arguments, String> renderer,
       Function<String, List<String>> typeInferrer) {
-    if (streamValues(arguments).noneMatch(HexLiterals::isHexLiteral)) {
+    if (arguments.listValues().stream().noneMatch(HexLiterals::isHexLiteral)) {
       return arguments;
     }
-    List<String> values = new ArrayList<>(streamValues(arguments).toList());
+    List<String> values = new ArrayList<>(arguments.listValues());
     int[] indexes =
         IntStream.range(0, values.size()).filter(i -> isHexLiteral(values.get(i))).toArray();
-    String sql = renderer.apply(insertPlaceholders(arguments, indexes));
+    String sql = renderer.apply(arguments.insertPlaceholders(indexes));
     List<String> types = typeInferrer.apply(sql);
     Multiset<String> useCounts = HashMultiset.create(Lists.transform(listUses(sql), Token::text));
     for (int i = 0; i < indexes.length; i++) {
@@ -72,7 +71,7 @@ public final class HexLiterals {
       if (isInferred
           ? types.get(i).equals("BLOB")
           : isUsedAsBlob(
-              renderer.apply(insertPlaceholders(arguments, indexes[i])), literal, typeInferrer)) {
+              renderer.apply(arguments.insertPlaceholders(indexes[i])), literal, typeInferrer)) {
         String digits = literal.substring(PREFIX.length(), literal.length() - 1);
         String escaped = PREFIX + String.join("\\x", Splitter.fixedLength(2).split(digits)) + "'";
         // A use that infers no type, as in hex($1), must not see the escaped text.
@@ -81,7 +80,7 @@ public final class HexLiterals {
         values.set(indexes[i], isShared ? SqlLiterals.cast(escaped, "BLOB") : escaped);
       }
     }
-    return replaceValues(arguments, values);
+    return arguments.withValues(values);
   }
 
   /** Infers the type of each placeholder of {@code sql}, with {@code literal} for the others. */
@@ -109,27 +108,5 @@ public final class HexLiterals {
     return Lexer.tokenize(sql).stream()
         .filter(token -> token.kind() == Token.Kind.PARAMETER)
         .toList();
-  }
-
-  private static Arguments insertPlaceholders(Arguments arguments, int... indexes) {
-    List<String> values = new ArrayList<>(streamValues(arguments).toList());
-    for (int i = 0; i < indexes.length; i++) {
-      values.set(indexes[i], "$" + (i + 1));
-    }
-    return replaceValues(arguments, values);
-  }
-
-  private static Stream<String> streamValues(Arguments arguments) {
-    return Stream.concat(arguments.literals().stream(), arguments.parameters().stream());
-  }
-
-  private static Arguments replaceValues(Arguments arguments, List<String> values) {
-    int literalCount = arguments.literals().size();
-    return new Arguments(
-        values.subList(0, literalCount),
-        values.subList(literalCount, values.size()),
-        arguments.now(),
-        arguments.defaultDataset(),
-        arguments.version());
   }
 }

@@ -2,8 +2,11 @@ package dev.lockstep.query.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.format.schema.Identifiers;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +56,8 @@ public final class SlotAnalysis {
 
   private final Map<Variable, SlotLevel> levels = new LinkedHashMap<>();
   private final Set<String> partsOfNames = new HashSet<>();
+  private final Multiset<Variable> occurrences = HashMultiset.create();
+  private final List<Variable> comparedVariables = new ArrayList<>();
   private final List<Use> uses;
   private final boolean hasGroupingSets;
   private final boolean isVolatile;
@@ -76,6 +81,14 @@ public final class SlotAnalysis {
     return partsOfNames;
   }
 
+  /** Returns the literals and parameters whose only occurrence is an operand of a comparison. */
+  List<Variable> listComparedVariables() {
+    return comparedVariables.stream()
+        .filter(variable -> variable.source() != Variable.Source.SESSION_VALUE)
+        .filter(variable -> occurrences.count(variable) == 1)
+        .toList();
+  }
+
   boolean canBeSlot(Variable variable) {
     return levels.getOrDefault(variable, SlotLevel.NEVER) != SlotLevel.NEVER;
   }
@@ -89,7 +102,10 @@ public final class SlotAnalysis {
     slots
         .findVariable(node)
         .ifPresent(
-            variable -> levels.merge(variable, chooseLevel(variable, position), Comparators::min));
+            variable -> {
+              occurrences.add(variable);
+              levels.merge(variable, chooseLevel(variable, position), Comparators::min);
+            });
     if (position.isInName) {
       partsOfNames.addAll(Ast.getTexts(node.path("column_names")));
     }
@@ -135,7 +151,9 @@ public final class SlotAnalysis {
     if (child.isArray() || (child.has("expression") && child.has("name"))) {
       child.forEach(element -> visitOperands(parent, isComparison, element, outer, slots));
     } else if (child.isObject()) {
-
+      if (isComparison) {
+        slots.findVariable(child).ifPresent(comparedVariables::add);
+      }
       boolean isCast = Ast.hasClass(parent, "CAST") && !parent.path("try_cast").asBoolean();
       boolean isCompared = isComparison || (isCast && outer.isCompared);
       boolean isInOperand =
