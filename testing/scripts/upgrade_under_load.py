@@ -1,4 +1,4 @@
-"""Upgrades a cluster by the steps in CHANGELOG.md while the previous release's clients use it.
+"""Upgrades a cluster by the steps in docs/operations.md while the previous clients use it.
 
 Usage: upgrade_under_load.py PREVIOUS_COMMIT PREVIOUS_TREE CURRENT_TREE CLUSTER_DIRECTORY
 
@@ -8,6 +8,7 @@ The previous release's Python client must be on PYTHONPATH.
 import csv
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -28,25 +29,25 @@ import lockstep
 @dataclass(frozen=True)
 class Release:
     python_directory: str
-    # The nodes of one group stop together, as a change of the storage format requires.
-    node_groups: list[list[str]]
+    # What its clients report for a committed key, when they repeat its rows and when they do not.
     java_retry_outcome: str
-    python_key_reuse_outcome: str
+    python_retry_outcomes: list[str]
     postgres_retry_state: str | None
 
 
+# The clients of the first two releases send the same lookups, which a node must refuse.
+REFUSAL = "INVALID_REQUEST"
 RELEASES = {
-    # This release's Java client and PostgreSQL port leave no rows to compare with a retry.
-    "a850cde": Release(
-        "python", [["node-0", "node-1"]], "IDEMPOTENCY_KEY_REUSED", "INVALID_REQUEST", "55000"
-    ),
-    "989b95bc": Release(
-        "clients/python", [["node-0"], ["node-1"]], "true", "IDEMPOTENCY_KEY_REUSED", None
-    ),
+    "a850cde": Release("python", REFUSAL, [REFUSAL, REFUSAL], "55000"),
+    "989b95bc": Release("clients/python", REFUSAL, [REFUSAL, REFUSAL], None),
+    "1439f83f": Release("clients/python", "true", ["True", "IDEMPOTENCY_KEY_REUSED"], None),
 }
 RELEASE = RELEASES[sys.argv[1]]
 PREVIOUS_TREE, CURRENT_TREE, CLUSTER_DIRECTORY = map(Path, sys.argv[2:])
-MEMBER_NAMES = [f"{role}-{index}" for role in ("catalog", "store") for index in range(3)]
+PREVIOUS_NODE_CONFIG = CLUSTER_DIRECTORY / "previous-node.properties"
+NODE_NAMES = ["node-0", "node-1"]
+CATALOG_NAMES = [f"catalog-{index}" for index in range(3)]
+STORE_NAMES = [f"store-{index}" for index in range(3)]
 WRITER_COUNT = 6
 READER_COUNT = 3
 PHASE_DURATION_S = 10
@@ -162,20 +163,50 @@ def is_running(pid: int) -> bool:
     return state.strip() not in (b"", b"Z")
 
 
-def upgrade_processes(*names: str) -> None:
-    """Stops all of ``names``, and then starts them with the current release."""
+def stop_processes(*names: str) -> None:
     for process in read_cluster()["processes"]:
         if process["name"] in names:
             os.kill(process["pid"], signal.SIGTERM)
             while is_running(process["pid"]):
                 time.sleep(0.1)
+
+
+def start_upgraded_processes(*names: str) -> None:
+    """Starts ``names`` with the current release, and waits until they are ready."""
     for name in names:
         run_lockstep(CURRENT_TREE, "cluster", "start", name)
     status = [str(CURRENT_TREE / "bin/lockstep"), "cluster", "status", f"--dir={CLUSTER_DIRECTORY}"]
     deadline = time.monotonic() + RETRY_TIMEOUT_S / 2
-    while (result := subprocess.run(status, capture_output=True)).returncode != 0:
-        assert time.monotonic() < deadline, result.stdout
+    while True:
+        output = subprocess.run(status, capture_output=True, text=True).stdout
+        states = dict(line.split()[:2] for line in output.splitlines())
+        if all(states[name] == "ready" for name in names):
+            break
+        assert time.monotonic() < deadline, output
     print("Upgraded", *names, flush=True)
+
+
+def upgrade_processes() -> None:
+    stop_processes(*NODE_NAMES)
+    for name in CATALOG_NAMES:
+        stop_processes(name)
+        start_upgraded_processes(name)
+    stop_processes(*STORE_NAMES)
+    start_upgraded_processes(*STORE_NAMES)
+    start_upgraded_processes(*NODE_NAMES)
+
+
+def check_previous_node_is_refused() -> None:
+    stop_processes(*NODE_NAMES)
+    result = subprocess.run(
+        [PREVIOUS_TREE / "bin/lockstep", "node", "--config", PREVIOUS_NODE_CONFIG],
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        timeout=RETRY_TIMEOUT_S / 2,
+    )
+    assert result.returncode != 0
+    assert "is not supported by this release" in result.stdout, result.stdout
 
 
 def restart_cluster() -> None:
@@ -183,7 +214,7 @@ def restart_cluster() -> None:
     run_lockstep(CURRENT_TREE, "cluster", "down")
     path = CLUSTER_DIRECTORY / "settings.json"
     settings = json.loads(path.read_text())
-    del settings["options"]["node_options"]["retention"]
+    settings["options"]["node_options"].pop("retention", None)
     path.write_text(json.dumps(settings))
     run_lockstep(CURRENT_TREE, "cluster", "up")
 
@@ -239,14 +270,11 @@ def upgrade_cluster() -> None:
         try:
             time.sleep(2 * PHASE_DURATION_S)
             previous_commit_count = sum(load.acknowledged_batches)
-            for names in RELEASE.node_groups:
-                upgrade_processes(*names)
-                time.sleep(PHASE_DURATION_S)
-            for name in MEMBER_NAMES:
-                upgrade_processes(name)
+            upgrade_processes()
             time.sleep(2 * PHASE_DURATION_S)
         finally:
             load.stop_event.set()
+    check_previous_node_is_refused()
     restart_cluster()
     load.check_latest_version()
     client = create_client()
@@ -272,7 +300,7 @@ def check_client_retries() -> None:
     outcomes = run_previous_java_job("1", "2", "2")
     assert outcomes == [RELEASE.java_retry_outcome, "false", RELEASE.java_retry_outcome], outcomes
     outcomes = run_python_job(PREVIOUS_TREE / RELEASE.python_directory, "0", "9")
-    assert outcomes == ["True", RELEASE.python_key_reuse_outcome], outcomes
+    assert outcomes == RELEASE.python_retry_outcomes, outcomes
     outcomes = run_python_job(CURRENT_TREE / "clients/python", "0", "9")
     assert outcomes == ["True", "IDEMPOTENCY_KEY_REUSED"], outcomes
 
@@ -292,6 +320,7 @@ def main() -> None:
     options = ["--store-nodes=3", "--store-profile=s3", "--jvm-option=-Xmx1g"]
     try:
         run_lockstep(PREVIOUS_TREE, "cluster", "up", *options)
+        shutil.copy(CLUSTER_DIRECTORY / "config/node-0.properties", PREVIOUS_NODE_CONFIG)
         create_client().commit("schema", [lockstep.Sql(sql) for sql in SCHEMA])
         assert run_previous_java_job("1") == ["false"]
         run_lockstep(PREVIOUS_TREE, "tag", "create", "first-job")

@@ -38,7 +38,12 @@ import org.junit.jupiter.params.provider.ValueSource;
  * @see StoredWarehouseWriter
  */
 @ParameterizedClass
-@ValueSource(strings = {"src/test/warehouses/format-1", "src/test/warehouses/format-2"})
+@ValueSource(
+    strings = {
+      "src/test/warehouses/format-1",
+      "src/test/warehouses/format-2",
+      "src/test/warehouses/format-2-1439f83f"
+    })
 final class StoredWarehouseTest {
   @Parameter private Path storedObjectDirectory;
 
