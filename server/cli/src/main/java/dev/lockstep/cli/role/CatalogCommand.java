@@ -5,6 +5,7 @@ import dev.lockstep.catalogserver.CatalogServerConfig;
 import dev.lockstep.catalogserver.MemberAddress;
 import dev.lockstep.cli.option.ConfigFileOption;
 import dev.lockstep.cli.option.TlsOptions;
+import dev.lockstep.common.CarrierWatchdog;
 import dev.lockstep.common.LockstepException;
 import java.nio.file.Path;
 import java.util.List;
@@ -69,6 +70,7 @@ public final class CatalogCommand implements Runnable {
   public void run() {
     CatalogServer server = CatalogServer.start(createConfig());
     ServerProcess.closeOnShutdown(server);
+    CarrierWatchdog.startWatching();
     try {
       server.awaitTermination();
     } catch (LockstepException e) {

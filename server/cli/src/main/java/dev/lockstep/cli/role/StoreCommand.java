@@ -3,6 +3,7 @@ package dev.lockstep.cli.role;
 import com.google.common.net.HostAndPort;
 import dev.lockstep.cli.option.ConfigFileOption;
 import dev.lockstep.cli.option.TlsOptions;
+import dev.lockstep.common.CarrierWatchdog;
 import dev.lockstep.common.TlsFiles;
 import dev.lockstep.storeserver.StoreProfile;
 import dev.lockstep.storeserver.StoreServer;
@@ -87,6 +88,7 @@ public final class StoreCommand implements Callable<Integer> {
                 secretAccessKey,
                 tlsFiles));
     ServerProcess.closeOnShutdown(server);
+    CarrierWatchdog.startWatching();
     server.awaitTermination();
     return ExitCode.OK;
   }

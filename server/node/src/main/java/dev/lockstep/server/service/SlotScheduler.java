@@ -2,6 +2,7 @@ package dev.lockstep.server.service;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.common.CarrierWatchdog;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
@@ -121,6 +122,7 @@ public final class SlotScheduler {
     VirtualThreadSchedulerMXBean carriers =
         requireNonNull(ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class));
     carriers.setParallelism(Math.max(carriers.getParallelism(), coreCount + SPARE_CARRIER_THREADS));
+    CarrierWatchdog.startWatching();
   }
 
   /**
