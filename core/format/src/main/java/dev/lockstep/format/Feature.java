@@ -7,7 +7,10 @@ package dev.lockstep.format;
  */
 public enum Feature {
   /** A view records the n of its {@code varchar(n)} columns. */
-  VIEW_COLUMN_LENGTHS(0);
+  VIEW_COLUMN_LENGTHS(0),
+
+  /** Schemas have rollups, and file entries reference their partial aggregates. */
+  MATERIALIZED_VIEWS(1);
 
   private final int bitIndex;
 

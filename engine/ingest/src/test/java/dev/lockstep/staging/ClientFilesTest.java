@@ -366,6 +366,7 @@ class ClientFilesTest extends StagingTestBase {
         "s3://lake/other.parquet",
         /* decodedBytes= */ 1,
         /* level= */ 3,
-        /* importIds= */ List.of(1L));
+        /* importIds= */ List.of(1L),
+        List.of());
   }
 }

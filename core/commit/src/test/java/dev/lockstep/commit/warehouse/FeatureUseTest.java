@@ -25,7 +25,8 @@ import org.junit.jupiter.api.Test;
 class FeatureUseTest {
   private static final FeatureSet FEATURES = FeatureSet.of(Feature.VIEW_COLUMN_LENGTHS);
   private static final ChangeSet FEATURE_USE =
-      ChangeSet.of(new Change.PutView(new TableName("d", "v"), "SELECT 'a'", List.of(3), "", true));
+      ChangeSet.of(
+          new Change.PutView(new TableName("d", "v"), "SELECT 'a'", List.of(3), "", "", true));
 
   @Test
   void requiresAFeatureFromItsFirstPermittedUseEvenAfterARestore() {

@@ -55,15 +55,20 @@ public sealed interface Change {
       String sql,
       List<Integer> maxLengths,
       String postgresTemplate,
+      String baseTable,
       boolean replace)
       implements Change {
     public PutView(TableName name, String sql, boolean replace) {
-      this(name, sql, List.of(), "", replace);
+      this(name, sql, List.of(), "", "", replace);
     }
 
     @Override
     public FeatureSet getRequiredFeatures() {
-      return maxLengths.isEmpty() ? FeatureSet.NONE : FeatureSet.of(Feature.VIEW_COLUMN_LENGTHS);
+      FeatureSet features =
+          maxLengths.isEmpty() ? FeatureSet.NONE : FeatureSet.of(Feature.VIEW_COLUMN_LENGTHS);
+      return baseTable.isEmpty()
+          ? features
+          : features.plus(FeatureSet.of(Feature.MATERIALIZED_VIEWS));
     }
   }
 
@@ -98,10 +103,24 @@ public sealed interface Change {
       List<FileEntry.Key> removed,
       List<EntryContent> contents)
       implements OnTable, Maintenance {
+    private static final long NO_SNAPSHOT_VERSION = 0;
+
     public Compact {
       removed = List.copyOf(removed);
       contents = List.copyOf(contents);
       checkArgument(!removed.isEmpty(), "a compaction of %s removes no entry", target.name());
+    }
+
+    /**
+     * Gives {@code entry} another description of the same rows, to which the same deletes apply.
+     */
+    public static Compact replaceEntry(TableTarget target, FileEntry entry, EntryContent content) {
+      return new Compact(target, NO_SNAPSHOT_VERSION, List.of(entry.getKey()), List.of(content));
+    }
+
+    /** Returns whether {@link #replaceEntry} created this change. */
+    public boolean keepsSequence() {
+      return snapshotVersion == NO_SNAPSHOT_VERSION;
     }
   }
 

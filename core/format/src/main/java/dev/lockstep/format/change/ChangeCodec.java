@@ -32,13 +32,20 @@ final class ChangeCodec {
       case Change.RenameTable(var target, var newName) ->
           proto.getRenameTableBuilder().setTarget(target.toProto()).setNewName(newName.toProto());
       case Change.DropTable(var target) -> proto.setDropTable(target.toProto());
-      case Change.PutView(var name, String sql, var maxLengths, String template, boolean replace) ->
+      case Change.PutView(
+              var name,
+              String sql,
+              var maxLengths,
+              String template,
+              String baseTable,
+              boolean replace) ->
           proto
               .getPutViewBuilder()
               .setName(name.toProto())
               .setSql(sql)
               .addAllMaxLengths(maxLengths)
               .setPostgresTemplate(template)
+              .setBaseTable(baseTable)
               .setReplace(replace);
       case Change.DropView(var name) -> proto.setDropView(name.toProto());
       case Change.WriteRows(var target, var contents, var keyHashes) -> {
@@ -111,6 +118,7 @@ final class ChangeCodec {
             view.getSql(),
             view.getMaxLengthsList(),
             view.getPostgresTemplate(),
+            view.getBaseTable(),
             view.getReplace());
       }
       case DROP_VIEW -> new Change.DropView(TableName.fromProto(proto.getDropView()));

@@ -189,6 +189,11 @@ final class RootEditor {
 
   private TableEditor removeTable(TableTarget target) {
     TableEditor editor = markChanged(open(target));
+    TableSchema schema = editor.getSchema();
+    // The writer may not know of a materialized view, which would lose its table.
+    if (!schema.rollups().isEmpty() && schema.id() != target.schemaId()) {
+      throw createSchemaRefusal(target, schema);
+    }
     openTables.remove(target.name());
     namespace.putRelation(target.name(), null);
     return editor;
@@ -222,7 +227,11 @@ final class RootEditor {
     namespace.putRelation(
         view.name(),
         new Relation.View(
-            view.name().name(), view.sql(), view.maxLengths(), view.postgresTemplate()));
+            view.name().name(),
+            view.sql(),
+            view.maxLengths(),
+            view.postgresTemplate(),
+            view.baseTable()));
   }
 
   private void dropView(TableName name) {
@@ -256,6 +265,10 @@ final class RootEditor {
     }
     removedEntries.addAll(removed);
     FileEntry first = removed.getFirst();
+    if (compact.keepsSequence()) {
+      addedEntries.add(editor.addEquivalent(first, compact.contents().getFirst()));
+      return;
+    }
     if (first.isDelete() && compact.contents().equals(List.of(first.content()))) {
       addedEntries.add(editor.addExpeditedDelete(first));
       return;

@@ -9,11 +9,13 @@ import dev.lockstep.format.pack.NodeWriter;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.PartialAggregate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,17 +83,7 @@ public final class LedgerEditor {
       NodeReader reader, List<FileEntry> entries, int delta, long version) {
     Map<ObjectName, Integer> deltas = new LinkedHashMap<>();
     for (FileEntry entry : entries) {
-      entry
-          .content()
-          .findFile()
-          .map(DataFile::location)
-          .filter(location -> !location.isImported())
-          .ifPresent(
-              location ->
-                  deltas.merge(
-                      new ObjectName(entry.objectVersion(), location.objectKey()),
-                      delta,
-                      Integer::sum));
+      visitObjects(entry, name -> deltas.merge(name, delta, Integer::sum));
     }
     ObjectLedger.TREE.prefetch(
         reader,
@@ -114,6 +106,22 @@ public final class LedgerEditor {
       }
     }
     return true;
+  }
+
+  private static void visitObjects(FileEntry entry, Consumer<ObjectName> visitor) {
+    DataFile file = entry.content().findFile().orElse(null);
+    if (file == null) {
+      return;
+    }
+    if (!file.location().isImported()) {
+      visitor.accept(new ObjectName(entry.objectVersion(), file.location().objectKey()));
+    }
+    for (PartialAggregate partial : file.partials()) {
+      if (partial.file() != null) {
+        visitor.accept(
+            new ObjectName(partial.objectVersion(), partial.file().location().objectKey()));
+      }
+    }
   }
 
   private record ObjectName(long firstVersion, String objectKey) {

@@ -20,9 +20,16 @@ public sealed interface Relation {
    *
    * @param maxLengths for each of the first columns, the n of PostgreSQL's {@code varchar(n)}, or 0
    * @param postgresTemplate what the PostgreSQL port reads in place of {@code sql}, or ""
+   * @param baseTable for a materialized view, the table in the same dataset that has its rollup;
+   *     else ""
    */
-  record View(String name, String sql, List<Integer> maxLengths, String postgresTemplate)
+  record View(
+      String name, String sql, List<Integer> maxLengths, String postgresTemplate, String baseTable)
       implements Relation {
+    public boolean isMaterialized() {
+      return !baseTable.isEmpty();
+    }
+
     public int getMaxLength(int columnIndex) {
       return columnIndex < maxLengths.size() ? maxLengths.get(columnIndex) : 0;
     }

@@ -19,7 +19,8 @@ final class RelationCodec implements NodeCodec<Relation> {
           proto
               .setViewSql(view.sql())
               .addAllViewMaxLengths(view.maxLengths())
-              .setViewPostgresTemplate(view.postgresTemplate());
+              .setViewPostgresTemplate(view.postgresTemplate())
+              .setViewBaseTable(view.baseTable());
     }
     return proto.build().toByteString();
   }
@@ -32,7 +33,8 @@ final class RelationCodec implements NodeCodec<Relation> {
             proto.getName(),
             proto.getViewSql(),
             proto.getViewMaxLengthsList(),
-            proto.getViewPostgresTemplate())
+            proto.getViewPostgresTemplate(),
+            proto.getViewBaseTable())
         : new Relation.TableLink(proto.getName(), children.next());
   }
 }

@@ -19,6 +19,7 @@ import java.util.Set;
  * @param primaryKey column ids; empty for a table without a primary key
  * @param clustering column ids that the user declared; see {@link #getSortColumns}
  * @param minClusteredId compaction rewrites every file of an older schema, imported ones included
+ * @param rollups one for each materialized view of the table
  */
 public record TableSchema(
     int id,
@@ -27,11 +28,13 @@ public record TableSchema(
     List<Column> columns,
     List<Integer> primaryKey,
     List<Integer> clustering,
-    int minClusteredId) {
+    int minClusteredId,
+    List<Rollup> rollups) {
   public TableSchema {
     columns = List.copyOf(columns);
     primaryKey = List.copyOf(primaryKey);
     clustering = List.copyOf(clustering);
+    rollups = List.copyOf(rollups);
     checkArgument(!columns.isEmpty(), "a table needs at least one column");
     Set<Integer> ids = new HashSet<>();
     Set<String> names = new HashSet<>();
@@ -54,7 +57,8 @@ public record TableSchema(
   /** Returns the first schema of a table. */
   public static TableSchema create(
       List<Column> columns, List<Integer> primaryKey, List<Integer> clustering) {
-    return new TableSchema(1, 1, findLastColumnId(columns), columns, primaryKey, clustering, 0);
+    return new TableSchema(
+        1, 1, findLastColumnId(columns), columns, primaryKey, clustering, 0, List.of());
   }
 
   /**
@@ -73,19 +77,33 @@ public record TableSchema(
         newColumns,
         primaryKey,
         newClustering,
-        minClusteredId);
+        minClusteredId,
+        rollups);
   }
 
   /** Returns the next schema, which has all existing files sorted by {@code newClustering}. */
   public TableSchema requestClustering(List<Integer> newClustering) {
     return new TableSchema(
-        id + 1, minCompatibleId, lastColumnId, columns, primaryKey, newClustering, id + 1);
+        id + 1, minCompatibleId, lastColumnId, columns, primaryKey, newClustering, id + 1, rollups);
   }
 
   /** Returns the next schema, which has the same columns but refuses the writers of this one. */
   public TableSchema invalidateWriters() {
     return new TableSchema(
-        id + 1, id + 1, lastColumnId, columns, primaryKey, clustering, minClusteredId);
+        id + 1, id + 1, lastColumnId, columns, primaryKey, clustering, minClusteredId, rollups);
+  }
+
+  /** Returns the next schema, which differs only in its rollups. Writers stay compatible. */
+  public TableSchema replaceRollups(List<Rollup> newRollups) {
+    return new TableSchema(
+        id + 1,
+        minCompatibleId,
+        lastColumnId,
+        columns,
+        primaryKey,
+        clustering,
+        minClusteredId,
+        newRollups);
   }
 
   private static int findLastColumnId(List<Column> columns) {
@@ -145,6 +163,7 @@ public record TableSchema(
         .addAllPrimaryKey(primaryKey)
         .addAllClustering(clustering)
         .setMinClusteredId(minClusteredId)
+        .addAllRollups(Lists.transform(rollups, Rollup::toProto))
         .build();
   }
 
@@ -156,6 +175,7 @@ public record TableSchema(
         Lists.transform(proto.getColumnsList(), Column::fromProto),
         proto.getPrimaryKeyList(),
         proto.getClusteringList(),
-        proto.getMinClusteredId());
+        proto.getMinClusteredId(),
+        Lists.transform(proto.getRollupsList(), Rollup::fromProto));
   }
 }

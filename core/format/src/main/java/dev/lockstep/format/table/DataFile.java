@@ -2,6 +2,7 @@ package dev.lockstep.format.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.Bounds;
@@ -10,6 +11,7 @@ import dev.lockstep.format.schema.Column;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A Parquet file and what is known about its rows.
@@ -23,6 +25,7 @@ import java.util.Set;
  * @param level 0 until compaction seals the file. A sealed file is not merged for its size any
  *     more. Only a keyed table has levels above 1, which hold newer rows.
  * @param importIds a superset of the values of {@link ImportIds#COLUMN} that the file stores
+ * @param partials what compaction has aggregated from the file, at most one for each rollup id
  */
 public record DataFile(
     FileLocation location,
@@ -34,7 +37,8 @@ public record DataFile(
     String sourceUri,
     long decodedBytes,
     int level,
-    List<Long> importIds) {
+    List<Long> importIds,
+    List<PartialAggregate> partials) {
   public static final int BYTES_PER_VALUE = 8;
 
   /** Each level is several times smaller than the one below it, so no table needs more. */
@@ -44,6 +48,7 @@ public record DataFile(
     columnIds = List.copyOf(columnIds);
     importedNames = List.copyOf(importedNames);
     importIds = List.copyOf(importIds);
+    partials = List.copyOf(partials);
     checkArgument(rowCount >= 0, "rowCount=%s is negative", rowCount);
     checkArgument(decodedBytes >= 0, "decodedBytes=%s is negative", decodedBytes);
     checkArgument(level >= 0 && level <= MAX_LEVEL, "level=%s is out of range", level);
@@ -61,7 +66,18 @@ public record DataFile(
       List<Integer> columnIds,
       List<String> importedNames,
       Bounds bounds) {
-    this(location, rowCount, schemaId, columnIds, importedNames, bounds, "", 0, 0, List.of());
+    this(
+        location,
+        rowCount,
+        schemaId,
+        columnIds,
+        importedNames,
+        bounds,
+        "",
+        0,
+        0,
+        List.of(),
+        List.of());
   }
 
   public DataFile withLocation(FileLocation newLocation) {
@@ -75,7 +91,8 @@ public record DataFile(
         sourceUri,
         decodedBytes,
         level,
-        importIds);
+        importIds,
+        partials);
   }
 
   public DataFile withSourceUri(String uri) {
@@ -89,7 +106,8 @@ public record DataFile(
         uri,
         decodedBytes,
         level,
-        importIds);
+        importIds,
+        partials);
   }
 
   public DataFile withDecodedBytes(long bytes) {
@@ -103,7 +121,8 @@ public record DataFile(
         sourceUri,
         bytes,
         level,
-        importIds);
+        importIds,
+        partials);
   }
 
   public DataFile withLevel(int newLevel) {
@@ -117,7 +136,8 @@ public record DataFile(
         sourceUri,
         decodedBytes,
         newLevel,
-        importIds);
+        importIds,
+        partials);
   }
 
   public DataFile withImportIds(List<Long> ids) {
@@ -131,7 +151,36 @@ public record DataFile(
         sourceUri,
         decodedBytes,
         level,
-        ids);
+        ids,
+        partials);
+  }
+
+  public DataFile withPartials(List<PartialAggregate> newPartials) {
+    return new DataFile(
+        location,
+        rowCount,
+        schemaId,
+        columnIds,
+        importedNames,
+        bounds,
+        sourceUri,
+        decodedBytes,
+        level,
+        importIds,
+        newPartials);
+  }
+
+  public Optional<PartialAggregate> findPartial(long rollupId) {
+    return partials.stream().filter(partial -> partial.rollupId() == rollupId).findFirst();
+  }
+
+  /** Returns the location of this file and those of its partial aggregates. */
+  public List<FileLocation> listLocations() {
+    return Stream.concat(
+            Stream.of(this),
+            partials.stream().flatMap(partial -> Stream.ofNullable(partial.file())))
+        .map(DataFile::location)
+        .toList();
   }
 
   /**
@@ -167,7 +216,8 @@ public record DataFile(
     DataFile file = fromProto(Messages.parse(TableProtos.DataFile.parser(), bytes));
     // The bytes may be a client's, whose malformed bounds must not reach a manifest.
     var _ = file.bounds.columns();
-    return file;
+    // Nothing checks partial aggregates against their rows, so only compaction may supply them.
+    return file.withPartials(List.of());
   }
 
   TableProtos.DataFile toProto() {
@@ -185,6 +235,7 @@ public record DataFile(
             .setDecodedBytes(decodedBytes)
             .setLevel(level)
             .addAllImportIds(importIds)
+            .addAllPartials(Lists.transform(partials, PartialAggregate::toProto))
             .addAllBounds(bounds.toProto());
     FileLocation.Tail tail = location.tail();
     if (tail != null) {
@@ -213,6 +264,7 @@ public record DataFile(
         proto.getSourceUri(),
         proto.getDecodedBytes(),
         proto.getLevel(),
-        proto.getImportIdsList());
+        proto.getImportIdsList(),
+        Lists.transform(proto.getPartialsList(), PartialAggregate::fromProto));
   }
 }

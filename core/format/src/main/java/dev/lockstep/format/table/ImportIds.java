@@ -54,6 +54,7 @@ public final class ImportIds {
         Stream.concat(schema.columns().stream(), Stream.of(COLUMN)).toList(),
         schema.primaryKey(),
         schema.clustering(),
-        schema.minClusteredId());
+        schema.minClusteredId(),
+        schema.rollups());
   }
 }

@@ -1,9 +1,11 @@
 package dev.lockstep.format.table;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.proto.TableProtos;
+import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableSchema;
 import java.math.BigInteger;
 import java.util.List;
@@ -19,23 +21,38 @@ import java.util.function.Predicate;
  * @param levelBytes the stored bytes of the sealed files, from {@link DataFile#level} 1 up to the
  *     highest level that has a file
  * @param mayLackChecksums false only if every imported file has block checksums
+ * @param rollupDigest the XOR of the ids of the partial aggregates, if that is the same for every
+ *     file that is not packed; otherwise negative
  */
 public record LayoutSummary(
     long uncompactedCount,
     int minSchemaId,
     BigInteger columnIds,
     ImmutableLongArray levelBytes,
-    boolean mayLackChecksums) {
+    boolean mayLackChecksums,
+    long rollupDigest) {
   private static final int NO_SCHEMA_ID = Integer.MAX_VALUE;
+  private static final long NO_DIGEST = -1;
+  private static final long MIXED_DIGESTS = -2;
 
   static final LayoutSummary EMPTY =
       new LayoutSummary(
-          0, NO_SCHEMA_ID, BigInteger.ZERO, ImmutableLongArray.of(), /* mayLackChecksums= */ false);
+          0,
+          NO_SCHEMA_ID,
+          BigInteger.ZERO,
+          ImmutableLongArray.of(),
+          /* mayLackChecksums= */ false,
+          NO_DIGEST);
 
   /** Stands for a subtree of format version 1, whose large files count as compacted. */
   static final LayoutSummary UNKNOWN =
       new LayoutSummary(
-          0, 0, BigInteger.ONE, ImmutableLongArray.of(), /* mayLackChecksums= */ true);
+          0,
+          0,
+          BigInteger.ONE,
+          ImmutableLongArray.of(),
+          /* mayLackChecksums= */ true,
+          /* rollupDigest= */ 0);
 
   static LayoutSummary of(FileEntry entry, DataFile file) {
     long[] levelBytes = new long[file.level()];
@@ -47,7 +64,25 @@ public record LayoutSummary(
         file.schemaId(),
         file.location().isImported() ? BigInteger.ZERO : toBits(file.columnIds()),
         ImmutableLongArray.copyOf(levelBytes),
-        file.location().lacksBlockChecksums());
+        file.location().lacksBlockChecksums(),
+        file.location().isPacked()
+            ? NO_DIGEST
+            : computeDigest(Lists.transform(file.partials(), PartialAggregate::rollupId)));
+  }
+
+  private static long computeDigest(List<Long> rollupIds) {
+    return rollupIds.stream().distinct().reduce(0L, (left, right) -> left ^ right);
+  }
+
+  /**
+   * Returns a test that fails only if every file that is not packed has the partial aggregates of
+   * exactly the rollups of {@code schema}.
+   */
+  public static Predicate<EntrySummary> createUnaggregatedFilter(TableSchema schema) {
+    long expectedDigest = computeDigest(Lists.transform(schema.rollups(), Rollup::id));
+    return summary ->
+        summary.layout().rollupDigest != NO_DIGEST
+            && summary.layout().rollupDigest != expectedDigest;
   }
 
   private static BigInteger toBits(List<Integer> ids) {
@@ -86,9 +121,13 @@ public record LayoutSummary(
     BigInteger columnIds = BigInteger.ZERO;
     long[] levelBytes = {};
     boolean mayLackChecksums = false;
+    long rollupDigest = NO_DIGEST;
     for (LayoutSummary summary : summaries) {
       uncompactedCount += summary.uncompactedCount;
       mayLackChecksums |= summary.mayLackChecksums;
+      if (summary.rollupDigest != NO_DIGEST && summary.rollupDigest != rollupDigest) {
+        rollupDigest = rollupDigest == NO_DIGEST ? summary.rollupDigest : MIXED_DIGESTS;
+      }
       minSchemaId = Math.min(minSchemaId, summary.minSchemaId);
       if (!columnIds.equals(summary.columnIds)) {
         columnIds = columnIds.or(summary.columnIds);
@@ -103,7 +142,8 @@ public record LayoutSummary(
         minSchemaId,
         columnIds,
         ImmutableLongArray.copyOf(levelBytes),
-        mayLackChecksums);
+        mayLackChecksums,
+        rollupDigest);
   }
 
   TableProtos.LayoutSummary toProto() {
@@ -111,6 +151,7 @@ public record LayoutSummary(
         TableProtos.LayoutSummary.newBuilder()
             .setUncompactedCount(uncompactedCount)
             .setHasAllChecksums(!mayLackChecksums)
+            .setRollupDigest(rollupDigest)
             .setColumnIds(ByteString.copyFrom(columnIds.toByteArray()))
             .addAllLevelBytes(levelBytes.asList());
     if (minSchemaId != NO_SCHEMA_ID) {
@@ -125,6 +166,7 @@ public record LayoutSummary(
         proto.hasMinSchemaId() ? proto.getMinSchemaId() : NO_SCHEMA_ID,
         new BigInteger(1, proto.getColumnIds().toByteArray()),
         ImmutableLongArray.copyOf(proto.getLevelBytesList()),
-        !proto.getHasAllChecksums());
+        !proto.getHasAllChecksums(),
+        proto.getRollupDigest());
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.format.table;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.pack.Node;
@@ -133,9 +134,36 @@ public final class TableEditor {
       EntryContent content, long sequence, long position, long objectVersion) {
     FileEntry entry =
         new FileEntry(
-            allocateId(), sequence, position, objectVersion, content, getEntryTime(content));
+            allocateId(),
+            sequence,
+            position,
+            objectVersion,
+            assignPartialVersions(content),
+            getEntryTime(content));
     addEntry(entry);
     return entry;
+  }
+
+  /** Adds the entry {@code removed} again, with {@code content} that has the same rows. */
+  public FileEntry addEquivalent(FileEntry removed, EntryContent content) {
+    FileEntry entry =
+        new FileEntry(
+            allocateId(),
+            removed.sequence(),
+            removed.position(),
+            removed.objectVersion(),
+            assignPartialVersions(content),
+            removed.epochSecond());
+    addEntry(entry);
+    return entry;
+  }
+
+  private EntryContent assignPartialVersions(EntryContent content) {
+    return content instanceof EntryContent.Rows(DataFile file) && !file.partials().isEmpty()
+        ? new EntryContent.Rows(
+            file.withPartials(
+                Lists.transform(file.partials(), partial -> partial.assignVersion(version))))
+        : content;
   }
 
   /** Adds a removed {@code delete} again without its time, which makes it due for compaction. */

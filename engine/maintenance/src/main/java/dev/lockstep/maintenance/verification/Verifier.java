@@ -181,7 +181,10 @@ public final class Verifier {
         entry
             .content()
             .findFile()
-            .ifPresent(file -> addPendingFile(file.location(), visit.versions));
+            .ifPresent(
+                file ->
+                    file.listLocations()
+                        .forEach(location -> addPendingFile(location, visit.versions)));
       }
     }
   }

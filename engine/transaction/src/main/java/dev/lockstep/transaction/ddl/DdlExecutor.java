@@ -177,7 +177,7 @@ public final class DdlExecutor {
     ViewLimits.checkLength(workspace.getSnapshot(), name, sql + create.postgresTemplate());
     workspace.addDefinitionChange(
         new Change.PutView(
-            name, sql, create.maxLengths(), create.postgresTemplate(), existing.isPresent()));
+            name, sql, create.maxLengths(), create.postgresTemplate(), "", existing.isPresent()));
     // Binding the view as readers will rejects bad SQL, unreadable tables and cycles.
     describeQuery("SELECT * FROM " + name.toSql());
   }
