@@ -33,6 +33,22 @@ A node combines its concurrent changes into one entry.
 | A crash during the upgrade | Entry 1 imports the catalog's tokens and exists even without any, so the import happens once. It waits for the first root of format 3, which locks out earlier releases. The catalog's entries are deleted afterwards. |
 | A node is configured with a copy of the store | It appends only if the catalog or the sequencer confirms its endpoints. |
 
+## Measurements
+
+A local cluster of two nodes with the store profile `s3`, on three cores of a loaded machine. Each of two runs started with the previous release,
+upgraded its directory, and finally restored the catalog. The token list was equal across the upgrade, and no revoked token returned.
+
+| | In the catalog | In the log |
+|---|---|---|
+| Median time of a revocation, ms | 17; 13 | 79; 101 with the delay below |
+| Of 100 revoked tokens, accepted by the other node right after the answer | 7; 14 | 43; 0 with the delay |
+| Creations per second, 8 clients of one node | 331; 333 | 64; 55 |
+| The same, spread over two nodes | 357; 277 | 37; 35 |
+
+The old cache made every request after a notification wait for a catalog read. Following in the background takes that off the query path, but a request
+then often overtook the notification. So the revoking request waits 25 ms before it answers. That is a convenience; the bound remains 30 s.
+Nodes that write at once lose PUTs to each other. If that rate ever matters, forward changes to one node.
+
 ## A regression that the first design had
 
 Durable tokens are also in every copy of the prefix. Opening an old copy would have revived the tokens revoked since, where it used to lose all.
