@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -47,8 +46,7 @@ public record StoredDescriptions(
   private boolean hasFalseBounds(DataFile file, StoredTail tail, ParquetFooter footer) {
     Map<Column, ParquetColumn> decodedColumns = new LinkedHashMap<>();
     for (Column column : schema.columns()) {
-      ColumnBounds stored =
-          file.bounds().selectColumns(List.of(column.id())).findColumn(column.id());
+      ColumnBounds stored = file.bounds().decodeColumn(column.id());
       Optional<ParquetColumn> fileColumn =
           footer.getColumns().stream()
               .filter(found -> found.getName().equals(column.getPhysicalName()))

@@ -173,6 +173,9 @@ final class PublishedScreen {
 
     /** Omits the probes that the cached part of the index clears, which are nearly all. */
     private List<WriteLog.Probe> removeCleared(List<WriteLog.Probe> probes) {
+      if (probes.stream().allMatch(probe -> writeLog.isLookupCheap(probe, checkedVersion))) {
+        return probes;
+      }
       try {
         ConflictIndex.View view = loader.index().openCachedView(published, checkedVersion);
         return probes.stream()

@@ -104,6 +104,9 @@ final class WriteLog {
    */
   record Lookup(long startVersion, List<RecordedChange> changes) {}
 
+  /** Testing this many digests costs about as much as a lookup in the conflict index. */
+  private static final int MAX_CHEAP_WRITE_COUNT = 32;
+
   private static final Duration MAX_AGE = Duration.ofSeconds(30);
 
   /** One table's part of a commit. Its request creates it, and {@link #addCommit} links it. */
@@ -189,6 +192,19 @@ final class WriteLog {
     }
     // Read last, because the start advances before a write is removed.
     return new Lookup(startVersion, changes.reversed());
+  }
+
+  /**
+   * Returns whether the log has all writes to the table of probe after version, and they are few.
+   */
+  boolean isLookupCheap(Probe probe, long version) {
+    Write write = newestByTableId.get(probe.read.target().tableId());
+    for (int count = 0;
+        count < MAX_CHEAP_WRITE_COUNT && write != null && write.version > version;
+        count++) {
+      write = write.older;
+    }
+    return (write == null || write.version <= version) && startVersion <= version;
   }
 
   private void removeOldest() {

@@ -10,6 +10,7 @@ import dev.lockstep.format.proto.ChangeProtos;
 import dev.lockstep.format.root.Definition;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -57,7 +58,11 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
             .anyMatch(read -> read.definition() instanceof Definition.ViewSearch)) {
       return Optional.empty();
     }
-    Stream<String> tableDatasets = listUsedTables().stream().map(TableName::dataset);
+    Stream<String> tableDatasets =
+        Stream.concat(
+                changes.stream().map(change -> ((Change.OnTable) change).target()),
+                readSet.reads().stream().map(TableRead::target))
+            .map(target -> target.name().dataset());
     return Optional.of(
         Stream.concat(
                 tableDatasets,
@@ -76,12 +81,13 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
 
   /** Returns the row writes to the table {@code tableId}, in order. */
   public List<Change.WriteRows> listWrites(long tableId) {
-    return changes.stream()
-        .filter(
-            change ->
-                change instanceof Change.WriteRows write && write.target().tableId() == tableId)
-        .map(Change.WriteRows.class::cast)
-        .toList();
+    List<Change.WriteRows> writes = new ArrayList<>(1);
+    for (Change change : changes) {
+      if (change instanceof Change.WriteRows write && write.target().tableId() == tableId) {
+        writes.add(write);
+      }
+    }
+    return writes;
   }
 
   public ByteString toBytes() {

@@ -50,10 +50,7 @@ public final class ReadDigest {
     filters.replaceAll(filter -> filter.restrictTo(primaryKey));
     for (Change.WriteRows write : read.readsWrittenKeys() ? writes : List.<Change.WriteRows>of()) {
       for (EntryContent content : write.contents()) {
-        content
-            .findFile()
-            .ifPresent(
-                file -> filters.add(file.bounds().selectColumns(primaryKey).toFilter(primaryKey)));
+        content.findFile().ifPresent(file -> filters.add(file.bounds().toFilter(primaryKey)));
       }
     }
     boolean readsOnlyHashedKeys =

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.Bounds;
+import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.filter.RowPredicate;
@@ -12,6 +13,7 @@ import dev.lockstep.format.table.EntryContent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one or more writes to a table added or deleted: hashes of their primary keys, hashes of
@@ -43,22 +45,33 @@ public final class WriteDigest {
       Change.WriteRows write, List<Integer> columnIds, int maxHashCount) {
     int columnId = columnIds.getFirst();
     List<Filter> rows = new ArrayList<>();
-    List<Bounds> bounds = new ArrayList<>();
-    boolean hasOnlyFiles = true;
-    for (EntryContent content : write.contents()) {
-      bounds.add(content.getBounds().selectColumns(columnIds));
-      if (content instanceof EntryContent.PredicateDelete(RowPredicate predicate)) {
-        hasOnlyFiles = false;
-        rows.add(predicate.filter());
-      } else {
-        rows.add(bounds.getLast().toFilter(List.of(columnId)));
+    List<ByteString> ranges = new ArrayList<>();
+    for (int rangeColumnId : columnIds) {
+      List<@Nullable ColumnBounds> parts = new ArrayList<>();
+      for (EntryContent content : write.contents()) {
+        Filter deleted = content.findPredicate().map(RowPredicate::filter).orElse(null);
+        ColumnBounds part =
+            deleted != null
+                ? deleted.findEnvelope(rangeColumnId)
+                : content.getBounds().decodeColumn(rangeColumnId);
+        parts.add(part);
+        if (rangeColumnId == columnId) {
+          rows.add(
+              deleted != null ? deleted : part != null ? part.toFilter(columnId) : Filter.all());
+        }
+      }
+      ColumnBounds range = ColumnBounds.unionAll(parts);
+      if (range != null) {
+        ranges.add(range.toProto(rangeColumnId).toByteString());
       }
     }
+    boolean hasOnlyFiles =
+        write.contents().stream().noneMatch(EntryContent.PredicateDelete.class::isInstance);
     return new WriteDigest(
         HashAges.of(hasOnlyFiles ? write.keyHashes() : null, maxHashCount),
         columnId,
         HashAges.of(ValueHashes.findHashes(Filter.or(rows), columnId).orElse(null), maxHashCount),
-        bounds.isEmpty() ? List.of() : Bounds.unionAll(bounds).toRanges().toProto());
+        ranges);
   }
 
   /** Unites {@code digests}, oldest first, whose last writes are {@code ages} versions old. */

@@ -3,7 +3,7 @@ package dev.lockstep.format.filter;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.collect.Maps;
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
@@ -11,6 +11,7 @@ import dev.lockstep.format.Messages;
 import dev.lockstep.format.pack.MessageWriter;
 import dev.lockstep.format.proto.SchemaProtos;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -77,12 +78,12 @@ public final class Bounds {
         return column.bounds;
       }
     }
-    ColumnBounds bounds = decodeColumn(requireNonNull(encoded), columnId);
+    ColumnBounds bounds = parseColumn(requireNonNull(encoded), columnId);
     decodedColumns = new ColumnEntry(columnId, bounds, first);
     return bounds;
   }
 
-  private static @Nullable ColumnBounds decodeColumn(ByteString message, int columnId) {
+  private static @Nullable ColumnBounds parseColumn(ByteString message, int columnId) {
     CodedInputStream input = message.newCodedInput();
     try {
       while (input.readTag() != 0) {
@@ -136,23 +137,10 @@ public final class Bounds {
     return columnIds;
   }
 
-  /** Keeps only {@code columnIds}. It retains no decoded form, which would be promoted. */
-  public Bounds selectColumns(List<Integer> columnIds) {
+  /** Like {@link #findColumn}, but retains no decoded form, which would be promoted. */
+  public @Nullable ColumnBounds decodeColumn(int columnId) {
     Map<Integer, ColumnBounds> decoded = columns;
-    Map<Integer, ColumnBounds> selected = new HashMap<>();
-    for (int columnId : columnIds) {
-      ColumnBounds bounds =
-          decoded == null ? decodeColumn(requireNonNull(encoded), columnId) : decoded.get(columnId);
-      if (bounds != null) {
-        selected.put(columnId, bounds);
-      }
-    }
-    return new Bounds(selected);
-  }
-
-  /** Returns these bounds without their lists of values. */
-  public Bounds toRanges() {
-    return new Bounds(Maps.transformValues(columns(), bounds -> bounds.union(bounds)));
+    return decoded == null ? parseColumn(requireNonNull(encoded), columnId) : decoded.get(columnId);
   }
 
   /** Returns bounds that cover the rows of both. */
@@ -179,22 +167,16 @@ public final class Bounds {
     return new Bounds(union);
   }
 
-  /** Returns bounds that cover the rows that lie within both. */
-  Bounds intersect(Bounds other) {
-    Map<Integer, ColumnBounds> merged = new HashMap<>(columns());
-    other
-        .columns()
-        .forEach((columnId, bounds) -> merged.merge(columnId, bounds, ColumnBounds::intersect));
-    return new Bounds(merged);
-  }
-
   /** Returns a filter on {@code columnIds} that every row within these bounds satisfies. */
   public Filter toFilter(Collection<Integer> columnIds) {
-    return Filter.and(
-        columns().entrySet().stream()
-            .filter(column -> columnIds.contains(column.getKey()))
-            .map(column -> column.getValue().toFilter(column.getKey()))
-            .toList());
+    List<Filter> filters = new ArrayList<>();
+    for (int columnId : ImmutableSortedSet.copyOf(columnIds)) {
+      ColumnBounds bounds = decodeColumn(columnId);
+      if (bounds != null) {
+        filters.add(bounds.toFilter(columnId));
+      }
+    }
+    return Filter.and(filters);
   }
 
   /** Returns one encoded {@code ColumnBounds} message per column. */

@@ -96,6 +96,18 @@ public record ColumnBounds(
         false);
   }
 
+  /** Returns a range that covers all {@code parts}, or null if there is none or one is unknown. */
+  public static @Nullable ColumnBounds unionAll(List<@Nullable ColumnBounds> parts) {
+    ColumnBounds union = null;
+    for (ColumnBounds part : parts) {
+      if (part == null) {
+        return null;
+      }
+      union = part.union(union == null ? part : union);
+    }
+    return union;
+  }
+
   /** Returns bounds that cover the rows that lie within both. */
   ColumnBounds intersect(ColumnBounds other) {
     return new ColumnBounds(
@@ -134,7 +146,7 @@ public record ColumnBounds(
   }
 
   /** Returns a filter that every row within these bounds satisfies. */
-  Filter toFilter(int columnId) {
+  public Filter toFilter(int columnId) {
     Filter isNull = new Filter.IsNull(columnId);
     Filter range =
         values.isEmpty()
@@ -143,7 +155,7 @@ public record ColumnBounds(
     return onlyNulls ? isNull : hasNulls ? Filter.or(List.of(range, isNull)) : range;
   }
 
-  SchemaProtos.ColumnBounds toProto(int columnId) {
+  public SchemaProtos.ColumnBounds toProto(int columnId) {
     var proto =
         SchemaProtos.ColumnBounds.newBuilder()
             .setColumnId(columnId)

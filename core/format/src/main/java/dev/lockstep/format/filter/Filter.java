@@ -1,6 +1,8 @@
 package dev.lockstep.format.filter;
 
+import com.google.common.collect.Lists;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -157,7 +159,11 @@ public sealed interface Filter {
 
   /** Returns the number of comparisons and operators. */
   default long countTerms() {
-    return 1 + getOperands().stream().mapToLong(Filter::countTerms).sum();
+    long termCount = 1;
+    for (Filter operand : getOperands()) {
+      termCount += operand.countTerms();
+    }
+    return termCount;
   }
 
   default long estimateHeapBytes() {
@@ -166,7 +172,10 @@ public sealed interface Filter {
       termBytes += range.lower == null ? 0 : range.lower.getLength();
       termBytes += range.upper == null ? 0 : range.upper.getLength();
     }
-    return termBytes + getOperands().stream().mapToLong(Filter::estimateHeapBytes).sum();
+    for (Filter operand : getOperands()) {
+      termBytes += operand.estimateHeapBytes();
+    }
+    return termBytes;
   }
 
   private List<Filter> getOperands() {
@@ -191,14 +200,37 @@ public sealed interface Filter {
 
   /** Returns bounds that cover every row that satisfies this filter. */
   default Bounds getEnvelope() {
+    Map<Integer, ColumnBounds> columns = new HashMap<>();
+    for (int columnId : getColumnIds()) {
+      ColumnBounds envelope = findEnvelope(columnId);
+      if (envelope != null) {
+        columns.put(columnId, envelope);
+      }
+    }
+    return new Bounds(columns);
+  }
+
+  /** Returns one column of {@link #getEnvelope}, or null if it is unbounded. */
+  default @Nullable ColumnBounds findEnvelope(int columnId) {
     return switch (this) {
-      case And(var operands) ->
-          operands.stream().map(Filter::getEnvelope).reduce(Bounds.UNKNOWN, Bounds::intersect);
+      case And(var operands) -> {
+        ColumnBounds intersection = null;
+        for (Filter operand : operands) {
+          ColumnBounds part = operand.findEnvelope(columnId);
+          intersection =
+              part == null
+                  ? intersection
+                  : intersection == null ? part : intersection.intersect(part);
+        }
+        yield intersection;
+      }
       case Or(var operands) ->
-          operands.stream().map(Filter::getEnvelope).reduce(Bounds::union).orElse(Bounds.UNKNOWN);
+          ColumnBounds.unionAll(
+              Lists.<Filter, @Nullable ColumnBounds>transform(
+                  operands, operand -> operand.findEnvelope(columnId)));
       case Range range ->
-          new Bounds(Map.of(range.columnId, ColumnBounds.of(range.lower, range.upper, false)));
-      case IsNull(int columnId) -> new Bounds(Map.of(columnId, ColumnBounds.ONLY_NULLS));
+          range.columnId == columnId ? ColumnBounds.of(range.lower, range.upper, false) : null;
+      case IsNull isNull -> isNull.columnId == columnId ? ColumnBounds.ONLY_NULLS : null;
     };
   }
 }
