@@ -4,10 +4,8 @@ import com.google.common.collect.Lists;
 import dev.lockstep.commit.outcome.OutcomeNodes.Run;
 import dev.lockstep.commit.outcome.OutcomeNodes.RunList;
 import dev.lockstep.commit.runtime.Scheduler;
-import dev.lockstep.format.pack.NodeFetcher;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
-import dev.lockstep.format.pack.RangeReader;
 import dev.lockstep.format.root.Head;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,8 +33,9 @@ public final class FilterCache {
 
   private CompletableFuture<?> lastMerge = CompletableFuture.completedFuture(true);
 
-  public FilterCache(RangeReader rangeReader, Scheduler scheduler, OutcomePolicy policy) {
-    this.fetcher = new NodeFetcher(rangeReader);
+  /** {@code fetcher} must not add what it reads to the node cache. */
+  public FilterCache(NodeReader fetcher, Scheduler scheduler, OutcomePolicy policy) {
+    this.fetcher = fetcher;
     this.scheduler = scheduler;
     this.runsPerMerge = policy.runsPerMerge();
   }

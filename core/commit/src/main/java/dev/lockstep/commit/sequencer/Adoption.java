@@ -15,6 +15,7 @@ import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.storage.ObjectStore;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The state that an epoch's first pack builds on. It includes the stored packs beyond the published
@@ -32,14 +33,17 @@ record Adoption(
   /** Throws {@code DATA_CORRUPTED} if the store proves that the catalog is an old copy. */
   static Adoption loadState(
       SequencerContext context, TermFence fence, FilterCache filterCache, LaterPacks packs) {
+    RootPointer published = packs.getRoot();
+    CompletableFuture<?> storedCheck =
+        CompletableFuture.runAsync(
+            () -> checkStored(context.store(), published), context.scheduler());
     Optional<PackId> newerPack = packs.findNewerPack(fence.getEpoch());
     if (newerPack.isPresent()) {
       // Throws if the pack merely belongs to a successor.
       fence.transact(List.of());
       throw CatalogFreshness.createRefusal(newerPack.get());
     }
-    RootPointer published = packs.getRoot();
-    checkStored(context.store(), published);
+    context.scheduler().getResult(storedCheck);
     Adoption adoption = loadRoot(context, filterCache, published, packs.findLastStoredRoot());
     // A mark of the OverdueMarker proves that the pack with its attempt was never published.
     while (adoption.intents.stream().anyMatch(intent -> intent.getIntent().isDiscarded())) {

@@ -15,6 +15,7 @@ import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.Signal;
 import dev.lockstep.format.Messages;
+import dev.lockstep.format.pack.NodeFetcher;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class Sequencer implements SequencerService, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration MAX_START_WAIT = Duration.ofMillis(500);
 
   /** Longer than the heartbeat timeout, so that a node that reaches the store takes over. */
   private static final Duration DELAY_AFTER_FAILED_START = Duration.ofSeconds(3);
@@ -62,7 +64,14 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     this.dutyChanged = new Signal(scheduler);
     this.candidate = new Candidate(context.catalog(), identity, scheduler);
     this.filterCache =
-        new FilterCache(context.store()::getRange, scheduler, context.outcomePolicy());
+        new FilterCache(
+            refs ->
+                NodeFetcher.fillMissing(
+                    refs,
+                    context.nodeCache()::findCached,
+                    new NodeFetcher(context.store()::getRange)),
+            scheduler,
+            context.outcomePolicy());
     this.transport = transport;
     this.warmer = new StandbyWarmer(context, filterCache);
     this.storeProbe = new StoreProbe(context.store(), scheduler);
@@ -114,6 +123,8 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     if (request.hasExchangeClocks()) {
       return SequencerResponse.getDefaultInstance();
     }
+    // A caller that is turned away would sleep through the start.
+    dutyChanged.waitUntil(() -> term != null || termStore == null, MAX_START_WAIT);
     Term current = term;
     return current == null
         ? Responses.createRetry("the node is not the sequencer")
@@ -229,6 +240,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     boolean hasStarted = waitForStart(start, fence);
     if (hasStarted) {
       term = scheduler.getResult(start);
+      dutyChanged.wakeWaiters();
     }
     do {
       if (stopRequest.isDone()) {

@@ -183,7 +183,7 @@ class OutcomeIndexTest {
     cache = new NodeCache(store::getRange, 100_000_000);
     NodeRef outcomes = Head.read(cache, root).outcomes();
     writer = new OutcomeWriter(cache, outcomes, policy, () -> nanos);
-    filters = new FilterCache(store::getRange, SystemScheduler.INSTANCE, policy);
+    filters = new FilterCache(new NodeFetcher(store::getRange), SystemScheduler.INSTANCE, policy);
     index = new OutcomeIndex(cache, filters, writer.listRecent());
     publishBatch(0);
   }

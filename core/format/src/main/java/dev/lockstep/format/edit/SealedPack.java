@@ -35,6 +35,8 @@ public final class SealedPack {
   private final List<ChangeSet> changeSets;
   private final List<EmbeddedFile> files;
   private final Supplier<NodeBatch> nodes;
+  private final Supplier<List<DatasetUpdate>> datasetUpdates =
+      Suppliers.memoize(this::createDatasetUpdates);
 
   SealedPack(
       PackWriter pack,
@@ -109,6 +111,10 @@ public final class SealedPack {
 
   /** Returns one update for each dataset that differs from the previous pack. */
   public List<DatasetUpdate> listDatasetUpdates() {
+    return datasetUpdates.get();
+  }
+
+  private List<DatasetUpdate> createDatasetUpdates() {
     Map<String, NodeBatch> nodesByScope = pack.getNodesByScope();
     Map<String, List<TableName>> tablesByDataset =
         streamChangedTables()

@@ -97,12 +97,18 @@ public final class NodeCache implements NodeReader {
     supersededRefs.add(ref);
     if (supersededRefs.size() > MAX_DECODED_SUPERSEDED_COUNT) {
       NodeRef oldestRef = supersededRefs.remove();
-      Node oldest = findDecoded(oldestRef);
-      if (oldest != null) {
-        ring.addNode(oldestRef, oldest);
+      Node resident = residentNodes.findNode(oldestRef);
+      if (resident != null) {
+        ring.addNode(oldestRef, resident);
         residentNodes.removeNode(oldestRef);
-        otherNodes.removeNode(oldestRef);
+        return;
       }
+      Node other = otherNodes.findNode(oldestRef);
+      // A node that was read comes back from the ring, and its copies would overwrite the others.
+      if (other != null && !ring.hasNode(oldestRef)) {
+        ring.addNode(oldestRef, other);
+      }
+      otherNodes.removeNode(oldestRef);
     }
   }
 

@@ -32,8 +32,8 @@ final class NodeRing {
 
   synchronized void addNode(NodeRef ref, Node node) {
     int recordBytes = HEADER_BYTES + ref.length();
-    // A node that was read comes back, and its copies would overwrite the others.
-    if (recordBytes > capacityBytes / 4 || findOffset(ref) >= 0) {
+
+    if (recordBytes > capacityBytes / 4) {
       return;
     }
     if (buffer.capacity() == 0) {
@@ -56,6 +56,10 @@ final class NodeRing {
         .putInt(ref.offset());
     node.toBytes().copyTo(buffer);
     endPosition += recordBytes;
+  }
+
+  synchronized boolean hasNode(NodeRef ref) {
+    return findOffset(ref) >= 0;
   }
 
   synchronized @Nullable ByteString findBytes(NodeRef ref) {
