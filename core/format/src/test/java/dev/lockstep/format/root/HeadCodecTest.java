@@ -31,7 +31,18 @@ class HeadCodecTest {
               .toByteString();
 
       assertThat(Head.CODEC.decode(payload, children.iterator())).isEqualTo(head);
-      assertThat(Head.CODEC.decode(format2Payload, children.iterator())).isEqualTo(head);
+      // The last child of format 2 is a write summary, which must not be read as a conflict index.
+      assertThat(Head.CODEC.decode(format2Payload, children.iterator()))
+          .isEqualTo(
+              new Head(
+                  head.version(),
+                  head.timestampMicros(),
+                  head.root(),
+                  head.versionIndex(),
+                  head.ledger(),
+                  head.droppedTables(),
+                  head.outcomes(),
+                  null));
     }
   }
 

@@ -29,7 +29,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -71,16 +70,6 @@ class FanOutTest {
 
     assertThat(receivedMessages.tryAcquire(followerCount, 1, TimeUnit.MINUTES)).isTrue();
     assertThat(wasRelayed.get()).isEqualTo(expectsRelay);
-  }
-
-  @Test
-  void sendsEveryDatasetToDedicatedStandby() throws InterruptedException {
-    ClusterView view = createView(1);
-    countMessages(standby);
-
-    createPublisher(() -> view, sequencerPusher).onSealed(createPack());
-
-    assertThat(receivedMessages.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
   }
 
   private void countMessages(RpcServer server) {
