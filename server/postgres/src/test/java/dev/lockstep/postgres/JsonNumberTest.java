@@ -9,18 +9,17 @@ import org.junit.jupiter.api.Test;
 
 class JsonNumberTest extends EndpointTestBase {
   @Test
-  void comparesWithANumberOnlyAfterACast() throws SQLException {
-    String select = "SELECT count(*) FROM (VALUES ('{\"t\": 50.4}'::jsonb)) v (s) WHERE ";
-    for (String condition :
-        List.of(
-            "s -> 't' > 50",
-            "s ->> 't' = 50",
-            "s #>> '{t}' IN (50)",
-            "nullif(s ->> 't', 50) IS NULL")) {
-      assertThatThrownBy(() -> query(select + condition), "%s", condition)
-          .hasMessageContaining("a JSON value cannot be compared with a number");
+  void neverRoundsAValueThatIsComparedWithANumber() throws SQLException {
+    String select = "SELECT count(*) FROM (VALUES ('{\"t\": 50.4}'::jsonb, 50)) v (s, n) WHERE ";
+    for (String condition : List.of("s -> 't' > 50", "(s ->> 't')::numeric > 50")) {
+      assertThat(query(select + condition)).as(condition).containsExactly("1");
     }
-
-    assertThat(query(select + "(s ->> 't')::numeric > 50")).containsExactly("1");
+    for (String condition : List.of("s ->> 't' = 50", "s #>> '{t}' IN (50)")) {
+      assertThat(query(select + condition)).as(condition).containsExactly("0");
+    }
+    for (String condition : List.of("s -> 't' > n", "nullif(s ->> 't', 50) IS NULL")) {
+      assertThatThrownBy(() -> query(select + condition), "%s", condition)
+          .hasMessageContainingAll("a JSON value", "cast it");
+    }
   }
 }
