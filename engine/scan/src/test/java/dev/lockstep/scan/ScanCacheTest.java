@@ -353,4 +353,24 @@ class ScanCacheTest extends ScanTestBase {
         .hasSize(LARGE_ROW_COUNT / 2);
     assertThat(metadata.getRequestCount()).as("each node once").isLessThan(30);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsCompactionInputsOnlyOfFollowedTable(boolean isFollowed) {
+    history.createTable(1, Collections.nCopies(4, BIGINT));
+    for (int index = 0; index < 40; index++) {
+      history.writeEntries(history.stageRows(createRows(index, 2), 2));
+    }
+    history.smallFiles.forEach(scanner::offerFile);
+    if (isFollowed) {
+      assertThat(scanRows(Filter.all(), 2)).hasSize(41);
+    }
+    long cachedBytes = scanner.getMemoryCacheBytes();
+
+    ScanRequest request =
+        createRequest(Filter.all(), 2).withEntries(history.getTable().listEntries(Filter.all()));
+    assertThat(readRows(scanner.openScan(this, request))).hasSize(41);
+
+    assertThat(scanner.getMemoryCacheBytes()).isEqualTo(cachedBytes);
+  }
 }

@@ -128,7 +128,14 @@ public final class ScanService implements TableScanner, AutoCloseable {
    * Like {@link #openScan}, but the scan affects neither what the node follows nor the sort order.
    */
   public Scan openInternalScan(ScanContext context, ScanRequest request) {
-    return new LiveRowScan(context, index.openView(request.table()), request);
+    TableView view = index.openView(request.table());
+    LiveRowScan scan = new LiveRowScan(context, view, request);
+    List<FileEntry> entries = request.entries();
+    if (entries != null && !isFollowed(request.table())) {
+      // Compaction is about to replace the entries, and no follower would evict them afterwards.
+      scan.setCloseListener(() -> view.evictIndexAndFiles(entries));
+    }
+    return scan;
   }
 
   private TableWatch watchTable(Table table) {

@@ -72,6 +72,7 @@ public final class LiveRowScan implements Scan {
   private boolean isStarted;
   private boolean hasForks;
   private boolean isReadInFull;
+  private Runnable closeListener = () -> {};
 
   private record RowGroupKey(long entryId, int rowGroupIndex) {
     static RowGroupKey of(SegmentSplit split) {
@@ -307,6 +308,10 @@ public final class LiveRowScan implements Scan {
     }
   }
 
+  public void setCloseListener(Runnable listener) {
+    closeListener = listener;
+  }
+
   @Override
   public void close() {
     reader.close();
@@ -332,5 +337,6 @@ public final class LiveRowScan implements Scan {
       store.addCount(context, Counter.SCANS, 1);
       store.addCount(context, Counter.COLD_SCANS, isCold ? 1 : 0);
     }
+    closeListener.run();
   }
 }

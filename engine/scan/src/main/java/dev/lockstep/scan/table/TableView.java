@@ -202,6 +202,27 @@ public final class TableView {
     };
   }
 
+  /** Evicts the index nodes of this view, and what was decoded from {@code entries}. */
+  public void evictIndexAndFiles(List<FileEntry> entries) {
+    List<CacheSlot<IndexNode>> nodes = new ArrayList<>();
+    NodeRef indexRef = table.getManifest().index();
+    if (indexRef != null) {
+      nodes.add(index.getSlot(indexRef));
+    }
+    root.subtrees().forEach(subtree -> nodes.add(subtree.slot()));
+    while (!nodes.isEmpty()) {
+      CacheSlot<IndexNode> slot = nodes.removeLast();
+      IndexNode node = slot.peek();
+      slot.clear();
+      if (node != null) {
+        node.subtrees().forEach(subtree -> nodes.add(subtree.slot()));
+      }
+    }
+    for (FileEntry entry : entries) {
+      entry.content().findFile().ifPresent(file -> getStore().releaseFile(table.getId(), file));
+    }
+  }
+
   /**
    * Returns the number of files that may match any of {@code filters}. It reads no index node, and
    * counts all data files of a matching node that is not in memory.
