@@ -1,5 +1,7 @@
 package dev.lockstep.scan;
 
+import dev.lockstep.format.table.TableManifest;
+import dev.lockstep.format.table.FileEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -372,5 +374,21 @@ class ScanCacheTest extends ScanTestBase {
     assertThat(readRows(scanner.openScan(this, request))).hasSize(41);
 
     assertThat(scanner.getMemoryCacheBytes()).isEqualTo(cachedBytes);
+  }
+
+  @Test
+  void decodesEachEncodingOfEntryOnce() {
+    createFile(1);
+    FileEntry stored = history.getTable().listEntries(Filter.all()).getFirst();
+    FileEntry decoded = encodeAndDecode(stored);
+    FileEntry moved = new FileEntry(stored.id(), stored.sequence(), 1, 1, stored.content());
+
+    assertThat(encodeAndDecode(stored)).isEqualTo(stored).isSameAs(decoded);
+    assertThat(encodeAndDecode(moved)).isEqualTo(moved).isNotEqualTo(decoded);
+  }
+
+  private static FileEntry encodeAndDecode(FileEntry entry) {
+    return TableManifest.ENTRY_CODEC.decode(
+        entry.toProto().toByteString(), Collections.emptyIterator());
   }
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.format.table;
 
+import com.google.common.collect.MapMaker;
+import java.util.Map;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.ADDED_ENTRIES_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.BACKLOG_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.CONTENT_VERSION_FIELD_NUMBER;
@@ -59,6 +61,13 @@ public record TableManifest(
 
   private static final int TYPICAL_PAYLOAD_BYTES = 160;
 
+  /** A larger key of {@link #DECODED_ENTRIES} would be heap that no cache accounts for. */
+  private static final int MAX_SHARED_ENTRY_BYTES = 4 << 10;
+
+  /** An entry is stored in its own node, and again in each rewrite of its index leaf. */
+  private static final Map<ByteString, FileEntry> DECODED_ENTRIES =
+      new MapMaker().concurrencyLevel(64).weakValues().makeMap();
+
   static final NodeCodec<TableSchema> SCHEMA_CODEC =
       NodeCodec.ofLeaf(
           schema -> schema.toProto().toByteString(),
@@ -67,7 +76,7 @@ public record TableManifest(
   public static final NodeCodec<FileEntry> ENTRY_CODEC =
       NodeCodec.ofLeaf(
           entry -> entry.toProto().toByteString(),
-          bytes -> FileEntry.fromProto(Messages.parse(TableProtos.FileEntry.parser(), bytes)));
+          TableManifest::decodeEntry);
 
   static final NodeCodec<KeyHashes> KEY_HASHES_CODEC =
       NodeCodec.ofLeaf(KeyHashes::toBytes, KeyHashes::fromBytes);
@@ -114,6 +123,18 @@ public record TableManifest(
                   proto.getParentContentVersion()));
         }
       };
+
+  private static FileEntry decodeEntry(ByteString bytes) {
+    boolean isShared = bytes.size() <= MAX_SHARED_ENTRY_BYTES;
+    FileEntry entry = isShared ? DECODED_ENTRIES.get(bytes) : null;
+    if (entry == null) {
+      entry = FileEntry.fromProto(Messages.parse(TableProtos.FileEntry.parser(), bytes));
+      if (isShared) {
+        DECODED_ENTRIES.put(bytes, entry);
+      }
+    }
+    return entry;
+  }
 
   private static List<NodeRef> toList(@Nullable NodeRef ref) {
     return ref == null ? List.of() : List.of(ref);
