@@ -1,5 +1,6 @@
 package dev.lockstep.scan.file;
 
+import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.ParquetTail;
@@ -48,8 +49,14 @@ final class ChunkSource implements ByteSource {
     this.source = source;
     this.columnIndex = columnIndex;
     this.chunk = chunk;
-    this.range = getFirstRange(source, chunk);
-    byte[] fetched = fetchedRanges.get(range);
+    FileLocation location = source.file().location();
+    byte[] fetched = source.blocks() == null ? source.store().findSmallChunk(location, chunk) : null;
+    if (fetched == null) {
+      this.range = getFirstRange(source, chunk);
+      fetched = fetchedRanges.get(range);
+    } else {
+      this.range = new FileRange(location, chunk.offset(), chunk.offset() + chunk.length(), null);
+    }
     this.content = fetched == null ? fetchRange() : fetched;
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.scan.file;
 
+import dev.lockstep.parquet.ChunkLocation;
 import static java.util.stream.Collectors.toMap;
 
 import dev.lockstep.format.Checksums;
@@ -65,13 +66,13 @@ public final class FileStore {
   }
 
   /**
-   * {@code memory} bounds what is decoded, and {@code smallFileMemory} the bytes of small files.
+   * {@code memory} bounds what is decoded.
    */
   public FileStore(
-      ObjectStore store, CacheBudget memory, CacheBudget smallFileMemory, DiskCache disk) {
+      ObjectStore store, CacheBudget memory, SmallFileCache smallFiles, DiskCache disk) {
     this.memory = memory;
     this.disk = disk;
-    this.smallFiles = new SmallFileCache(smallFileMemory);
+    this.smallFiles = smallFiles;
     this.segments = new SlotMap<>(memory);
     this.slices = new SlotMap<>(memory);
     this.fetcher = new RangeFetcher(store, this::findCachedContent, this::cacheContent);
@@ -125,13 +126,18 @@ public final class FileStore {
     if (location.tail() == null
         && content.length == location.length()
         && Checksums.compute(content) == location.checksum()) {
-      smallFiles.addContent(location, content);
+      smallFiles.addFile(location, content);
     }
+  }
+
+  /** Returns a column chunk of a small file, or null if the file is not in memory. */
+  byte @Nullable [] findSmallChunk(FileLocation location, ChunkLocation chunk) {
+    return smallFiles.copyRange(location, chunk.offset(), chunk.length());
   }
 
   /** Copies a small file from memory to the disk cache. */
   public void persistFile(FileLocation location) {
-    byte[] content = smallFiles.findContent(location);
+    byte[] content = smallFiles.copyFile(location);
     String name = FileRange.ofFooter(location).computeCacheName();
     if (content != null && !disk.contains(name)) {
       disk.write(name, content, /* isReadAhead= */ false);
@@ -140,7 +146,7 @@ public final class FileStore {
 
   private void cacheContent(FileRange range, byte[] content, FetchMode mode) {
     if (range.isWholeFile()) {
-      smallFiles.addContent(range.location(), content);
+      smallFiles.addFile(range.location(), content);
     }
     if (mode.writesToDisk()) {
       disk.write(
@@ -155,7 +161,7 @@ public final class FileStore {
   }
 
   private boolean isCached(FileRange range) {
-    return (range.isWholeFile() && smallFiles.findContent(range.location()) != null)
+    return (range.isWholeFile() && smallFiles.containsFile(range.location()))
         || disk.contains(range.computeCacheName());
   }
 
@@ -249,11 +255,11 @@ public final class FileStore {
   }
 
   private Optional<byte[]> findCachedContent(FileRange range) {
-    byte[] content = range.isWholeFile() ? smallFiles.findContent(range.location()) : null;
+    byte[] content = range.isWholeFile() ? smallFiles.copyFile(range.location()) : null;
     if (content == null) {
       content = disk.read(range.computeCacheName(), range.getLength());
       if (content != null && range.isWholeFile()) {
-        smallFiles.addContent(range.location(), content);
+        smallFiles.addFile(range.location(), content);
       }
     }
     return Optional.ofNullable(content);

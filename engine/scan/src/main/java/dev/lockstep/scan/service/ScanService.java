@@ -53,7 +53,8 @@ public final class ScanService implements TableScanner, AutoCloseable {
 
   private final MonotonicClock clock;
   private final CacheBudget memory;
-  private final CacheBudget smallFileMemory;
+  private final SmallFileCache smallFiles;
+  private final long offHeapBytes;
   private final DiskCache disk;
   private final FileStore store;
   private final IndexCache index;
@@ -72,11 +73,11 @@ public final class ScanService implements TableScanner, AutoCloseable {
       long diskBytes,
       MonotonicClock clock) {
     this.clock = clock;
-    // Most pushed files are never read. In one queue, they would push out newly decoded columns.
-    this.smallFileMemory = new CacheBudget(memoryBytes / 4);
-    this.memory = new CacheBudget(memoryBytes - smallFileMemory.getCapacityBytes());
+    this.offHeapBytes = memoryBytes / 4;
+    this.smallFiles = new SmallFileCache(offHeapBytes);
+    this.memory = new CacheBudget(memoryBytes - offHeapBytes);
     this.disk = new DiskCache(directory, diskBytes);
-    this.store = new FileStore(objectStore, memory, smallFileMemory, disk);
+    this.store = new FileStore(objectStore, memory, smallFiles, disk);
     this.index = new IndexCache(store);
     disk.recoverFiles(Instant.now().minus(MAX_UNUSED_TIME));
     long seconds = SWEEP_INTERVAL.toSeconds();
@@ -108,7 +109,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
 
   private void evictIdleValues(int sweepCount) {
     memory.evictIdleValues(sweepCount);
-    smallFileMemory.evictIdleValues(sweepCount);
+    smallFiles.eraseOldFiles(sweepCount);
     disk.getBudget().evictIdleValues(sweepCount);
   }
 
@@ -271,12 +272,12 @@ public final class ScanService implements TableScanner, AutoCloseable {
 
   /** Lowers the capacity of the memory cache by {@code byteCount}, which requests need. */
   public void setBorrowedBytes(long byteCount) {
-    smallFileMemory.setBorrowedBytes(byteCount / 4);
-    memory.setBorrowedBytes(byteCount - byteCount / 4);
+    // The heap that was set aside for small files is always free.
+ memory.setBorrowedBytes(Math.max(0, byteCount - offHeapBytes));
   }
 
   public long getMemoryCacheBytes() {
-    return memory.getUsedBytes() + smallFileMemory.getUsedBytes();
+    return memory.getUsedBytes() + smallFiles.getUsedBytes();
   }
 
   public long getDiskCacheBytes() {
