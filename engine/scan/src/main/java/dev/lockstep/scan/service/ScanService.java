@@ -1,5 +1,6 @@
 package dev.lockstep.scan.service;
 
+import dev.lockstep.scan.table.TableView;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;

@@ -1,5 +1,6 @@
 package dev.lockstep.scan.table;
 
+import dev.lockstep.format.table.FileEntry;
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.pack.NodeRef;
