@@ -1,7 +1,5 @@
 package dev.lockstep.scan;
 
-import dev.lockstep.format.table.TableManifest;
-import dev.lockstep.format.table.FileEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,8 +21,10 @@ import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.format.table.TableManifest;
 import dev.lockstep.parquet.ParquetEncoder;
 import dev.lockstep.scan.ScanCounters.Counter;
 import dev.lockstep.scan.cache.CacheBudget;

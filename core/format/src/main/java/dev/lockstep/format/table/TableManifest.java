@@ -1,7 +1,5 @@
 package dev.lockstep.format.table;
 
-import com.google.common.collect.MapMaker;
-import java.util.Map;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.ADDED_ENTRIES_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.BACKLOG_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.CONTENT_VERSION_FIELD_NUMBER;
@@ -13,6 +11,7 @@ import static dev.lockstep.format.proto.TableProtos.TableManifest.SCHEMA_CHANGED
 import static dev.lockstep.format.proto.TableProtos.TableManifest.TABLE_ID_FIELD_NUMBER;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.MapMaker;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.KeyHashes;
@@ -27,6 +26,7 @@ import dev.lockstep.format.tree.TreeType;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,9 +74,7 @@ public record TableManifest(
           bytes -> TableSchema.fromProto(Messages.parse(SchemaProtos.TableSchema.parser(), bytes)));
 
   public static final NodeCodec<FileEntry> ENTRY_CODEC =
-      NodeCodec.ofLeaf(
-          entry -> entry.toProto().toByteString(),
-          TableManifest::decodeEntry);
+      NodeCodec.ofLeaf(entry -> entry.toProto().toByteString(), TableManifest::decodeEntry);
 
   static final NodeCodec<KeyHashes> KEY_HASHES_CODEC =
       NodeCodec.ofLeaf(KeyHashes::toBytes, KeyHashes::fromBytes);

@@ -1,9 +1,9 @@
 package dev.lockstep.scan.file;
 
-import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.ParquetTail;
+import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.parquet.ByteSource;
 import dev.lockstep.parquet.ChunkLocation;
 import dev.lockstep.parquet.InvalidInputException;
@@ -50,7 +50,8 @@ final class ChunkSource implements ByteSource {
     this.columnIndex = columnIndex;
     this.chunk = chunk;
     FileLocation location = source.file().location();
-    byte[] fetched = source.blocks() == null ? source.store().findSmallChunk(location, chunk) : null;
+    byte[] fetched =
+        source.blocks() == null ? source.store().findSmallChunk(location, chunk) : null;
     if (fetched == null) {
       this.range = getFirstRange(source, chunk);
       fetched = fetchedRanges.get(range);

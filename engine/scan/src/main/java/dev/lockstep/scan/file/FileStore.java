@@ -1,11 +1,11 @@
 package dev.lockstep.scan.file;
 
-import dev.lockstep.parquet.ChunkLocation;
 import static java.util.stream.Collectors.toMap;
 
 import dev.lockstep.format.Checksums;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.parquet.ChunkLocation;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.scan.ScanCounters.Counter;
@@ -65,9 +65,7 @@ public final class FileStore {
     }
   }
 
-  /**
-   * {@code memory} bounds what is decoded.
-   */
+  /** {@code memory} bounds what is decoded. */
   public FileStore(
       ObjectStore store, CacheBudget memory, SmallFileCache smallFiles, DiskCache disk) {
     this.memory = memory;

@@ -1,6 +1,5 @@
 package dev.lockstep.scan.service;
 
-import dev.lockstep.scan.table.TableView;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -22,9 +21,11 @@ import dev.lockstep.scan.cache.CacheBudget;
 import dev.lockstep.scan.cache.DiskCache;
 import dev.lockstep.scan.file.FileRange;
 import dev.lockstep.scan.file.FileStore;
+import dev.lockstep.scan.file.SmallFileCache;
 import dev.lockstep.scan.table.IndexCache;
 import dev.lockstep.scan.table.LiveRowScan;
 import dev.lockstep.scan.table.RawFileReader;
+import dev.lockstep.scan.table.TableView;
 import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.storage.ObjectStore;
 import java.nio.file.Path;
@@ -274,7 +275,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
   /** Lowers the capacity of the memory cache by {@code byteCount}, which requests need. */
   public void setBorrowedBytes(long byteCount) {
     // The heap that was set aside for small files is always free.
- memory.setBorrowedBytes(Math.max(0, byteCount - offHeapBytes));
+    memory.setBorrowedBytes(Math.max(0, byteCount - offHeapBytes));
   }
 
   public long getMemoryCacheBytes() {

@@ -1,11 +1,11 @@
 package dev.lockstep.scan.table;
 
-import dev.lockstep.format.table.FileEntry;
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.cache.CacheSlot;
 import dev.lockstep.scan.file.ColumnRef;
