@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
+import java.util.function.IntUnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -119,16 +120,15 @@ final class FileWeights {
   }
 
   /**
-   * Returns the index of the oldest of {@code entries} that the newer ones outweigh {@code ratio}
-   * times, or their count if there is none. Merging from there leaves a logarithmic number of
+   * Returns the index of the oldest of {@code entries} that the newer ones outweigh by the ratio for its index, or their count if there is none. Merging from there leaves a logarithmic number of
    * files.
    */
-  int findMergeStart(List<FileEntry> entries, int ratio) {
+  int findMergeStart(List<FileEntry> entries, IntUnaryOperator ratioByIndex) {
     long newerWeight = sumWeights(entries);
     for (int index = 0; index < entries.size() - 1; index++) {
       long weight = getWeight(entries.get(index));
       newerWeight -= weight;
-      if (weight * ratio <= Math.max(newerWeight, getTrivialWeight())) {
+      if (weight * ratioByIndex.applyAsInt(index) <= Math.max(newerWeight, getTrivialWeight())) {
         return index;
       }
     }

@@ -195,7 +195,7 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
     int ratio = table.getSchema().hasPrimaryKey() ? 1 : UNKEYED_MERGE_RATIO;
     int sortedCount = (int) unsealed.stream().takeWhile(FileEntry::isCompacted).count();
     return unsealed.subList(
-        Math.min(sortedCount, weights.findMergeStart(unsealed, ratio)), unsealed.size());
+        Math.min(sortedCount, weights.findMergeStart(unsealed, _ -> ratio)), unsealed.size());
   }
 
   /** Rewrites the first of {@code files}, with the following ones if they have shrunk. */

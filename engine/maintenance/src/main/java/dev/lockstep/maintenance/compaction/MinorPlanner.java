@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
+import dev.lockstep.format.table.Sequences;
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
@@ -29,6 +30,9 @@ record MinorPlanner(
     Table table, FileWeights weights, Predicate<FileEntry> isAvailable, long agedVersion) {
   private static final int URGENT_FILE_COUNT = BacklogThrottle.MAX_BACKLOG / 32;
 
+  /** Compared with 1, this saves a sixth of the output. See journal/compaction-output-growth.md. */
+  private static final int HISTORY_MERGE_RATIO = 3;
+
   Optional<CompactionPlan> findPlan() {
     List<FileEntry> files = listCandidates();
     PendingDeletes deletes = new PendingDeletes(table);
@@ -47,7 +51,7 @@ record MinorPlanner(
     List<Merge> merges =
         Stream.of(olderInputs, runInputs)
             .filter(inputs -> !inputs.isEmpty())
-            .map(this::createMerge)
+            .map(inputs -> createMerge(inputs, deletes))
             .toList();
     List<FileEntry> inputs = Stream.concat(olderInputs.stream(), runInputs.stream()).toList();
     List<FileEntry> retiredDeletes = deletes.listRetiredBy(inputs);
@@ -62,13 +66,26 @@ record MinorPlanner(
         : Optional.of(new CompactionPlan(table, merges, retiredDeletes, movedDeletes));
   }
 
-  private Merge createMerge(List<FileEntry> inputs) {
+  private Merge createMerge(List<FileEntry> inputs, PendingDeletes deletes) {
     boolean isExpectedToStay =
         weights.sumWeights(inputs) >= weights.getLargeWeight()
             || table.getContentVersion() <= agedVersion
-            || inputs.stream().anyMatch(this::isAgedInPack);
+            || inputs.stream().anyMatch(this::isAgedInPack)
+ || willOutlivePack(inputs, deletes);
     var output = isExpectedToStay ? CompactionPlan.Output.STANDALONE : CompactionPlan.Output.PACKED;
     return new Merge(inputs, output, /* level= */ 0);
+  }
+
+  /**
+   * Appended rows are merged again once as many have followed. An output that took longer than the
+   * maximum age to fill would therefore be encoded a second time, only to leave its pack.
+   */
+  private boolean willOutlivePack(List<FileEntry> inputs, PendingDeletes deletes) {
+    FileEntry oldest = inputs.getFirst();
+    return !table.getSchema().hasPrimaryKey()
+        && hasAgedRows(oldest)
+        && weights.getWeight(oldest) > 2 * weights.getTrivialWeight()
+        && deletes.countAffecting(oldest) <= 1;
   }
 
   /** Returns whether a limit may have cut {@code plan} short, so that more is due. */
@@ -120,11 +137,22 @@ record MinorPlanner(
 
   // A merge reaches back to the oldest uncompacted file, however uneven the commits were.
   private int findMergeStart(List<FileEntry> files) {
-    int start = weights.findMergeStart(files, /* ratio= */ 1);
+    int start = weights.findMergeStart(files, index -> isHistory(files, index) ? HISTORY_MERGE_RATIO : 1);
     int backlogStart = Iterables.indexOf(files, FileEntry::isBacklog);
     return backlogStart >= 0 && backlogStart < files.size() - 1
         ? Math.min(start, backlogStart)
         : start;
+  }
+
+  /** Returns whether the file at {@code index} is costly to rewrite and has no recent row. */
+  private boolean isHistory(List<FileEntry> files, int index) {
+    return !table.getSchema().hasPrimaryKey()
+        && weights.getWeight(files.get(index)) > weights.getWeightPerDelete()
+        && hasAgedRows(files.get(index + 1));
+  }
+
+  private boolean hasAgedRows(FileEntry file) {
+    return Sequences.getVersion(file.position()) <= agedVersion;
   }
 
   private boolean isAgedInPack(FileEntry file) {
