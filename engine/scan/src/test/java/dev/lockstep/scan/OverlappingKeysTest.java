@@ -3,12 +3,20 @@ package dev.lockstep.scan;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.format.table.EntryContent;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OverlappingKeysTest extends ScanTestBase {
   private static final int FILE_COUNT = 100;
@@ -22,9 +30,6 @@ class OverlappingKeysTest extends ScanTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/large-upserts-outrun-compaction.md",
-      withExceptions = AssertionError.class)
   void comparesFewerThanAllPairsOfSegments() {
     history.createTable(1, List.of(BIGINT));
     for (long id = 1; id <= FILE_COUNT; id++) {
@@ -39,5 +44,42 @@ class OverlappingKeysTest extends ScanTestBase {
 
     checkState(scanRows(Filter.all(), 1).size() == 21 * FILE_COUNT, "the scan lost rows");
     assertThat(checkCount.get()).isLessThan(20 * FILE_COUNT);
+  }
+
+  // The smaller caches hold only some of the merged keys, or evict them during the scan.
+  @ParameterizedTest
+  @CsvSource({"1,0", "2,100000", "3,400000", "4,100000000", "5,100000000"})
+  void readsNewestRowOfEachKeyWithAnyCacheSize(long seed, long cacheBytes) {
+    scanner = openScanner(store, "sized", cacheBytes, LARGE_CACHE_BYTES);
+    history.createTable(2, List.of(BIGINT, ColumnType.of(TypeKind.VARCHAR), BIGINT));
+    Random random = new Random(seed);
+    Map<List<Object>, List<Object>> expectedRows = new HashMap<>();
+    for (long version = 1; version <= 60; version++) {
+      long value = version;
+      // The two strings have the same hash code.
+      List<Object[]> rows =
+          random
+              .longs(0, 3_000)
+              .distinct()
+              .limit(random.nextInt(1, 200))
+              .mapToObj(key -> new Object[] {key / 2, key % 2 == 0 ? "Aa" : "BB", value})
+              .toList();
+      if (random.nextInt(5) == 0) {
+        history.writeEntries(
+            new EntryContent.EqualityDelete(
+                history.stageFile(history.getColumns().subList(0, 2), rows, 64)));
+        rows.forEach(row -> expectedRows.remove(List.of(row[0], row[1])));
+      } else {
+        history.writeEntries(history.stageRows(rows, 64));
+        rows.forEach(row -> expectedRows.put(List.of(row[0], row[1]), List.of(row)));
+      }
+      if (version % 30 == 0) {
+        assertThat(scanRows(selectIds(0, 40), 1, 2, 3))
+            .containsExactlyInAnyOrderElementsOf(
+                expectedRows.values().stream().filter(row -> (long) row.getFirst() <= 40).toList());
+        assertThat(HashMultiset.create(scanRows(Filter.all(), 1, 2, 3)))
+            .isEqualTo(HashMultiset.create(expectedRows.values()));
+      }
+    }
   }
 }

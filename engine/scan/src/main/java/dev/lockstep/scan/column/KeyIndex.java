@@ -59,7 +59,15 @@ public final class KeyIndex {
     }
   }
 
-  private boolean hasEqualKey(int row, KeyIndex other, int otherRow) {
+  int getRowCount() {
+    return hashes.length;
+  }
+
+  int getHash(int row) {
+    return hashes[row];
+  }
+
+  boolean hasEqualKey(int row, KeyIndex other, int otherRow) {
     for (int i = 0; i < columns.length; i++) {
       if (!columns[i].hasEqualKey(row, other.columns[i], otherRow)) {
         return false;

@@ -88,6 +88,7 @@ final class TablePreparer {
     if (view.mayHaveDeletedRows()) {
       DeletionVectors deletions = new DeletionVectors(context, view);
       view.visitCachedEntries(entry -> extendDeletionVectors(deletions, entry));
+      deletions.releaseMemory();
     }
   }
 

@@ -8,6 +8,7 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.cache.CacheSlot;
 import dev.lockstep.scan.column.KeyIndex;
 import dev.lockstep.scan.column.PackedCodes;
 import dev.lockstep.scan.column.RowSet;
@@ -45,6 +46,12 @@ public final class DeletionVectors {
   /** Testing this many pairs of a row and a change is cheap enough to repeat in every scan. */
   private static final int MAX_REPEATED_TESTS = 4_096;
 
+  // With fewer rows in its changes, a segment is compared with each of them.
+  private static final int MIN_MERGED_ROW_COUNT = 512;
+  private static final int MIN_CHANGE_ROWS_PER_LIVE_ROW = 4;
+
+  private static final long MAX_MERGED_KEY_BYTES = 4L << 30;
+
   /** Which changes may delete a row that matches {@code filter}. */
   private record Relevance(CompiledFilter filter, Map<ScanEntry, Boolean> changes) {}
 
@@ -52,9 +59,18 @@ public final class DeletionVectors {
   private final TableView view;
   private volatile @Nullable Relevance relevance;
 
+  /** Counts against the cache, which may evict it during the scan. */
+  private final CacheSlot<NewestKeys> newestKeysSlot;
+
   public DeletionVectors(ScanContext context, TableView view) {
     this.context = context;
     this.view = view;
+    this.newestKeysSlot = new CacheSlot<>(view.getStore().getMemoryBudget());
+  }
+
+  /** Frees what only further calls on this instance could use. */
+  public void releaseMemory() {
+    newestKeysSlot.clear();
   }
 
   /**
@@ -73,7 +89,7 @@ public final class DeletionVectors {
     RowSet deleted =
         filter == null || changes.isEmpty()
             ? null
-            : testSelectedRows(segment, memo, changes, filter);
+            : testSelectedRows(entry, segment, memo, changes, filter);
     return deleted != null
         ? deleted
         : extendMemo(entry, segment, memo, selectOverlapping(changes, segment));
@@ -85,7 +101,11 @@ public final class DeletionVectors {
    * investment.
    */
   private @Nullable RowSet testSelectedRows(
-      Segment segment, @Nullable Memo memo, List<ScanEntry> allChanges, CompiledFilter filter) {
+      ScanEntry entry,
+      Segment segment,
+      @Nullable Memo memo,
+      List<ScanEntry> allChanges,
+      CompiledFilter filter) {
     List<ScanEntry> relevant = selectRelevant(allChanges, filter);
     boolean skipsMostChanges = 2 * relevant.size() <= allChanges.size();
     List<ScanEntry> changes = selectOverlapping(relevant, segment);
@@ -98,7 +118,7 @@ public final class DeletionVectors {
     boolean isCheap = selectedCount * changes.size() <= MAX_REPEATED_TESTS;
     boolean skipsMostRows = selectedCount <= segment.getRowCount() / MIN_ROWS_PER_SELECTED_ROW;
     return (isCheap && skipsMostChanges) || (skipsMostRows && (isCheap || isExpensive(allChanges)))
-        ? applyChanges(segment, changes, filter, excluded)
+        ? applyChanges(entry, segment, changes, filter, excluded)
         : null;
   }
 
@@ -226,11 +246,15 @@ public final class DeletionVectors {
   }
 
   private static boolean isExpensive(List<ScanEntry> changes) {
+    return countRows(changes) > MAX_EAGER_CHANGE_ROWS;
+  }
+
+  private static long countRows(List<ScanEntry> changes) {
     long rowCount = 0;
     for (ScanEntry change : changes) {
       rowCount += change.getRowCount();
     }
-    return rowCount > MAX_EAGER_CHANGE_ROWS;
+    return rowCount;
   }
 
   private static RowSet.Builder createBuilder(Segment segment, @Nullable Memo memo) {
@@ -240,7 +264,7 @@ public final class DeletionVectors {
 
   private RowSet extendMemo(
       ScanEntry entry, Segment segment, @Nullable Memo memo, List<ScanEntry> changes) {
-    RowSet deleted = applyChanges(segment, changes, null, createBuilder(segment, memo));
+    RowSet deleted = applyChanges(entry, segment, changes, null, createBuilder(segment, memo));
     Table table = view.getTable();
     if (!table.isProvisional()) {
       segment
@@ -317,10 +341,14 @@ public final class DeletionVectors {
   }
 
   private RowSet applyChanges(
+      ScanEntry entry,
       Segment segment,
       List<ScanEntry> changes,
       @Nullable CompiledFilter filter,
       RowSet.Builder deleted) {
+    int liveRowCount = segment.getRowCount() - deleted.getRowCount();
+    NewestKeys newestKeys = isWorthMerging(changes, liveRowCount) ? getNewestKeys() : null;
+    boolean hasMergedChange = false;
     for (int start = 0;
         start < changes.size() && deleted.getRowCount() < segment.getRowCount();
         start += MAX_CONCURRENT_LOADS) {
@@ -336,17 +364,59 @@ public final class DeletionVectors {
         }
       }
       view.getStore().loadRanges(context, footers);
-      for (List<KeySegment> batch :
-          Lists.partition(listKeySegments(segment, files, filter), MAX_CONCURRENT_LOADS)) {
+      List<KeySegment> keySegments = listKeySegments(segment, files, filter);
+      if (newestKeys != null) {
+        hasMergedChange |= removeMergedSegments(keySegments, newestKeys, liveRowCount);
+      }
+      for (List<KeySegment> batch : Lists.partition(keySegments, MAX_CONCURRENT_LOADS)) {
         applyKeys(segment, batch, deleted);
       }
       context.checkActive();
     }
+    if (newestKeys != null && hasMergedChange) {
+      newestKeys.addReplacedRows(
+          segment.loadKeyIndex(context, view.getPrimaryKey()),
+          entry.getEntry().sequence(),
+          deleted);
+    }
     return deleted.build();
   }
 
+  private boolean isWorthMerging(List<ScanEntry> changes, int liveRowCount) {
+    long changeRowCount = countRows(changes);
+    return !view.getPrimaryKey().isEmpty()
+        && changeRowCount >= MIN_MERGED_ROW_COUNT
+        && changeRowCount >= (long) MIN_CHANGE_ROWS_PER_LIVE_ROW * liveRowCount;
+  }
+
+  private synchronized NewestKeys getNewestKeys() {
+    NewestKeys keys = newestKeysSlot.get();
+    if (keys == null) {
+      long cacheBytes = view.getStore().getMemoryBudget().getCapacityBytes();
+      keys = new NewestKeys(Math.min(MAX_MERGED_KEY_BYTES, cacheBytes / 4));
+      newestKeysSlot.set(keys, 0);
+    }
+    return keys;
+  }
+
+  /** Returns whether {@code newestKeys} covers any of {@code changes}. */
+  private boolean removeMergedSegments(
+      List<KeySegment> changes, NewestKeys newestKeys, int liveRowCount) {
+    boolean hasRemoved =
+        changes.removeIf(
+            change ->
+                newestKeys.tryMergeSegment(
+                    new SegmentSplit(change.entry(), change.segment()),
+                    Math.min(liveRowCount, change.segment().getRowCount()),
+                    () -> change.segment().loadKeyIndex(context, change.key())));
+    if (hasRemoved) {
+      newestKeysSlot.set(newestKeys, newestKeys.getByteCount());
+    }
+    return hasRemoved;
+  }
+
   /** A segment whose rows delete older ones that are equal on {@code key}. */
-  private record KeySegment(Segment segment, List<ColumnRef> key) {}
+  private record KeySegment(ScanEntry entry, Segment segment, List<ColumnRef> key) {}
 
   private List<KeySegment> listKeySegments(
       Segment target, List<ScanEntry> files, @Nullable CompiledFilter filter) {
@@ -359,7 +429,7 @@ public final class DeletionVectors {
         BoundsSource keyBounds =
             id -> Iterables.any(key, column -> column.id() == id) ? segment.findBounds(id) : null;
         if (mayShareKey(key, target, segment) && (filter == null || filter.mayMatch(keyBounds))) {
-          selected.add(new KeySegment(segment, key));
+          selected.add(new KeySegment(file, segment, key));
         }
       }
     }

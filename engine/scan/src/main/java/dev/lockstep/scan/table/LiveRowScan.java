@@ -315,6 +315,7 @@ public final class LiveRowScan implements Scan {
   @Override
   public void close() {
     reader.close();
+    deletions.releaseMemory();
     boolean hasEndedEarly = queue.discardSplits();
     queue.reportHits();
     Filter filter = isStarted && request.entries() == null ? uncountedFilter.getAndSet(null) : null;

@@ -1,0 +1,98 @@
+package dev.lockstep.scan.column;
+
+import com.google.common.math.IntMath;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The highest sequence of each key among several {@link KeyIndex}es. Not thread-safe. */
+public final class MergedKeyIndex {
+  private static final int BYTES_PER_BUCKET = 3 * Integer.BYTES;
+
+  private record Source(KeyIndex index, long sequence) {}
+
+  private final List<Source> sources = new ArrayList<>();
+  private long sourceBytes;
+  private int keyCount;
+
+  // Open addressing. A bucket holds the newest row of a key, and is empty if its number is zero.
+  private int[] sourceNumbers = new int[1];
+  private int[] rows = new int[1];
+  private int[] hashes = new int[1];
+
+  public void addIndex(KeyIndex index, long sequence) {
+    sources.add(new Source(index, sequence));
+    sourceBytes += index.getByteCount();
+    if (countBucketsWith(index) > rows.length) {
+      resizeTable(countBucketsWith(index));
+    }
+    for (int row = 0; row < index.getRowCount(); row++) {
+      int bucket = findBucket(index, row);
+      if (sourceNumbers[bucket] == 0) {
+        keyCount++;
+      } else if (getSource(bucket).sequence >= sequence) {
+        continue;
+      }
+      sourceNumbers[bucket] = sources.size();
+      rows[bucket] = row;
+      hashes[bucket] = index.getHash(row);
+    }
+  }
+
+  /** Adds the rows of {@code target} whose keys have a sequence above {@code sequence}. */
+  public void addReplacedRows(KeyIndex target, long sequence, RowSet.Builder replaced) {
+    for (int row = 0; row < target.getRowCount(); row++) {
+      if (!replaced.contains(row)) {
+        int bucket = findBucket(target, row);
+        if (sourceNumbers[bucket] != 0 && getSource(bucket).sequence > sequence) {
+          replaced.addRow(row);
+        }
+      }
+    }
+  }
+
+  /** Returns the size after {@link #addIndex}, with the indexes, which this one keeps in memory. */
+  public long computeByteCountWith(KeyIndex index) {
+    return sourceBytes + index.getByteCount() + (long) BYTES_PER_BUCKET * countBucketsWith(index);
+  }
+
+  private int countBucketsWith(KeyIndex index) {
+    int maxKeyCount = keyCount + index.getRowCount();
+    return Math.max(rows.length, IntMath.ceilingPowerOfTwo(maxKeyCount + maxKeyCount / 2 + 1));
+  }
+
+  private Source getSource(int bucket) {
+    return sources.get(sourceNumbers[bucket] - 1);
+  }
+
+  private int findBucket(KeyIndex index, int row) {
+    int hash = index.getHash(row);
+    int mask = rows.length - 1;
+    for (int bucket = hash & mask; ; bucket = (bucket + 1) & mask) {
+      if (sourceNumbers[bucket] == 0
+          || (hashes[bucket] == hash
+              && getSource(bucket).index.hasEqualKey(rows[bucket], index, row))) {
+        return bucket;
+      }
+    }
+  }
+
+  private void resizeTable(int bucketCount) {
+    int[] oldSourceNumbers = sourceNumbers;
+    int[] oldRows = rows;
+    int[] oldHashes = hashes;
+    sourceNumbers = new int[bucketCount];
+    rows = new int[bucketCount];
+    hashes = new int[bucketCount];
+    for (int oldBucket = 0; oldBucket < oldRows.length; oldBucket++) {
+      if (oldSourceNumbers[oldBucket] != 0) {
+        int bucket = oldHashes[oldBucket] & (bucketCount - 1);
+        while (sourceNumbers[bucket] != 0) {
+          bucket = (bucket + 1) & (bucketCount - 1);
+        }
+        sourceNumbers[bucket] = oldSourceNumbers[oldBucket];
+        rows[bucket] = oldRows[oldBucket];
+        hashes[bucket] = oldHashes[oldBucket];
+      }
+    }
+  }
+}
