@@ -95,7 +95,7 @@ pruned by that column, so the merge should not undo it. Sorting recent files aga
 ## At full size
 
 `measure_compaction.py`, whose results are in [the manual](../docs/maintenance.md#measured-layouts), also samples the keyed table after each commit. Its peak was 2.9 and 4.3 times the live size in two runs, with a
-writer that never paused and a node at idle priority on a machine with a load average of 150 to 270. Nothing throttles large files, so the bound of 2 holds only once compaction has caught up.
+writer that never paused and a node at idle priority on a machine with a load average of 150 to 270. Nothing throttled large files then; [now samples of their keys do](compaction-throttles.md).
 
 The backlog metric was computed at the start of a round, so it stood still during a slow one. Planning a major step tested every delete against every small file, which was half of
 compaction's CPU time on an overloaded dataset.

@@ -38,6 +38,7 @@ import dev.lockstep.maintenance.checkpoint.Checkpointer;
 import dev.lockstep.maintenance.cleanup.Collector;
 import dev.lockstep.maintenance.cleanup.OrphanScanner;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
+import dev.lockstep.maintenance.throttle.UpsertThrottle;
 import dev.lockstep.maintenance.verification.VerificationReport;
 import dev.lockstep.maintenance.verification.Verifier;
 import dev.lockstep.query.AccessPolicy;
@@ -135,6 +136,11 @@ public final class MaintainedWarehouse implements AutoCloseable {
         context.retention(),
         SnapshotResolver.start(context.retention(), commits, reader, scheduler),
         scheduler);
+  }
+
+  /** Returns a throttle that waits for all its samples, also on a loaded machine. */
+  public UpsertThrottle createUpsertThrottle() {
+    return new UpsertThrottle(engine, scheduler, Duration.ofMinutes(5));
   }
 
   public Snapshot getLatest() {

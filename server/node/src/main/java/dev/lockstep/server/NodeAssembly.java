@@ -40,9 +40,10 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.pack.NodeCache;
-import dev.lockstep.maintenance.BacklogThrottle;
 import dev.lockstep.maintenance.Maintenance;
 import dev.lockstep.maintenance.MaintenanceContext;
+import dev.lockstep.maintenance.throttle.BacklogThrottle;
+import dev.lockstep.maintenance.throttle.UpsertThrottle;
 import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.engine.DuckDbQueryEngine;
@@ -317,7 +318,7 @@ final class NodeAssembly {
         new SequencerHooks(
             (changeSet, validatedVersion, published) ->
                 Futures.await(recoveryChecker).findConflict(changeSet, validatedVersion, published),
-            new BacklogThrottle(),
+            new UpsertThrottle(engine, SCHEDULER).andThen(new BacklogThrottle(CLOCK)),
             feedPublisher,
             moveCheck::checkCatalogId,
             membership::checkMembersSupport);

@@ -18,7 +18,7 @@ import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.edit.DatasetUpdate;
 import dev.lockstep.format.pack.NodeCache;
-import dev.lockstep.maintenance.BacklogThrottle;
+import dev.lockstep.maintenance.throttle.BacklogThrottle;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import java.util.OptionalLong;
@@ -66,7 +66,7 @@ public final class SyntheticSequencerLoad {
         CommitConfig.forSingleNode()
             .withHooks(
                 SequencerHooks.DEFAULT
-                    .withThrottle(new BacklogThrottle())
+                    .withThrottle(new BacklogThrottle(SystemScheduler.INSTANCE))
                     .withListener(
                         pack -> pack.listDatasetUpdates().forEach(DatasetUpdate::toBytes)));
     try (CommitService commits =

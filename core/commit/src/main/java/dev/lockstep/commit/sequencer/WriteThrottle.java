@@ -15,4 +15,12 @@ public interface WriteThrottle {
    *     and leave its key unused
    */
   void checkWrite(Snapshot snapshot, ChangeSet changeSet);
+
+  /** Returns a throttle that admits what both this one and then {@code next} admit. */
+  default WriteThrottle andThen(WriteThrottle next) {
+    return (snapshot, changeSet) -> {
+      checkWrite(snapshot, changeSet);
+      next.checkWrite(snapshot, changeSet);
+    };
+  }
 }

@@ -1,6 +1,5 @@
 package dev.lockstep.maintenance.compaction;
 
-import java.util.function.IntUnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -120,8 +120,9 @@ final class FileWeights {
   }
 
   /**
-   * Returns the index of the oldest of {@code entries} that the newer ones outweigh by the ratio for its index, or their count if there is none. Merging from there leaves a logarithmic number of
-   * files.
+   * Returns the index of the oldest of {@code entries} that the newer ones outweigh by the ratio
+   * for its index, or their count if there is none. Merging from there leaves a logarithmic number
+   * of files.
    */
   int findMergeStart(List<FileEntry> entries, IntUnaryOperator ratioByIndex) {
     long newerWeight = sumWeights(entries);

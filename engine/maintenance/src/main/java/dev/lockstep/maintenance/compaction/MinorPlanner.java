@@ -1,12 +1,12 @@
 package dev.lockstep.maintenance.compaction;
 
-import dev.lockstep.format.table.Sequences;
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.Table;
-import dev.lockstep.maintenance.BacklogThrottle;
 import dev.lockstep.maintenance.compaction.CompactionPlan.Merge;
+import dev.lockstep.maintenance.throttle.BacklogThrottle;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -71,7 +71,7 @@ record MinorPlanner(
         weights.sumWeights(inputs) >= weights.getLargeWeight()
             || table.getContentVersion() <= agedVersion
             || inputs.stream().anyMatch(this::isAgedInPack)
- || willOutlivePack(inputs, deletes);
+            || willOutlivePack(inputs, deletes);
     var output = isExpectedToStay ? CompactionPlan.Output.STANDALONE : CompactionPlan.Output.PACKED;
     return new Merge(inputs, output, /* level= */ 0);
   }
@@ -137,7 +137,8 @@ record MinorPlanner(
 
   // A merge reaches back to the oldest uncompacted file, however uneven the commits were.
   private int findMergeStart(List<FileEntry> files) {
-    int start = weights.findMergeStart(files, index -> isHistory(files, index) ? HISTORY_MERGE_RATIO : 1);
+    int start =
+        weights.findMergeStart(files, index -> isHistory(files, index) ? HISTORY_MERGE_RATIO : 1);
     int backlogStart = Iterables.indexOf(files, FileEntry::isBacklog);
     return backlogStart >= 0 && backlogStart < files.size() - 1
         ? Math.min(start, backlogStart)

@@ -10,7 +10,7 @@ import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.Table;
-import dev.lockstep.maintenance.BacklogThrottle;
+import dev.lockstep.maintenance.throttle.BacklogThrottle;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

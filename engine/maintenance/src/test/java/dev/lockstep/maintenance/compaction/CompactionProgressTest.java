@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.commit.sequencer.WriteThrottle;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
@@ -19,8 +20,8 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
-import dev.lockstep.maintenance.BacklogThrottle;
 import dev.lockstep.maintenance.MaintainedWarehouse;
+import dev.lockstep.maintenance.throttle.BacklogThrottle;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -35,7 +36,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No input stops compaction or exhausts its memory. */
 class CompactionProgressTest {
@@ -43,11 +43,13 @@ class CompactionProgressTest {
 
   private MaintainedWarehouse warehouse;
   private TableName table;
+  private WriteThrottle throttle;
 
   @BeforeEach
   void startWarehouse(@TempDir Path directory) {
     warehouse = new MaintainedWarehouse(directory, MAX_OUTPUT_BYTES);
     table = warehouse.createTable("events", false);
+    throttle = warehouse.createUpsertThrottle().andThen(new BacklogThrottle(warehouse.scheduler));
   }
 
   @AfterEach
@@ -233,9 +235,6 @@ class CompactionProgressTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/large-upserts-outrun-compaction.md",
-      withExceptions = AssertionError.class)
   void throttlesLargeUpsertsOfTheSameKeys() {
     table = warehouse.createTable("vehicles", true);
     List<List<Object>> rows =
@@ -258,7 +257,7 @@ class CompactionProgressTest {
   }
 
   private void checkWrite(EntryContent... contents) {
-    new BacklogThrottle().checkWrite(warehouse.getLatest(), ChangeSet.of(createWrite(contents)));
+    throttle.checkWrite(warehouse.getLatest(), ChangeSet.of(createWrite(contents)));
   }
 
   private void appendFiles(TableName name, int fileCount) {

@@ -1,40 +1,30 @@
 package dev.lockstep.maintenance.compaction;
 
-import java.util.concurrent.TimeUnit;
-import com.google.common.collect.Lists;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.lockstep.format.change.TableTarget;
-import java.util.ArrayList;
-import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.format.table.Table;
-import java.time.Duration;
-import java.nio.file.Path;
-import dev.lockstep.format.change.Change;
-import java.util.stream.LongStream;
-import java.util.function.BiFunction;
-import dev.lockstep.format.schema.TypeKind;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.lockstep.format.schema.TableName;
-import com.google.common.primitives.Longs;
-import dev.lockstep.format.table.EntryContent;
-import dev.lockstep.maintenance.MaintainedWarehouse;
-import java.util.stream.Stream;
-import dev.lockstep.format.filter.Filter;
-import org.junit.jupiter.api.io.TempDir;
-import dev.lockstep.staging.Stager;
-import dev.lockstep.format.schema.ColumnType;
-import java.util.Random;
-import java.util.List;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.lockstep.format.filter.RowPredicate;
-import org.junit.jupiter.api.AfterEach;
+
+import com.google.common.collect.Lists;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.maintenance.MaintainedWarehouse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * An accelerated soak of one table, with the default sizes. The clocks advance by 5 s in each round.
- * See journal/compaction-output-growth.md.
+ * An accelerated soak of one table, with the default sizes. The clocks advance by 5 s in each
+ * round. See journal/compaction-output-growth.md.
  */
 class SteadyIngestTest {
   private static final Duration ROUND_INTERVAL = Duration.ofSeconds(5);

@@ -5,7 +5,6 @@ import dev.lockstep.scan.column.KeyIndex;
 import dev.lockstep.scan.column.MergedKeyIndex;
 import dev.lockstep.scan.column.RowSet;
 import dev.lockstep.scan.table.ReadOrder.SegmentKey;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
