@@ -6,11 +6,8 @@ package dev.lockstep.format;
  * of each change that stores that state. A released bit is never reused.
  */
 public enum Feature {
-  /** A view records the n of its {@code varchar(n)} columns. */
-  VIEW_COLUMN_LENGTHS(0),
-
   /** Schemas have rollups, and file entries reference their partial aggregates. */
-  MATERIALIZED_VIEWS(1);
+  MATERIALIZED_VIEWS(0);
 
   private final int bitIndex;
 

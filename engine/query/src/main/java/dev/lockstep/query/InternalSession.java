@@ -4,11 +4,14 @@ import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -54,6 +57,12 @@ public interface InternalSession extends AutoCloseable {
    * entries}, equality deletes included. No delete is applied.
    */
   String bindFiles(List<Column> columns, Collection<FileEntry> entries);
+
+  /**
+   * Returns the groups of {@code rollup} over every row of a stored file, deleted or not. It is
+   * empty if an expression fails on a row, or if the groups need more than {@code maxHeapBytes}.
+   */
+  Optional<Batch> aggregateFile(Table table, DataFile file, Rollup rollup, long maxHeapBytes);
 
   /** Validates an untrusted SELECT and returns it as a subquery with its own column names. */
   String bindSelect(String sql, List<? extends @Nullable Object> parameters);

@@ -74,6 +74,12 @@ public interface QueryEngine extends AutoCloseable {
   /** Returns the current time, for statements that must share one {@code now()}. */
   Instant readClock();
 
+  /**
+   * Returns the rollup of a materialized view with the query {@code sql}, or throws {@code
+   * INVALID_SQL} with the reason why it has none.
+   */
+  DefinedRollup defineRollup(QueryContext context, String sql);
+
   /** Opens a session for trusted SQL. The access policy applies only to its {@code bindSelect}. */
   InternalSession openSession(QueryContext context);
 

@@ -7,6 +7,7 @@ import dev.lockstep.scan.file.RecentCopies;
 import dev.lockstep.scan.vector.BatchSource;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** The rows of a {@link ScanRequest}, in no defined order. Only {@link #narrow} is thread-safe. */
@@ -49,6 +50,14 @@ public interface Scan extends BatchSource {
 
   /** Consumes the scan and returns its row count, from manifests and footers where they suffice. */
   long countRows();
+
+  /**
+   * Returns two scans that replace this one, or empty if no file has usable partial aggregates. It
+   * reads the file index, but no data. Call it before any other method.
+   *
+   * @param rollup its filter takes the place of this scan's filter for the groups
+   */
+  Optional<RollupSplit> splitByRollup(RollupRequest rollup);
 
   /**
    * Removes row groups of large files from the scan and writes them to local Parquet files, up to

@@ -114,12 +114,17 @@ public final class TestWarehouse implements AutoCloseable {
   }
 
   public DatasetCompactor createCompactor() {
+    return createCompactor(DatasetCompactor.DEFAULT_MAX_OUTPUT_BYTES);
+  }
+
+  public DatasetCompactor createCompactor(long maxOutputBytes) {
     return new DatasetCompactor(
         createMaintenanceContext(),
         engine,
         directory,
         MaintenanceDuties.ALL,
-        new MaintenanceMetrics());
+        new MaintenanceMetrics(),
+        maxOutputBytes);
   }
 
   public CountingObjectStore getStore() {

@@ -23,10 +23,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class FeatureUseTest {
-  private static final FeatureSet FEATURES = FeatureSet.of(Feature.VIEW_COLUMN_LENGTHS);
+  private static final FeatureSet FEATURES = FeatureSet.of(Feature.MATERIALIZED_VIEWS);
   private static final ChangeSet FEATURE_USE =
       ChangeSet.of(
-          new Change.PutView(new TableName("d", "v"), "SELECT 'a'", List.of(3), "", "", true));
+          new Change.PutView(
+              new TableName("d", "v"), "SELECT count(*) FROM t", List.of(), "", "t", true));
 
   @Test
   void requiresAFeatureFromItsFirstPermittedUseEvenAfterARestore() {
@@ -46,7 +47,7 @@ class FeatureUseTest {
       TestCommits commits = new TestCommits(store);
       commits.commitChanges(node, "before", _ -> ChangeSet.of(new Change.CreateDataset("d")));
       assertThatThrownBy(() -> commits.commitChanges(node, "use", _ -> FEATURE_USE))
-          .hasMessageContaining("a member lacks [VIEW_COLUMN_LENGTHS]");
+          .hasMessageContaining("a member lacks [MATERIALIZED_VIEWS]");
       assertThat(readFeatures(catalog)).isEqualTo(FeatureSet.NONE);
 
       hasOlderMember.set(false);

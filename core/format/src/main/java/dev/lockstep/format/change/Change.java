@@ -64,11 +64,8 @@ public sealed interface Change {
 
     @Override
     public FeatureSet getRequiredFeatures() {
-      FeatureSet features =
-          maxLengths.isEmpty() ? FeatureSet.NONE : FeatureSet.of(Feature.VIEW_COLUMN_LENGTHS);
-      return baseTable.isEmpty()
-          ? features
-          : features.plus(FeatureSet.of(Feature.MATERIALIZED_VIEWS));
+
+      return baseTable.isEmpty() ? FeatureSet.NONE : FeatureSet.of(Feature.MATERIALIZED_VIEWS);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.lockstep.executor.aggregate;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Constant;
@@ -54,6 +56,7 @@ public final class Accumulators {
                     "regr_sxy",
                     "regr_syy" ->
                     new RegressionAccumulator(call.name());
+                case "merge_avg" -> createMergedAverage(call);
                 case "arg_min", "argmin", "min_by" ->
                     createChoice(call, ChoiceAccumulator.Rule.LEAST_KEY, memory);
                 case "arg_max", "argmax", "max_by" ->
@@ -74,8 +77,9 @@ public final class Accumulators {
     Constant option = call.option();
     return switch (call.name()) {
       case "count" -> new CountAccumulator();
+      case "merge_count" -> new MergedCountAccumulator();
       case "sum", "count_if", "countif" -> createSum(input, call.type(), /* average= */ null);
-      case "avg", "mean" -> createSum(input, call.type(), ExactAverage.forCall(call));
+      case "avg", "mean" -> createSum(input, call.type(), ExactAverage.forInput(input));
       case "min", "bool_and" -> createChoice(call, ChoiceAccumulator.Rule.LEAST_KEY, memory);
       case "max", "bool_or" -> createChoice(call, ChoiceAccumulator.Rule.GREATEST_KEY, memory);
       case "first", "arbitrary" -> createChoice(call, ChoiceAccumulator.Rule.FIRST, memory);
@@ -122,6 +126,15 @@ public final class Accumulators {
     return hasExpectedResult && (input.isExact() || input.kind() == Kind.BOOLEAN)
         ? new ExactSumAccumulator(input.scale(), result, average)
         : null;
+  }
+
+  private static Accumulator createMergedAverage(AggregateCall call) {
+    ValueType sumType = call.arguments().getFirst().type();
+    return new MergedAverageAccumulator(
+        requireNonNull(createSum(sumType, sumType, /* average= */ null)),
+        new MergedCountAccumulator(),
+        sumType,
+        ExactAverage.forInput(requireNonNull(call.option()).type()));
   }
 
   private static @Nullable Accumulator createChoice(

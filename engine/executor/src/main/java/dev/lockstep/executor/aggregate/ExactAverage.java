@@ -2,7 +2,6 @@ package dev.lockstep.executor.aggregate;
 
 import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.executor.expression.ValueType.Kind;
-import dev.lockstep.executor.plan.AggregateCall;
 import java.math.BigDecimal;
 import java.math.MathContext;
 
@@ -17,8 +16,7 @@ enum ExactAverage {
   private static final double MAX_EXACT_INTEGER = 0x1p53;
   private static final double LONG_DOUBLE_ULP_RATIO = 0x1p-11;
 
-  static ExactAverage forCall(AggregateCall call) {
-    ValueType input = call.arguments().getFirst().type();
+  static ExactAverage forInput(ValueType input) {
     boolean has16Bits =
         input.kind() == Kind.SMALLINT
             || (input.kind() == Kind.DECIMAL && input.precision() <= MAX_16_BIT_PRECISION);

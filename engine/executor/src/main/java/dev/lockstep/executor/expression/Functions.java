@@ -11,6 +11,14 @@ import java.util.function.Function;
 final class Functions {
   private static final Functions ALL = new Functions();
 
+  /** Functions that DuckDB lacks, so that only generated plans call them. */
+  private static final Map<String, Function<Call, Kernel>> INTERNAL_FACTORIES =
+      Map.of(
+          "step_bucket",
+          TimeSteps::createBucketKernel,
+          "double_bits",
+          _ -> Kernel.mapRows(values -> Double.doubleToRawLongBits((Double) values[0])));
+
   static {
     Arithmetic.register(ALL);
     Casts.register(ALL);
@@ -49,7 +57,8 @@ final class Functions {
   }
 
   static Kernel createKernel(Call call) {
-    Function<Call, Kernel> factory = ALL.factories.get(call.name());
+    Function<Call, Kernel> factory =
+        ALL.factories.getOrDefault(call.name(), INTERNAL_FACTORIES.get(call.name()));
     if (factory == null) {
       throw new UnsupportedPlanException("function " + call.name());
     }

@@ -31,7 +31,8 @@ final class TextFormats {
       case TIMESTAMP -> value -> formatTimestamp((Long) value);
       case TIMESTAMPTZ -> value -> formatTimestamp((Long) value) + "+00";
       case INTERVAL -> value -> ((Interval) value).format();
-      case FLOAT, BLOB, BIGNUM -> throw new UnsupportedPlanException("text of " + type);
+      case BIGNUM -> value -> ((BigDecimal) value).toPlainString();
+      case FLOAT, BLOB -> throw new UnsupportedPlanException("text of " + type);
     };
   }
 

@@ -7,6 +7,7 @@ import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the widths of the time buckets, aligned to the epoch, within which an expression cannot
  * tell timestamps apart. For {@code hour(t + INTERVAL 30 MINUTE)}, that step is 30 minutes.
  */
-final class TimeSteps {
+public final class TimeSteps {
 
   /** Below this, in the year 2106, no rounding moves {@code epoch(t) / n} up to an integer. */
   private static final long END_MICROS = (1L << 32) * EpochTimes.SECOND_MICROS;
@@ -24,7 +25,7 @@ final class TimeSteps {
   private TimeSteps() {}
 
   /** Returns the step of each column of {@code expression}. It is 1 for all but timestamps. */
-  static SortedMap<ColumnRef, Long> findSteps(Expression expression) {
+  public static SortedMap<ColumnRef, Long> findSteps(Expression expression) {
     SortedMap<ColumnRef, Long> steps = new TreeMap<>(Comparator.comparingInt(ColumnRef::index));
     collectSteps(expression, 1, steps);
     return steps;
@@ -75,8 +76,8 @@ final class TimeSteps {
                   EpochTimes.DAY_MICROS, Interval.of(1, EpochTimes.normalizeUnit(unit)))
               : 1;
       case "time_bucket" ->
-          call.arguments().size() == 2 && findConstant(call, 0) instanceof Interval width
-              ? findCommonStep(EpochTimes.DAY_MICROS, width)
+          findConstant(call, 0) instanceof Interval width
+              ? findCommonStep(findOriginStep(call), width)
               : 1;
       case "+", "-" ->
           findConstant(call, call.arguments().size() - 1) instanceof Interval shift
@@ -88,6 +89,16 @@ final class TimeSteps {
               : 1;
       default -> 1;
     };
+  }
+
+  private static long findOriginStep(Call bucket) {
+    if (bucket.arguments().size() == 2) {
+      return EpochTimes.DAY_MICROS;
+    }
+    return bucket.getArgumentType(2).isTimestamp()
+            && findConstant(bucket, 2) instanceof Long originMicros
+        ? LongMath.gcd(EpochTimes.DAY_MICROS, Math.floorMod(originMicros, EpochTimes.DAY_MICROS))
+        : 1;
   }
 
   private static long findCommonStep(long step, Interval interval) {
@@ -120,5 +131,20 @@ final class TimeSteps {
       } while (row < rowCount && values[row] >= start && values[row] < end);
     }
     return true;
+  }
+
+  /**
+   * Returns the start of the bucket of {@code time}. Where steps do not hold, before 1970 and from
+   * 2106 on, it is {@code time} itself.
+   */
+  public static Expression createBucket(Expression time, long step) {
+    return new Call(
+        "step_bucket", List.of(time, new Constant(step, ValueType.BIGINT)), time.type());
+  }
+
+  static Kernel createBucketKernel(Call call) {
+    long step = call.getConstant(1, Long.class);
+    return Kernel.mapLongs(
+        micros -> micros >= 0 && micros < END_MICROS - step ? micros - micros % step : micros);
   }
 }

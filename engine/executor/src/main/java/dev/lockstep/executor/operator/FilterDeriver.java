@@ -122,7 +122,8 @@ public final class FilterDeriver {
     SortKey order = top.sortKeys().getFirst();
     Expression key = order.expression();
     PlanNode keys = new PlanNode.Project(new PlanNode.Sort(top, List.of(order)), List.of(key));
-    try (PlanExecution execution = new PlanExecution(keys, tables, parameters, context)) {
+    try (PlanExecution execution =
+        new PlanExecution(keys, tables, parameters, context, /* usesRollups= */ false)) {
       if (execution.evaluateRowCount(top.count()) > MAX_TOP_ROW_COUNT) {
         return Optional.empty();
       }
@@ -143,7 +144,8 @@ public final class FilterDeriver {
   }
 
   private void runFragment(PlanNode fragment, Optional<Expression> outputPredicate) {
-    try (PlanExecution execution = new PlanExecution(fragment, tables, parameters, context)) {
+    try (PlanExecution execution =
+        new PlanExecution(fragment, tables, parameters, context, /* usesRollups= */ false)) {
       outputPredicate.ifPresent(execution.getRoot()::narrowRows);
       List<ScanOperator> scans = execution.getScanOperators();
       boolean isEmpty = scans.size() > 1 && runUntilLargeScan(execution, scans);

@@ -3,23 +3,22 @@ package dev.lockstep.executor.operator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lockstep.executor.aggregate.Accumulators;
 import dev.lockstep.executor.expression.Constants;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Constant;
-import dev.lockstep.executor.expression.ScanFilters;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.plan.AggregateCall;
-import dev.lockstep.executor.plan.Expressions;
 import dev.lockstep.executor.plan.JoinType;
 import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +36,7 @@ public final class PlanExecution implements BatchSource {
   private final List<List<Constant>> parameters;
   private final List<ScanOperator> scans = new ArrayList<>();
   private final Map<Integer, SharedRows> ctes = new HashMap<>();
+  private final @Nullable RollupScans rollups;
   private final Operator root;
   private boolean isStarted;
 
@@ -46,6 +46,21 @@ public final class PlanExecution implements BatchSource {
       List<Table> tables,
       List<List<Constant>> parameters,
       ExecutionContext context) {
+    this(
+        plan,
+        tables,
+        parameters,
+        context,
+        Iterables.any(tables, table -> !table.getSchema().rollups().isEmpty()));
+  }
+
+  PlanExecution(
+      PlanNode plan,
+      List<Table> tables,
+      List<List<Constant>> parameters,
+      ExecutionContext context,
+      boolean usesRollups) {
+    this.rollups = usesRollups ? new RollupScans(this) : null;
     this.context = context;
     this.tables = tables;
     this.parameters = parameters;
@@ -64,6 +79,11 @@ public final class PlanExecution implements BatchSource {
     return Lists.transform(scans, ScanOperator::getRequest);
   }
 
+  /** Returns what each aggregation decided about each materialized view of its tables. */
+  public List<RollupDecision> listRollupDecisions() {
+    return rollups == null ? List.of() : rollups.getDecisions();
+  }
+
   @Override
   public @Nullable Batch readBatch() {
     if (!isStarted) {
@@ -76,6 +96,9 @@ public final class PlanExecution implements BatchSource {
   @Override
   public void close() {
     scans.forEach(ScanOperator::close);
+    if (rollups != null) {
+      rollups.close();
+    }
   }
 
   Operator getRoot() {
@@ -132,7 +155,9 @@ public final class PlanExecution implements BatchSource {
       case PlanNode.Project project ->
           new ProjectOperator(
               createOperator(project.input()), bindExpressions(project.expressions()), context);
-      case PlanNode.Aggregate aggregate -> new AggregateOperator(aggregate, this);
+      case PlanNode.Aggregate aggregate ->
+          new AggregateOperator(
+              rollups == null ? aggregate : rollups.rewriteAggregate(aggregate), this);
       case PlanNode.Join join ->
           join.type() == JoinType.MARK
               ? new MarkJoinOperator(join, this)
@@ -163,28 +188,22 @@ public final class PlanExecution implements BatchSource {
   }
 
   private Operator createScan(PlanNode.TableScan node) {
-    ScanFilters.Split split = ScanFilters.split(bindExpressions(node.conjuncts()), node.columns());
-    Table table = tables.get(node.tableIndex());
-    if (split.residual().isEmpty()) {
-      return addScan(
-          node.tableIndex(),
-          ScanRequest.of(table, node.columns().subList(0, node.outputCount()), split.filter()));
-    }
-    Expression residual = Expression.combineConjuncts(split.residual());
-    BitSet columns = residual.listColumns();
-    columns.set(0, node.outputCount());
-    Operator scan =
-        addScan(
-            node.tableIndex(),
-            ScanRequest.of(
-                table, columns.stream().mapToObj(node.columns()::get).toList(), split.filter()));
-    return new FilterOperator(
-        scan, Expressions.compactColumns(residual, columns), node.listColumnRefs(), context);
+    Operator groups = rollups == null ? null : rollups.findOperator(node);
+    return groups != null ? groups : addScan(planScan(node), null);
   }
 
-  private Operator addScan(int tableIndex, ScanRequest request) {
-    scans.add(new ScanOperator(tableIndex, request, context));
-    return scans.getLast();
+  Table getTable(int tableIndex) {
+    return tables.get(tableIndex);
+  }
+
+  ScanPlan planScan(PlanNode.TableScan node) {
+    return ScanPlan.create(node, bindExpressions(node.conjuncts()), tables.get(node.tableIndex()));
+  }
+
+  /** Returns the rows of {@code plan}, which come from {@code openedScan} if there is one. */
+  Operator addScan(ScanPlan plan, @Nullable Scan openedScan) {
+    scans.add(new ScanOperator(plan.node().tableIndex(), plan.request(), openedScan, context));
+    return plan.applyResidual(scans.getLast(), context);
   }
 
   private Operator createCteScan(PlanNode.CteScan node, SharedRows cte) {

@@ -25,7 +25,9 @@ final class ScanOperator implements Operator {
   private boolean isStarted;
   private Runnable startListener = () -> {};
 
-  ScanOperator(int tableIndex, ScanRequest request, ExecutionContext context) {
+  ScanOperator(
+      int tableIndex, ScanRequest request, @Nullable Scan openedScan, ExecutionContext context) {
+    this.scan = openedScan;
     this.tableIndex = tableIndex;
     this.initialFilter = request.filter();
     this.request = request;

@@ -1,5 +1,7 @@
 package dev.lockstep.executor.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.scan.vector.Batch;
 import java.util.ArrayDeque;
@@ -11,8 +13,29 @@ import org.jspecify.annotations.Nullable;
 final class UnionOperator implements Operator {
   private final Deque<Operator> inputs;
 
+  private final boolean canFork;
+
   UnionOperator(List<Operator> inputs) {
+    this(inputs, /* canFork= */ false);
+  }
+
+  private UnionOperator(List<Operator> inputs, boolean canFork) {
     this.inputs = new ArrayDeque<>(inputs);
+    this.canFork = canFork;
+  }
+
+  /**
+   * Returns the union of filtered or projected scans, which can fork even before their first batch.
+   */
+  static UnionOperator ofScans(List<Operator> inputs) {
+    return new UnionOperator(inputs, /* canFork= */ true);
+  }
+
+  @Override
+  public @Nullable Operator fork() {
+    return canFork
+        ? ofScans(inputs.stream().map(input -> requireNonNull(input.fork())).toList())
+        : null;
   }
 
   @Override

@@ -10,9 +10,11 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A call of an aggregate or window function, under DuckDB's name.
+ * A call of an aggregate or window function, under DuckDB's name. Only rewrites for rollups call
+ * {@code merge_count(count)} and {@code merge_avg(sum, count)}.
  *
- * @param option the separator of {@code string_agg}, or the fraction of a quantile
+ * @param option the separator of {@code string_agg}, the fraction of a quantile, or a NULL of the
+ *     type that {@code merge_avg} averages
  */
 public record AggregateCall(
     String name,
@@ -44,7 +46,7 @@ public record AggregateCall(
     return name.equals("count") && arguments.isEmpty() && filter == null;
   }
 
-  AggregateCall rewriteExpressions(UnaryOperator<Expression> rewriter) {
+  public AggregateCall rewriteExpressions(UnaryOperator<Expression> rewriter) {
     return new AggregateCall(
         name,
         Expressions.rewriteAll(arguments, rewriter),

@@ -44,7 +44,7 @@ public sealed interface PlanNode {
       List<List<Integer>> groupingSets,
       List<List<Integer>> groupingCalls)
       implements PlanNode {
-    static Aggregate of(
+    public static Aggregate of(
         PlanNode input, List<? extends Expression> keys, List<AggregateCall> calls) {
       return new Aggregate(
           input,
@@ -75,7 +75,7 @@ public sealed interface PlanNode {
       List<ColumnRef> outputs)
       implements PlanNode {
     /** Returns a join with all its columns. */
-    static Join of(
+    public static Join of(
         JoinType type,
         PlanNode left,
         PlanNode right,

@@ -56,11 +56,15 @@ final class BatchEncoder {
 
   void addBatches(BatchSource source) {
     for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
-      for (int index = 0; index < vectors.size(); index++) {
-        vectors.get(index).appendRange(batch.getVector(index), 0, batch.rowCount());
-      }
-      rowCount += batch.rowCount();
+      addBatch(batch);
     }
+  }
+
+  void addBatch(Batch batch) {
+    for (int index = 0; index < vectors.size(); index++) {
+      vectors.get(index).appendRange(batch.getVector(index), 0, batch.rowCount());
+    }
+    rowCount += batch.rowCount();
   }
 
   int getRowCount() {

@@ -24,6 +24,8 @@ record CompactionPlan(
     STANDALONE,
     /** The only input itself if all its rows are live, and otherwise as {@link #STANDALONE}. */
     INPUT_IF_LIVE,
+    /** The only input with all its rows and pending deletes, but new partial aggregates. */
+    AGGREGATED_INPUT,
     /** Nothing, because the metadata proves that no row is live. */
     NONE
   }

@@ -233,7 +233,8 @@ public final class DatasetCompactor {
                     .or(() -> findChecksumPlan(planner))
                     .or(() -> findErasurePlan(planner))
                     .or(() -> findSplitPlan(snapshot, planner))
-                    .or(() -> findCorrectionPlan(planner)));
+                    .or(() -> findCorrectionPlan(planner))
+                    .or(() -> PartialAggregates.findPlan(table, weights, planner.isAvailable())));
     if (plan.isEmpty()) {
       return false;
     }
@@ -318,7 +319,8 @@ public final class DatasetCompactor {
   /** Returns how many files of {@code table} await a major step, other than for deletes. */
   public long countDueLargeFiles(Table table) {
     try {
-      return new MajorPlanner(table, weights, _ -> true).countDueFiles();
+      return new MajorPlanner(table, weights, _ -> true).countDueFiles()
+          + PartialAggregates.listDueFiles(table, _ -> true).size();
     } catch (RuntimeException e) {
       runner.reportFailure(table, List.of(), e);
       return 0;

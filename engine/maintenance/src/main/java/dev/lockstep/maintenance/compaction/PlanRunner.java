@@ -146,9 +146,14 @@ record PlanRunner(
     try (InternalSession session = engine.openSession(queryContext)) {
       long version = queryContext.snapshot().getVersion();
       List<Change.Compact> changes = new ArrayList<>();
+      PartialAggregates partials = new PartialAggregates(plan.table(), session, stager, memory);
       for (CompactionPlan.Merge merge : plan.merges()) {
         if (plan.readsInputs()) {
           ImportChecksums.storeChecksums(merge.inputs(), context.store(), scratchDirectory);
+        }
+        if (merge.output() == CompactionPlan.Output.AGGREGATED_INPUT) {
+          changes.add(partials.aggregateEntry(merge.inputs().getFirst()));
+          continue;
         }
         List<EntryContent> outputs =
             new TableRewriter(
@@ -163,6 +168,7 @@ record PlanRunner(
                     .map(
                         output ->
                             ImportChecksums.addChecksums(output, context.store(), scratchDirectory))
+                    .map(partials::aggregateOutput)
                     .toList();
         changes.add(createChange(plan.table(), version, merge.inputs(), outputs));
       }

@@ -94,6 +94,16 @@ final class InformationSchema {
                   result.addRow(CATALOG, table.dataset(), table.name(), view.sql());
                 }
               });
+      case "materialized_views" ->
+          fill(
+              declare(
+                  "base_table_name",
+                  "view_definition",
+                  "file_count#",
+                  "aggregated_file_count#",
+                  "pending_file_count#"),
+              restriction,
+              this::addMaterializedView);
       case "columns" ->
           fill(
               declare(
@@ -196,6 +206,24 @@ final class InformationSchema {
           null,
           decimal == null ? null : decimal.precision(),
           decimal == null ? null : decimal.scale());
+    }
+  }
+
+  private void addMaterializedView(SystemTable result, TableName name, Relation relation) {
+    if (relation instanceof Relation.View view && view.isMaterialized()) {
+      RollupProgress progress =
+          RollupProgress.countFiles(
+              context.snapshot().getTable(new TableName(name.dataset(), view.baseTable())),
+              view.name());
+      result.addRow(
+          CATALOG,
+          name.dataset(),
+          name.name(),
+          view.baseTable(),
+          view.sql(),
+          progress.fileCount(),
+          progress.aggregatedFileCount(),
+          progress.pendingFileCount());
     }
   }
 

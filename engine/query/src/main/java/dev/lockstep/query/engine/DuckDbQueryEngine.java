@@ -17,6 +17,7 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.query.DefinedRollup;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryContext;
@@ -239,6 +240,13 @@ public final class DuckDbQueryEngine implements QueryEngine {
   @Override
   public boolean readsNow(QueryContext context, String sql) {
     return inspectQuery(context, sql, List.of(), BoundStatement::readsNow);
+  }
+
+  @Override
+  public DefinedRollup defineRollup(QueryContext context, String sql) {
+    try (Execution execution = components.openExecution(context)) {
+      return RollupPlanner.defineRollup(components.compiler(), execution, context, sql);
+    }
   }
 
   private <T> T inspectQuery(

@@ -2,6 +2,7 @@ package dev.lockstep.query.engine;
 
 import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.RowBatch;
+import dev.lockstep.executor.operator.RollupDecision;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
@@ -30,6 +31,9 @@ record Explain(String statement, boolean analyze) {
   static final List<ResultColumn> COLUMNS = List.of(new ResultColumn("plan", "VARCHAR"));
   private static final Pattern KEYWORD = Pattern.compile("EXPLAIN", Pattern.CASE_INSENSITIVE);
 
+  /** What the Java executor would read. */
+  record Scans(List<ScanRequest> requests, List<RollupDecision> rollups) {}
+
   static Optional<Explain> parse(String sql) {
     // The search spares most statements a second tokenization.
     List<Token> tokens = KEYWORD.matcher(sql).find() ? Lexer.tokenize(sql) : List.of();
@@ -42,11 +46,15 @@ record Explain(String statement, boolean analyze) {
   }
 
   QueryResult run(JavaRun javaRun) {
-    Optional<List<ScanRequest>> scans = javaRun.planScans();
+    Optional<Scans> scans = javaRun.planScans();
     StatementRun run = javaRun.createFallback();
     run.validate();
     List<String> lines =
-        new ArrayList<>(Lists.transform(scans.orElse(run.listScans()), Explain::describeScan));
+        new ArrayList<>(
+            Lists.transform(
+                scans.map(Scans::requests).orElse(run.listScans()), Explain::describeScan));
+    scans.ifPresent(
+        planned -> lines.addAll(Lists.transform(planned.rollups(), Explain::describeRollup)));
     if (analyze) {
       long rowCount = 0;
       Optional<QueryResult> computed = javaRun.computeResult();
@@ -76,6 +84,16 @@ record Explain(String statement, boolean analyze) {
             scan.table().countFiles() - files.size(),
             entries.size() - files.size(),
             files.stream().mapToLong(file -> file.location().length()).sum());
+  }
+
+  private static String describeRollup(RollupDecision decision) {
+    return switch (decision) {
+      case RollupDecision.Used(var view, int aggregatedFileCount, int rawFileCount) ->
+          "materialized_view %s aggregated_file_count=%d raw_file_count=%d"
+              .formatted(view, aggregatedFileCount, rawFileCount);
+      case RollupDecision.Unused(var view, String reason) ->
+          "materialized_view %s unused_reason=%s".formatted(view, reason);
+    };
   }
 
   private static List<String> describeCost(long rowCount, QueryStats stats) {

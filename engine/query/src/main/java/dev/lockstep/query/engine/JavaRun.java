@@ -112,11 +112,11 @@ final class JavaRun {
   }
 
   /** Returns the scans without running them, or empty if DuckDB must run the statement. */
-  Optional<List<ScanRequest>> planScans() {
+  Optional<Explain.Scans> planScans() {
     return runOrFallBack(
         () -> {
           try (PlanExecution running = startPlan(planStatement())) {
-            return running.listScans();
+            return new Explain.Scans(running.listScans(), running.listRollupDecisions());
           }
         });
   }

@@ -6,12 +6,15 @@ import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowSource;
 import dev.lockstep.duckdb.StoredValues;
+import dev.lockstep.executor.operator.RollupAggregator;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryStats;
@@ -30,6 +33,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -151,6 +155,11 @@ final class ScanSources {
 
   Scan openScan(ScanRequest request) {
     return scanner.openInternalScan(context, request);
+  }
+
+  Optional<Batch> aggregateFile(Table table, DataFile file, Rollup rollup, long maxHeapBytes) {
+    return RollupAggregator.aggregateRows(
+        table, rollup, new FileAggregation(scanner, context, file, maxHeapBytes));
   }
 
   private String registerScan(Scan scan, List<Column> columns) {

@@ -10,8 +10,10 @@ import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.format.table.Table;
@@ -26,6 +28,7 @@ import dev.lockstep.query.bind.StatementBinder;
 import dev.lockstep.query.predicate.PredicateCompiler;
 import dev.lockstep.query.sql.FilterSql;
 import dev.lockstep.scan.ScanRequest;
+import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.sql.SqlLiterals;
 import java.io.IOException;
@@ -88,6 +91,12 @@ final class Session implements InternalSession {
     List<FileEntry> withFiles =
         entries.stream().filter(entry -> entry.content().findFile().isPresent()).toList();
     return sources.renderFiles(columns, withFiles);
+  }
+
+  @Override
+  public Optional<Batch> aggregateFile(
+      Table table, DataFile file, Rollup rollup, long maxHeapBytes) {
+    return sources.aggregateFile(table, file, rollup, maxHeapBytes);
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
@@ -139,6 +140,17 @@ public final class ScanService implements TableScanner, AutoCloseable {
       scan.setCloseListener(() -> view.evictIndexAndFiles(entries));
     }
     return scan;
+  }
+
+  /**
+   * Scans every row of {@code file}, which need not be in the request's table yet. No delete is
+   * applied.
+   */
+  public Scan openFileScan(ScanContext context, ScanRequest request, DataFile file) {
+    return new LiveRowScan(
+        context,
+        index.openEmptyView(request.table()),
+        request.withEntries(List.of(new FileEntry(0, 0, 0, 0, new EntryContent.Rows(file)))));
   }
 
   private TableWatch watchTable(Table table) {

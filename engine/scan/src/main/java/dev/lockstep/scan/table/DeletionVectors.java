@@ -231,7 +231,8 @@ public final class DeletionVectors {
     return !changes.isEmpty() && !isExpensive(changes);
   }
 
-  private List<ScanEntry> listOverlappingChanges(ScanEntry entry, BoundsSource rows) {
+  /** Returns every entry that may remove one of the {@code rows} of {@code entry}. */
+  List<ScanEntry> listOverlappingChanges(ScanEntry entry, BoundsSource rows) {
     return selectOverlapping(listNewerChanges(entry, rows, null), rows);
   }
 

@@ -72,6 +72,11 @@ public final class IndexCache {
     return new TableView(this, table, table.getSchema(), new IndexNode(index.subtrees(), entries));
   }
 
+  /** Returns a view without entries, in which nothing deletes the rows of a file. */
+  public TableView openEmptyView(Table table) {
+    return new TableView(this, table, table.getSchema(), new IndexNode(List.of(), List.of()));
+  }
+
   @SuppressWarnings("ReferenceEquality") // A cached node always decodes to one instance.
   private ScanEntry reuseEntry(
       Table table, NodeRef ref, FileEntry entry, List<ScanEntry> candidates) {

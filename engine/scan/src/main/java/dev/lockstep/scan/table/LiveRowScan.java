@@ -8,6 +8,8 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.scan.ParquetSplit;
+import dev.lockstep.scan.RollupRequest;
+import dev.lockstep.scan.RollupSplit;
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters;
@@ -41,6 +43,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The scan of a {@link TableView}. */
@@ -89,20 +92,20 @@ public final class LiveRowScan implements Scan {
       TableView view,
       ScanRequest request,
       AtomicReference<@Nullable Filter> uncountedFilter) {
+    this(context, view, request, selectRoot(view, request), uncountedFilter);
+  }
+
+  private LiveRowScan(
+      ScanContext context,
+      TableView view,
+      ScanRequest request,
+      IndexNode root,
+      AtomicReference<@Nullable Filter> uncountedFilter) {
     this.uncountedFilter = uncountedFilter;
-    List<FileEntry> entries = request.entries();
     this.context = context;
     this.view = view;
     this.request = request;
-    this.root =
-        entries == null
-            ? view.getRoot()
-            : new IndexNode(
-                List.of(),
-                entries.stream()
-                    .sorted(Comparator.comparingLong(FileEntry::sequence))
-                    .map(entry -> new ScanEntry(view.getStore(), request.table().getId(), entry))
-                    .toList());
+    this.root = root;
     this.deletions = new DeletionVectors(context, view);
     this.queue = new SplitQueue(context, view, deletions, request);
     this.reader = new SegmentReader(context, queue, deletions, request);
@@ -110,6 +113,39 @@ public final class LiveRowScan implements Scan {
     this.initialDecodedCount = context.getCounters().get(Counter.DECODED_VALUES);
     this.tableFileCount = view.countFiles();
     queue.addNode(root);
+  }
+
+  private static IndexNode selectRoot(TableView view, ScanRequest request) {
+    List<FileEntry> entries = request.entries();
+    return entries == null
+        ? view.getRoot()
+        : new IndexNode(
+            List.of(),
+            entries.stream()
+                .sorted(Comparator.comparingLong(FileEntry::sequence))
+                .map(entry -> new ScanEntry(view.getStore(), request.table().getId(), entry))
+                .toList());
+  }
+
+  @Override
+  public Optional<RollupSplit> splitByRollup(RollupRequest rollup) {
+    RollupCoverage coverage = new RollupCoverage(view, deletions, queue.getFilter(), rollup);
+    if (coverage.partials.isEmpty()) {
+      return Optional.empty();
+    }
+    Scan groups =
+        new LiveRowScan(
+            context,
+            view.replaceEntries(
+                rollup.schema(),
+                Stream.concat(coverage.partials.stream(), coverage.groupDeletes.stream()).toList()),
+            new ScanRequest(request.table(), rollup.columns(), rollup.filter(), null, null),
+            new AtomicReference<@Nullable Filter>());
+    Scan rows =
+        new LiveRowScan(
+            context, view, request, new IndexNode(List.of(), coverage.rawFiles), uncountedFilter);
+    return Optional.of(
+        new RollupSplit(groups, rows, coverage.partials.size(), coverage.rawFiles.size()));
   }
 
   @Override
@@ -212,7 +248,13 @@ public final class LiveRowScan implements Scan {
       List<Column> columns, @Nullable List<FileEntry> entries, Predicate<SegmentSplit> isSelected) {
     ScanRequest passRequest =
         new ScanRequest(request.table(), columns, Filter.all(), request.orderHint(), entries);
-    LiveRowScan pass = new LiveRowScan(context, view, passRequest, uncountedFilter);
+    LiveRowScan pass =
+        new LiveRowScan(
+            context,
+            view,
+            passRequest,
+            entries == null ? root : selectRoot(view, passRequest),
+            uncountedFilter);
     pass.queue.narrowFilter(queue.getFilter());
     if (isReadInFull) {
       pass.expectFullRead();
@@ -332,7 +374,7 @@ public final class LiveRowScan implements Scan {
           tableFileCount,
           filter,
           filters ->
-              filters.size() == 1 && !hasEndedEarly
+              filters.size() == 1 && !hasEndedEarly && root.equals(view.getRoot())
                   ? queue.getFileCount()
                   : view.countMatchingFiles(filters));
       store.addCount(context, Counter.SCANS, 1);

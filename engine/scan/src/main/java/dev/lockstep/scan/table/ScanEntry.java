@@ -9,12 +9,15 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.PartialAggregate;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.cache.CacheSlot;
 import dev.lockstep.scan.file.FileHandle;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.filter.CompiledFilter;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of a table, with direct references to what is cached for it. Thread-safe. */
@@ -27,6 +30,8 @@ public final class ScanEntry implements Split {
   // Created on first use, because most entries are only ever pruned.
   private volatile @Nullable FileHandle handle;
   private volatile @Nullable CompiledFilter deleteFilter;
+
+  private volatile @Nullable Map<Long, ScanEntry> partialsByRollupId;
 
   /** Holds the filter of a large predicate instead of {@link #deleteFilter}. */
   private volatile @Nullable CacheSlot<CompiledFilter> largeFilterSlot;
@@ -57,6 +62,34 @@ public final class ScanEntry implements Split {
       handle = current;
     }
     return current;
+  }
+
+  /**
+   * Returns this entry with the partial aggregates of a rollup in place of its file, or null if it
+   * has none.
+   */
+  @Nullable ScanEntry findPartial(long rollupId) {
+    Map<Long, ScanEntry> partials = partialsByRollupId;
+    if (partials == null) {
+      partials = new HashMap<>();
+      for (PartialAggregate partial : getFile().partials()) {
+        if (partial.file() != null) {
+          partials.put(
+              partial.rollupId(),
+              new ScanEntry(
+                  store,
+                  tableId,
+                  new FileEntry(
+                      entry.id(),
+                      entry.sequence(),
+                      entry.position(),
+                      partial.objectVersion(),
+                      new EntryContent.Rows(partial.file()))));
+        }
+      }
+      partialsByRollupId = partials;
+    }
+    return partials.get(rollupId);
   }
 
   /** Returns the segments of the file. It may block. */

@@ -62,6 +62,11 @@ public final class TableView {
         : null;
   }
 
+  /** Returns a view of {@code entries}, whose files have the columns of {@code otherSchema}. */
+  TableView replaceEntries(TableSchema otherSchema, List<ScanEntry> entries) {
+    return new TableView(index, table, otherSchema, new IndexNode(List.of(), entries));
+  }
+
   public Table getTable() {
     return table;
   }

@@ -36,7 +36,10 @@ final class DdlParser {
       }
       return cursor.copyFrom(start) + cursor.copyUntil(Set.of());
     }
-    if (!cursor.accept("table") && !cursor.accept("view") && !keyword.equals("truncate")) {
+    if (!cursor.accept("table")
+        && !cursor.accept("view")
+        && !cursor.accept("materialized", "view")
+        && !keyword.equals("truncate")) {
       return cursor.copyFrom(start) + cursor.copyUntil(Set.of());
     }
     boolean isConditional = acceptExistenceTest() || isReplacement;

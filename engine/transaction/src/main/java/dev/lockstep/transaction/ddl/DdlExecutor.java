@@ -34,10 +34,12 @@ public final class DdlExecutor {
 
   private final Workspace workspace;
   private final RandomGenerator random;
+  private final MaterializedViews materializedViews;
 
   public DdlExecutor(Workspace workspace, RandomGenerator random) {
     this.workspace = workspace;
     this.random = random;
+    this.materializedViews = new MaterializedViews(workspace);
   }
 
   /** Returns the row count of CREATE TABLE AS, and nothing for other statements. */
@@ -59,10 +61,10 @@ public final class DdlExecutor {
       case DdlStatement.RenameTable(var name, boolean ifExists, var newName) ->
           findTable(name, ifExists).ifPresent(table -> renameTable(table, newName));
       case DdlStatement.DropTables(var names, boolean ifExists) ->
-          names.forEach(name -> findTable(name, ifExists).ifPresent(this::dropTable));
+          names.forEach(name -> findTable(name, ifExists).ifPresent(this::dropUnusedTable));
       case DdlStatement.CreateView create -> createView(create);
-      case DdlStatement.DropViews(var names, boolean ifExists) ->
-          names.forEach(name -> dropView(name, ifExists));
+      case DdlStatement.DropViews(var names, boolean ifExists, boolean isMaterialized) ->
+          names.forEach(name -> dropView(name, ifExists, isMaterialized));
     }
     return OptionalLong.empty();
   }
@@ -93,17 +95,30 @@ public final class DdlExecutor {
               .formatted(dataset.name(), relations.size()));
     }
     workspace.getSnapshot().listTables(dataset).forEach(table -> dropTable(BoundTable.of(table)));
-    relations.stream()
-        .filter(Relation.View.class::isInstance)
-        .forEach(view -> dropView(new TableName(dataset.name(), view.name()), false));
+    for (Relation relation : relations) {
+      if (relation instanceof Relation.View) {
+        TableName name = new TableName(dataset.name(), relation.name());
+        workspace.getReads().recordDefinition(new Definition.RelationName(name));
+        workspace.addDefinitionChange(new Change.DropView(name));
+      }
+    }
     workspace.addDefinitionChange(new Change.DropDataset(dataset.name()));
   }
 
-  /** Creates an empty table in an existing dataset, and drops any table of that name. */
+  /**
+   * Creates an empty table in an existing dataset, and drops any table of that name. It has the
+   * materialized views of that table, whatever the rollups of {@code schema}.
+   */
   public BoundTable replaceTable(TableName name, TableSchema schema) {
-    findTable(name, true).ifPresent(this::dropTable);
-    BoundTable table = new BoundTable(name, generateTableId(), schema);
-    workspace.addDefinitionChange(new Change.CreateTable(name, table.id(), schema));
+    Optional<BoundTable> replaced = findTable(name, true);
+    replaced.ifPresent(this::dropTable);
+    BoundTable table =
+        new BoundTable(
+            name,
+            generateTableId(),
+            schema.rollups().isEmpty() ? schema : schema.replaceRollups(List.of()));
+    workspace.addDefinitionChange(new Change.CreateTable(name, table.id(), table.schema()));
+    replaced.ifPresent(materializedViews::transferViews);
     return table;
   }
 
@@ -134,6 +149,7 @@ public final class DdlExecutor {
       TableSchema schema =
           new SchemaDefinitions(table.name()).alterSchema(table.schema(), alteration);
       if (!schema.equals(table.schema())) {
+        MaterializedViews.checkColumnsKept(table, schema);
         workspace.addDefinitionChange(new Change.AlterTable(table.toTarget(), schema));
         table = new BoundTable(table.name(), table.id(), schema);
       } else {
@@ -143,6 +159,7 @@ public final class DdlExecutor {
   }
 
   private void renameTable(BoundTable table, TableName newName) {
+    MaterializedViews.checkNoViews(table);
     if (!newName.equals(table.name())) {
       needsCreation(newName, CreateMode.FAIL_IF_EXISTS);
     }
@@ -153,6 +170,11 @@ public final class DdlExecutor {
     }
     workspace.getReads().recordClientDefinitionRead(table);
     workspace.addDefinitionChange(new Change.RenameTable(table.toTarget(), newName));
+  }
+
+  private void dropUnusedTable(BoundTable table) {
+    MaterializedViews.checkNoViews(table);
+    dropTable(table);
   }
 
   private void dropTable(BoundTable table) {
@@ -166,7 +188,7 @@ public final class DdlExecutor {
       return;
     }
     Optional<Relation> existing = findRelation(name);
-    existing.ifPresent(relation -> checkView(name, relation));
+    existing.ifPresent(relation -> releaseView(name, relation, create.isMaterialized()));
     String sql =
         create.columnNames().isEmpty()
             ? create.query().toString()
@@ -175,9 +197,15 @@ public final class DdlExecutor {
                     create.query(),
                     String.join(", ", Lists.transform(create.columnNames(), Identifiers::quote)));
     ViewLimits.checkLength(workspace.getSnapshot(), name, sql + create.postgresTemplate());
+    String baseTable = create.isMaterialized() ? materializedViews.addRollup(name, sql) : "";
     workspace.addDefinitionChange(
         new Change.PutView(
-            name, sql, create.maxLengths(), create.postgresTemplate(), "", existing.isPresent()));
+            name,
+            sql,
+            create.maxLengths(),
+            create.postgresTemplate(),
+            baseTable,
+            existing.isPresent()));
     // Binding the view as readers will rejects bad SQL, unreadable tables and cycles.
     describeQuery("SELECT * FROM " + name.toSql());
   }
@@ -189,10 +217,10 @@ public final class DdlExecutor {
     return description;
   }
 
-  private void dropView(TableName name, boolean ifExists) {
+  private void dropView(TableName name, boolean ifExists, boolean isMaterialized) {
     Optional<Relation> view = findRelation(name);
     if (view.isPresent()) {
-      checkView(name, view.get());
+      releaseView(name, view.get(), isMaterialized);
       workspace.addDefinitionChange(new Change.DropView(name));
     } else if (!ifExists) {
       throw new LockstepException(
@@ -242,9 +270,20 @@ public final class DdlExecutor {
     return random.nextLong(1, Long.MAX_VALUE);
   }
 
-  private static void checkView(TableName name, Relation relation) {
-    if (!(relation instanceof Relation.View)) {
+  /** Checks the kind of a view that is being dropped or replaced, and removes its rollup. */
+  private void releaseView(TableName name, Relation relation, boolean isMaterialized) {
+    if (!(relation instanceof Relation.View view)) {
       throw createError(name + " is a table, not a view");
+    }
+    if (view.isMaterialized() != isMaterialized) {
+      throw createError(
+          name
+              + (isMaterialized
+                  ? " is not a materialized view; use DROP VIEW"
+                  : " is a materialized view; use DROP MATERIALIZED VIEW"));
+    }
+    if (isMaterialized) {
+      materializedViews.removeRollup(name, view);
     }
   }
 

@@ -43,8 +43,9 @@ final class DdlParser {
       case DROP_SCHEMA -> parseDropSchema();
       case CREATE_TABLE -> parseCreateTable();
       case ALTER_TABLE -> parseAlterTable();
-      case CREATE_VIEW -> parseCreateView();
-      case DROP_TABLE, DROP_VIEW -> parseDropRelations(kind);
+      case CREATE_VIEW -> parseCreateView(/* isMaterialized= */ false);
+      case CREATE_MATERIALIZED_VIEW -> parseCreateView(/* isMaterialized= */ true);
+      case DROP_TABLE, DROP_VIEW, DROP_MATERIALIZED_VIEW -> parseDropRelations(kind);
       default -> throw rejectStatement();
     };
   }
@@ -52,9 +53,11 @@ final class DdlParser {
   private RuntimeException rejectStatement() {
     cursor.rejectUnsupported(
         "use CLUSTER BY to speed up lookups", "CREATE INDEX", "CREATE UNIQUE INDEX");
+    cursor.rejectUnsupported("create an ordinary table", "CREATE TEMP", "CREATE TEMPORARY");
     cursor.rejectUnsupported(
-        "create an ordinary table", "CREATE TEMP", "CREATE TEMPORARY", "CREATE MATERIALIZED");
-    cursor.rejectUnsupported("drop and create it again", "ALTER VIEW", "ALTER SCHEMA");
+        "a materialized view is exact at every version", "REFRESH MATERIALIZED VIEW");
+    cursor.rejectUnsupported(
+        "drop and create it again", "ALTER VIEW", "ALTER MATERIALIZED VIEW", "ALTER SCHEMA");
     return cursor.createSyntaxError(
         "INSERT, UPDATE, DELETE, MERGE, TRUNCATE, ALTER TABLE, or CREATE or DROP of a SCHEMA,"
             + " TABLE or VIEW");
@@ -81,7 +84,7 @@ final class DdlParser {
     cursor.rejectUnsupported("views are bound when read, so drop them by name", "CASCADE");
     return kind == StatementKind.DROP_TABLE
         ? new DropTables(names, ifExists)
-        : new DropViews(names, ifExists);
+        : new DropViews(names, ifExists, kind == StatementKind.DROP_MATERIALIZED_VIEW);
   }
 
   private CreateMode parseCreateMode(String objectKeyword) {
@@ -94,16 +97,26 @@ final class DdlParser {
     return cursor.accept("IF NOT EXISTS") ? CreateMode.IF_NOT_EXISTS : CreateMode.FAIL_IF_EXISTS;
   }
 
-  private CreateView parseCreateView() {
-    CreateMode mode = parseCreateMode("VIEW");
+  private CreateView parseCreateView(boolean isMaterialized) {
+    CreateMode mode = parseCreateMode(isMaterialized ? "MATERIALIZED VIEW" : "VIEW");
     TableName view = cursor.readTableName();
     List<String> columnNames = cursor.isAt("(") ? cursor.readColumnList() : List.of();
     List<Integer> maxLengths = parseMaxLengths();
     String template =
         cursor.accept("POSTGRESQL TEMPLATE") ? cursor.readIdentifier("a template") : "";
     cursor.expect("AS");
-    return new CreateView(
-        view, mode, columnNames, maxLengths, template, cursor.readFragment("a query"));
+    SqlFragment query =
+        isMaterialized ? parseQueryBeforeDataClause() : cursor.readFragment("a query");
+    cursor.rejectUnsupported("a materialized view is exact from its creation", "WITH NO DATA");
+    cursor.accept("WITH DATA");
+    return new CreateView(view, mode, columnNames, maxLengths, template, query, isMaterialized);
+  }
+
+  private SqlFragment parseQueryBeforeDataClause() {
+    int start = cursor.getPosition();
+    cursor.accept("WITH"); // The query's first CTE may be named data.
+    cursor.readFragment("a query", "WITH DATA", "WITH NO DATA");
+    return cursor.getFragmentSince(start);
   }
 
   private List<Integer> parseMaxLengths() {
@@ -128,10 +141,7 @@ final class DdlParser {
     if (!cursor.accept("AS")) {
       throw cursor.createSyntaxError("a list of columns with types, or AS and a query");
     }
-    int queryStart = cursor.getPosition();
-    cursor.accept("WITH"); // The query's first CTE may be named data.
-    cursor.readFragment("a query", "WITH DATA", "WITH NO DATA");
-    SqlFragment query = cursor.getFragmentSince(queryStart);
+    SqlFragment query = parseQueryBeforeDataClause();
     boolean withData = cursor.accept("WITH DATA") || !cursor.accept("WITH NO DATA");
     return new CreateTableAs(
         table, mode, columnNames, maxLengths, primaryKey, clustering, query, withData);

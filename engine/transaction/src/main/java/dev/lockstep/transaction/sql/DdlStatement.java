@@ -58,10 +58,12 @@ public sealed interface DdlStatement extends Statement {
       List<String> columnNames,
       List<Integer> maxLengths,
       String postgresTemplate,
-      SqlFragment query)
+      SqlFragment query,
+      boolean isMaterialized)
       implements DdlStatement {}
 
-  record DropViews(List<TableName> views, boolean ifExists) implements DdlStatement {}
+  record DropViews(List<TableName> views, boolean ifExists, boolean isMaterialized)
+      implements DdlStatement {}
 
   /** One action of ALTER TABLE. */
   sealed interface Alteration {}

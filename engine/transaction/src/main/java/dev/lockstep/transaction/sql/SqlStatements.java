@@ -52,6 +52,10 @@ public final class SqlStatements {
           .put(StatementKind.DROP_TABLE, List.of("DROP TABLE"))
           .put(StatementKind.CREATE_VIEW, List.of("CREATE VIEW", "CREATE OR REPLACE VIEW"))
           .put(StatementKind.DROP_VIEW, List.of("DROP VIEW"))
+          .put(
+              StatementKind.CREATE_MATERIALIZED_VIEW,
+              List.of("CREATE MATERIALIZED VIEW", "CREATE OR REPLACE MATERIALIZED VIEW"))
+          .put(StatementKind.DROP_MATERIALIZED_VIEW, List.of("DROP MATERIALIZED VIEW"))
           .buildOrThrow();
 
   private SqlStatements() {}

@@ -26,6 +26,8 @@ public enum StatementKind {
   DROP_TABLE,
   CREATE_VIEW,
   DROP_VIEW,
+  CREATE_MATERIALIZED_VIEW,
+  DROP_MATERIALIZED_VIEW,
   /** Anything else, savepoints included. */
   UNSUPPORTED;
 
@@ -35,6 +37,7 @@ public enum StatementKind {
       case EMPTY, QUERY, BEGIN, COMMIT, ROLLBACK, SESSION, UNSUPPORTED -> false;
       case INSERT, UPDATE, DELETE, MERGE, TRUNCATE -> true;
       case CREATE_SCHEMA, DROP_SCHEMA, CREATE_VIEW, DROP_VIEW -> true;
+      case CREATE_MATERIALIZED_VIEW, DROP_MATERIALIZED_VIEW -> true;
       case CREATE_TABLE, ALTER_TABLE, DROP_TABLE -> true;
     };
   }

@@ -149,7 +149,8 @@ final class CatalogTables {
           .add(assignOid(new TableName(dataset.name(), relation.name()).toSql()))
           .add(assignOid(Identifiers.quote(dataset.name())))
           .add(relation.name())
-          .add(relation instanceof Relation.View view ? view.sql() : null);
+          .add(relation instanceof Relation.View view ? view.sql() : null)
+          .add(relation instanceof Relation.View view ? (view.isMaterialized() ? "m" : "v") : "r");
     }
   }
 

@@ -14,7 +14,7 @@ CREATE TEMP TABLE lockstep_schemas (
   nsp_oid INTEGER, nsp_name VARCHAR, nsp_is_writable BOOLEAN, nsp_path_position INTEGER);
 
 CREATE TEMP TABLE lockstep_relations (
-  rel_oid INTEGER, rel_nsp_oid INTEGER, rel_name VARCHAR, rel_view_sql VARCHAR);
+  rel_oid INTEGER, rel_nsp_oid INTEGER, rel_name VARCHAR, rel_view_sql VARCHAR, rel_kind VARCHAR);
 
 -- col_key_position is 0 outside the primary key.
 CREATE TEMP TABLE lockstep_columns (
@@ -167,7 +167,7 @@ CREATE TEMP VIEW pg_class AS
     NULL::VARCHAR[] AS reloptions, NULL::VARCHAR AS relpartbound
   FROM (
     SELECT rel_oid AS oid, rel_name AS relname, rel_nsp_oid AS relnamespace,
-      CASE WHEN rel_view_sql IS NULL THEN 'r' ELSE 'v' END AS relkind, 0 AS relam,
+      rel_kind AS relkind, 0 AS relam,
       rel_oid IN (SELECT key_rel_oid FROM lockstep_keys) AS relhasindex
     FROM lockstep_relations
     UNION ALL SELECT key_rel_oid + 1, key_name, key_nsp_oid, 'i', 403, false FROM lockstep_keys);
@@ -212,7 +212,7 @@ CREATE TEMP VIEW pg_tables AS
 
 CREATE TEMP VIEW pg_views AS
   SELECT nsp_name AS schemaname, rel_name AS viewname, 'lockstep' AS viewowner, rel_view_sql AS definition
-  FROM lockstep_named_relations WHERE rel_view_sql IS NOT NULL;
+  FROM lockstep_named_relations WHERE rel_kind = 'v';
 
 -- Unlike the engine's own, this one spells types as PostgreSQL does.
 CREATE TEMP VIEW columns AS
@@ -368,7 +368,9 @@ CREATE TEMP VIEW pg_extension AS
   SELECT 0 AS oid, '' AS extname, 0 AS extnamespace, '' AS extversion LIMIT 0;
 CREATE TEMP VIEW pg_inherits AS
   SELECT 0 AS inhrelid, 0 AS inhparent, 0 AS inhseqno, false AS inhdetachpending LIMIT 0;
-CREATE TEMP VIEW pg_matviews AS SELECT '' AS schemaname, '' AS matviewname, '' AS definition LIMIT 0;
+CREATE TEMP VIEW pg_matviews AS
+  SELECT nsp_name AS schemaname, rel_name AS matviewname, 'lockstep' AS matviewowner, true AS ispopulated, rel_view_sql AS definition
+  FROM lockstep_named_relations WHERE rel_kind = 'm';
 CREATE TEMP VIEW pg_opclass AS SELECT 0 AS oid, 0 AS opcmethod, '' AS opcname, true AS opcdefault LIMIT 0;
 CREATE TEMP VIEW pg_policy AS
   SELECT 0 AS oid, '' AS polname, 0 AS polrelid, '' AS polcmd, true AS polpermissive,

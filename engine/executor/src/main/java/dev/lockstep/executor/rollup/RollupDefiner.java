@@ -1,0 +1,109 @@
+package dev.lockstep.executor.rollup;
+
+import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
+
+import com.google.common.math.LongMath;
+import dev.lockstep.executor.expression.Constants;
+import dev.lockstep.executor.expression.Expression;
+import dev.lockstep.executor.expression.Expression.ColumnRef;
+import dev.lockstep.executor.expression.Expression.Constant;
+import dev.lockstep.executor.expression.ScanFilters;
+import dev.lockstep.executor.expression.TimeSteps;
+import dev.lockstep.executor.expression.UnsupportedPlanException;
+import dev.lockstep.executor.plan.AggregateCall;
+import dev.lockstep.executor.plan.PlanNode;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/** Derives a {@link RollupDefinition} from the plan of a materialized view. */
+public final class RollupDefiner {
+  private final Map<Expression, Long> stepsByDimension = new LinkedHashMap<>();
+  private final Set<Measure> measures = new LinkedHashSet<>(List.of(Measure.ROW_COUNT));
+
+  private RollupDefiner() {}
+
+  /**
+   * Throws {@link UnsupportedPlanException} with the construct that partial aggregates cannot hold.
+   */
+  public static RollupDefinition defineRollup(PlanNode plan, List<List<Constant>> parameters) {
+    UnaryOperator<Expression> binder = expression -> Constants.fold(expression, parameters);
+    PlanNode.Aggregate aggregate = findAggregate(plan);
+    TableRows rows =
+        TableRows.flattenPlan(aggregate.input(), binder)
+            .orElseThrow(
+                () ->
+                    new UnsupportedPlanException(
+                        "aggregation of anything but a table's filtered rows"));
+    UnaryOperator<Expression> inliner =
+        expression -> TableRows.inlineColumns(binder.apply(expression), rows.outputs());
+    RollupDefiner definer = new RollupDefiner();
+    aggregate.keys().forEach(key -> definer.addKey(inliner.apply(key)));
+    aggregate.calls().forEach(call -> definer.addCall(call.rewriteExpressions(inliner)));
+    return definer.createDefinition(rows.conjuncts());
+  }
+
+  private static PlanNode.Aggregate findAggregate(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Aggregate aggregate -> aggregate;
+      case PlanNode.Project _, PlanNode.Sort _ -> findAggregate(node.listInputs().getFirst());
+      case PlanNode.Filter _ -> throw new UnsupportedPlanException("HAVING");
+      case PlanNode.Window _ -> throw new UnsupportedPlanException("window function");
+      case PlanNode.Limit _, PlanNode.TopRows _ -> throw new UnsupportedPlanException("LIMIT");
+      case PlanNode.TableScan _ ->
+          throw new UnsupportedPlanException("query without GROUP BY or an aggregate");
+      default -> throw new UnsupportedPlanException("join, set operation or subquery");
+    };
+  }
+
+  private void addKey(Expression key) {
+    Map<ColumnRef, Long> steps = TimeSteps.findSteps(key);
+    // Storing a time's bucket, and not the key, also serves coarser keys and ranges of that time.
+    if (steps.isEmpty()
+        || steps.values().stream().anyMatch(step -> step > 1)
+        || ScanFilters.removeCasts(key) instanceof ColumnRef
+        || RollupDefinition.findColumnType(key.type()).isEmpty()) {
+      steps.forEach((column, step) -> stepsByDimension.merge(column, step, LongMath::gcd));
+    } else {
+      stepsByDimension.put(key, 1L);
+    }
+  }
+
+  private void addCall(AggregateCall call) {
+    if (call.distinct() && Measure.ignoresDuplicates(call)) {
+      call.listInputs().forEach(this::addKey);
+      return;
+    }
+    List<Measure> parts = Measure.decomposeCall(call);
+    checkSupported(
+        !parts.isEmpty(),
+        "aggregate " + call.name() + (call.sortKeys().isEmpty() ? "" : " with ORDER BY"));
+    measures.addAll(parts);
+    if (call.name().equals("sum")) {
+      measures.add(parts.getFirst().toCount()); // Queries can then take the average too.
+    }
+  }
+
+  private RollupDefinition createDefinition(List<Expression> conjuncts) {
+    int lastId = 0;
+    for (Expression expression : stepsByDimension.keySet()) {
+      lastId =
+          Math.max(
+              lastId, expression instanceof ColumnRef column ? TableRows.getColumnId(column) : 0);
+    }
+    Map<Integer, Dimension> dimensionsById = new LinkedHashMap<>();
+    for (var entry : stepsByDimension.entrySet()) {
+      dimensionsById.put(
+          entry.getKey() instanceof ColumnRef column ? TableRows.getColumnId(column) : ++lastId,
+          new Dimension(entry.getKey(), entry.getValue()));
+    }
+    Map<Integer, Measure> measuresById = new LinkedHashMap<>();
+    for (Measure measure : measures) {
+      measuresById.put(++lastId, measure);
+    }
+    return new RollupDefinition(conjuncts, dimensionsById, measuresById);
+  }
+}

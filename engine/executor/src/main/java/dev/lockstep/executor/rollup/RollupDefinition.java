@@ -1,0 +1,156 @@
+package dev.lockstep.executor.rollup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Enums;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.collect.ImmutableBiMap;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import dev.lockstep.executor.expression.Expression;
+import dev.lockstep.executor.expression.Expression.Call;
+import dev.lockstep.executor.expression.Expression.ColumnRef;
+import dev.lockstep.executor.expression.UnsupportedPlanException;
+import dev.lockstep.executor.expression.ValueType;
+import dev.lockstep.executor.plan.AggregateCall;
+import dev.lockstep.executor.plan.PlanNode;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.Rollup;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/**
+ * The columns of a rollup's partial aggregates, over the rows that satisfy its conjuncts. A
+ * dimension that is a column of the table keeps that column's id, so that the table's deletes and
+ * filters apply to it. Immutable.
+ */
+public final class RollupDefinition {
+  private static final int MAX_CACHED_BYTES = 4 << 20;
+  private static final LoadingCache<Rollup, RollupDefinition> DECODED =
+      CacheBuilder.newBuilder()
+          .maximumWeight(MAX_CACHED_BYTES)
+          .weigher((Rollup rollup, RollupDefinition _) -> rollup.definition().size())
+          .build(CacheLoader.from(rollup -> RollupCodec.decodeDefinition(rollup.definition())));
+
+  final List<Expression> conjuncts;
+  final ImmutableBiMap<Integer, Dimension> dimensionsById;
+  final ImmutableBiMap<Integer, Measure> measuresById;
+  private final TableSchema schema;
+  private final Set<Integer> groupedColumnIds;
+
+  /** Throws {@link UnsupportedPlanException} for a type that no column can have. */
+  RollupDefinition(
+      List<Expression> conjuncts,
+      Map<Integer, Dimension> dimensionsById,
+      Map<Integer, Measure> measuresById) {
+    this.conjuncts = List.copyOf(conjuncts);
+    this.dimensionsById = ImmutableBiMap.copyOf(dimensionsById);
+    this.measuresById = ImmutableBiMap.copyOf(measuresById);
+    List<Column> columns = new ArrayList<>();
+    dimensionsById.forEach(
+        (id, dimension) -> columns.add(createColumn(id, dimension.expression().type())));
+    measuresById.forEach((id, measure) -> columns.add(createColumn(id, measure.type())));
+    this.schema = TableSchema.create(columns, List.of(), List.copyOf(dimensionsById.keySet()));
+    this.groupedColumnIds =
+        Set.copyOf(
+            Maps.filterValues(
+                    dimensionsById,
+                    dimension ->
+                        dimension.expression() instanceof ColumnRef && dimension.stepMicros() == 1)
+                .keySet());
+  }
+
+  public static RollupDefinition decode(Rollup rollup) {
+    return DECODED.getUnchecked(rollup);
+  }
+
+  public ByteString encode() {
+    return RollupCodec.encodeDefinition(this);
+  }
+
+  static Optional<ColumnType> findColumnType(ValueType type) {
+    return Enums.getIfPresent(TypeKind.class, type.kind().name())
+        .toJavaUtil()
+        .map(kind -> new ColumnType(kind, type.precision(), type.scale()));
+  }
+
+  private static Column createColumn(int id, ValueType type) {
+    return new Column(
+        id,
+        Column.getPhysicalName(id),
+        findColumnType(type)
+            .orElseThrow(() -> new UnsupportedPlanException("aggregate of type " + type)),
+        true);
+  }
+
+  /**
+   * Returns the schema of the partial aggregates: the dimensions, by which they are clustered, and
+   * then the measures.
+   */
+  public TableSchema getSchema() {
+    return schema;
+  }
+
+  /** Returns the table's columns that have one value in each group. */
+  public Set<Integer> getGroupedColumnIds() {
+    return groupedColumnIds;
+  }
+
+  /** Returns the columns of {@code tableSchema} that this definition reads. */
+  public List<Column> listSourceColumns(TableSchema tableSchema) {
+    return ((PlanNode.TableScan) createAggregate(tableSchema).input().listInputs().getFirst())
+        .columns();
+  }
+
+  /** Returns the plan that computes the columns of {@link #getSchema} from table 0. */
+  public PlanNode createPlan(TableSchema tableSchema) {
+    PlanNode.Aggregate aggregate = createAggregate(tableSchema);
+    List<Expression> outputs = new ArrayList<>(aggregate.listColumnRefs());
+    outputs.subList(dimensionsById.size(), aggregate.keys().size()).clear();
+    return new PlanNode.Project(aggregate, outputs);
+  }
+
+  private PlanNode.Aggregate createAggregate(TableSchema tableSchema) {
+    List<Expression> keys = new ArrayList<>();
+    dimensionsById.values().forEach(dimension -> keys.add(dimension.createKey()));
+    for (Expression key : List.copyOf(keys)) {
+      if (key.type().isFloating()) {
+        // -0.0 and 0.0 would form one group, but a query's expression can tell them apart.
+        keys.add(new Call("double_bits", List.of(key), ValueType.BIGINT));
+      }
+    }
+    List<Expression> inputs = new ArrayList<>();
+    UnaryOperator<Expression> projector =
+        expression -> {
+          inputs.add(expression);
+          return new ColumnRef(inputs.size() - 1, expression.type());
+        };
+    keys.replaceAll(projector);
+    List<AggregateCall> calls =
+        measuresById.values().stream()
+            .map(measure -> measure.toCall().rewriteExpressions(projector))
+            .toList();
+    return PlanNode.Aggregate.of(
+        new TableRows(0, conjuncts, inputs).createPlan(tableSchema), keys, calls);
+  }
+
+  /**
+   * Returns the value of a column for a group of one row. A timestamp stays exact, since no reader
+   * depends on more than its bucket.
+   */
+  Expression createRowValue(Column column) {
+    Dimension dimension = dimensionsById.get(column.id());
+    return dimension != null
+        ? dimension.expression()
+        : requireNonNull(measuresById.get(column.id())).createRowState();
+  }
+}

@@ -1,0 +1,138 @@
+package dev.lockstep.maintenance.compaction;
+
+import dev.lockstep.executor.rollup.RollupDefinition;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.schema.Rollup;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.EntrySummary;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.LayoutSummary;
+import dev.lockstep.format.table.PartialAggregate;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.query.InternalSession;
+import dev.lockstep.scan.vector.Batch;
+import dev.lockstep.staging.Stager;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives each file that has its own object the partial aggregates of exactly its table's rollups.
+ */
+record PartialAggregates(Table table, InternalSession session, Stager stager, MergeMemory memory) {
+  private static final Logger LOG = LoggerFactory.getLogger(PartialAggregates.class);
+
+  /** A group has more columns than a row, so fewer rows per group would save nothing. */
+  private static final int MIN_ROWS_PER_GROUP = 2;
+
+  private static final int ROW_GROUP_ROW_COUNT = 61_440;
+  private static final int MAX_FILES_PER_PLAN = 64;
+
+  /** What the executor charges for a key or an accumulator, with room for a short string. */
+  private static final long HEAP_BYTES_PER_VALUE = 128;
+
+  /** An aggregation may use this much heap without a reservation. */
+  private static final long FREE_HEAP_BYTES = 8 << 20;
+
+  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
+  /** Returns some of the files that lack a partial aggregate, or have one of a dropped view. */
+  static List<FileEntry> listDueFiles(Table table, Predicate<FileEntry> isAvailable) {
+    Predicate<EntrySummary> isDue = LayoutSummary.createUnaggregatedFilter(table.getSchema());
+    return table.listEntries(
+        isDue,
+        entry -> isDue.test(EntrySummary.of(entry)) && isAvailable.test(entry),
+        MAX_FILES_PER_PLAN);
+  }
+
+  static Optional<CompactionPlan> findPlan(
+      Table table, FileWeights weights, Predicate<FileEntry> isAvailable) {
+    List<FileEntry> files = listDueFiles(table, isAvailable);
+    if (files.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new CompactionPlan(
+            table,
+            weights.takePrefix(files, weights.getMaxOutputWeight()).stream()
+                .map(
+                    file ->
+                        new CompactionPlan.Merge(
+                            List.of(file),
+                            CompactionPlan.Output.AGGREGATED_INPUT,
+                            FileWeights.getFile(file).level()))
+                .toList()));
+  }
+
+  /** Returns the change that gives {@code entry} its partial aggregates. */
+  Change.Compact aggregateEntry(FileEntry entry) {
+    return Change.Compact.replaceEntry(
+        TableTarget.of(table), entry, aggregateFile(FileWeights.getFile(entry)));
+  }
+
+  /**
+   * Returns the {@code output} of a merge with its partial aggregates, so that no version lacks
+   * them.
+   */
+  EntryContent aggregateOutput(EntryContent output) {
+    if (!(output instanceof EntryContent.Rows(DataFile file)) || file.location().isPacked()) {
+      return output;
+    }
+    try {
+      return aggregateFile(file);
+    } catch (RuntimeException e) {
+      // Writers depend on the merge, so it commits. A plan of its own retries the file.
+      LOG.warn("aggregating a new file of table {} failed", table.getName(), e);
+      return output;
+    }
+  }
+
+  private EntryContent aggregateFile(DataFile file) {
+    Map<Long, PartialAggregate> partialsById = new LinkedHashMap<>();
+    for (Rollup rollup : table.getSchema().rollups()) {
+      file.findPartial(rollup.id()).ifPresent(partial -> partialsById.put(rollup.id(), partial));
+      partialsById.computeIfAbsent(rollup.id(), _ -> createPartial(file, rollup));
+    }
+    return new EntryContent.Rows(file.withPartials(List.copyOf(partialsById.values())));
+  }
+
+  private PartialAggregate createPartial(DataFile file, Rollup rollup) {
+    TableSchema schema = RollupDefinition.decode(rollup).getSchema();
+    long maxGroupCount = file.rowCount() / MIN_ROWS_PER_GROUP;
+    long heapBytes =
+        Math.min(MAX_HEAP_BYTES, maxGroupCount * schema.columns().size() * HEAP_BYTES_PER_VALUE);
+    Supplier<Optional<DataFile>> writer =
+        () ->
+            session
+                .aggregateFile(table, file, rollup, FREE_HEAP_BYTES + heapBytes)
+                .filter(groups -> groups.rowCount() <= maxGroupCount)
+                .map(groups -> stageGroups(schema, groups));
+    Optional<DataFile> written =
+        heapBytes <= FREE_HEAP_BYTES ? writer.get() : memory.runWithReservation(heapBytes, writer);
+    return new PartialAggregate(rollup.id(), written.orElse(null), /* objectVersion= */ 0);
+  }
+
+  private DataFile stageGroups(TableSchema schema, Batch groups) {
+    BatchEncoder batches = new BatchEncoder(schema.columns(), groups.rowCount());
+    if (groups.rowCount() > 0) {
+      batches.addBatch(groups);
+    }
+    List<int[]> ranges = batches.sortRows(List.of(), /* rangeCount= */ 1, schema.getSortColumns());
+    // In a pack, the groups of erased rows would be stored for as long as any other file in it.
+    return stager
+        .withoutPacking()
+        .stageFile(
+            schema,
+            groups.rowCount(),
+            encoder ->
+                ranges.forEach(range -> batches.writeRows(range, ROW_GROUP_ROW_COUNT, encoder)));
+  }
+}

@@ -1,0 +1,78 @@
+package dev.lockstep.query.engine;
+
+import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
+
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.duckdb.Execution;
+import dev.lockstep.executor.expression.UnsupportedPlanException;
+import dev.lockstep.executor.plan.PlanNode;
+import dev.lockstep.executor.rollup.RollupDefiner;
+import dev.lockstep.executor.rollup.RollupDefinition;
+import dev.lockstep.query.DefinedRollup;
+import dev.lockstep.query.QueryContext;
+import dev.lockstep.query.bind.BoundScan;
+import dev.lockstep.query.bind.BoundStatement;
+import dev.lockstep.query.bind.Compiler;
+import dev.lockstep.query.bind.PlannedStatement;
+import dev.lockstep.query.bind.StatementBinder;
+import java.time.DateTimeException;
+import java.util.List;
+
+/** Implements {@link dev.lockstep.query.QueryEngine#defineRollup}. */
+final class RollupPlanner {
+  private RollupPlanner() {}
+
+  static DefinedRollup defineRollup(
+      Compiler compiler, Execution execution, QueryContext context, String sql) {
+    StatementBinder binder = compiler.createBinder(execution, context);
+    BoundStatement bound = binder.bind(binder.parse(sql), List.of());
+    // The planner would only say that the query is invalid.
+    var _ = execution.describeColumns(bound.renderer().render(BoundScan::renderEmpty));
+    try {
+      checkSupported(!bound.readsNow(), "dependence on the current time");
+      checkSupported(!bound.hasVolatileValue(), "volatile function");
+      checkSupported(
+          bound.scans().size() == 1, "query of %d tables".formatted(bound.scans().size()));
+      checkSupported(bound.relationNames().size() == 1, "query of another view");
+      PlannedStatement planned =
+          compiler
+              .getPlans()
+              .planStatement(
+                  () -> execution,
+                  context,
+                  compiler.getParser().parseForPlanning(() -> execution, sql),
+                  List.of());
+
+      return new DefinedRollup(
+          bound.scans().getFirst().table().getName(), defineColumns(planned).encode());
+    } catch (UnsupportedPlanException e) {
+      throw new LockstepException(
+          ErrorCode.INVALID_SQL,
+          ("not supported in a materialized view: %s. Group one table with count, sum, avg, min, max, arg_min,"
+                  + " arg_max or DISTINCT aggregates, and put the rest in an ordinary view on top")
+              .formatted(e.getMessage()),
+          e);
+    } catch (ArithmeticException | DateTimeException e) {
+      throw new LockstepException(
+          ErrorCode.INVALID_SQL,
+          "a constant of the materialized view is invalid or out of range",
+          e);
+    }
+  }
+
+  /** An expression above the aggregation may need DuckDB, since no partial aggregate holds it. */
+  private static RollupDefinition defineColumns(PlannedStatement planned) {
+    String reason = planned.plan().unsupportedReason();
+    if (reason == null) {
+      return RollupDefiner.defineRollup(planned.plan().root(), planned.parameters());
+    }
+    List<PlanNode> supportedParts = planned.plan().root().listInputs();
+    checkSupported(supportedParts.size() == 1, reason);
+    try {
+      return RollupDefiner.defineRollup(supportedParts.getFirst(), planned.parameters());
+    } catch (UnsupportedPlanException _) {
+      throw new UnsupportedPlanException(reason);
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package dev.lockstep.scan;
+
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableSchema;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Selects {@code columns} of the groups that satisfy {@code filter} in the partial aggregates of
+ * one rollup.
+ *
+ * @param schema all columns of those partial aggregates
+ * @param groupedColumnIds the table's columns that they hold unchanged, under the same ids
+ */
+public record RollupRequest(
+    long rollupId,
+    TableSchema schema,
+    Set<Integer> groupedColumnIds,
+    List<Column> columns,
+    Filter filter) {}

@@ -1,0 +1,121 @@
+package dev.lockstep.transaction.ddl;
+
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.executor.rollup.RollupDefinition;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.root.Relation;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.Rollup;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.query.DefinedRollup;
+import dev.lockstep.transaction.workspace.BoundTable;
+import dev.lockstep.transaction.workspace.Workspace;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Keeps the rollups of tables in step with their materialized views. A view is bound like any
+ * other, and so always equals its query. Its rollup only makes that query faster.
+ */
+record MaterializedViews(Workspace workspace) {
+  /** Each adds a pass and an object to every file that compaction writes. */
+  private static final int MAX_VIEWS_PER_TABLE = 16;
+
+  /**
+   * Adds the rollup of {@code view} to the table that {@code sql} reads, and returns that table's
+   * name.
+   */
+  String addRollup(TableName view, String sql) {
+    DefinedRollup defined =
+        workspace
+            .getEngine()
+            .defineRollup(workspace.getQueryContext().withDefaultDataset(view.dataset()), sql);
+    if (!defined.table().equals(new TableName(view.dataset(), defined.table().name()))) {
+      throw new LockstepException(
+          ErrorCode.INVALID_SQL,
+          "materialized view %s must be in the dataset of its table %s"
+              .formatted(view, defined.table()));
+    }
+    BoundTable table = workspace.resolveTable(defined.table());
+    List<Rollup> rollups = new ArrayList<>(table.schema().rollups());
+    if (rollups.size() >= MAX_VIEWS_PER_TABLE) {
+      throw new LockstepException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "table %s has the limit of %d materialized views"
+              .formatted(table.name(), MAX_VIEWS_PER_TABLE));
+    }
+    rollups.add(Rollup.of(view.name(), defined.definition()));
+    replaceRollups(table, rollups);
+    return table.name().name();
+  }
+
+  void removeRollup(TableName name, Relation.View view) {
+    BoundTable table = workspace.resolveTable(new TableName(name.dataset(), view.baseTable()));
+    replaceRollups(
+        table,
+        table.schema().rollups().stream()
+            .filter(rollup -> !getViewName(table, rollup).equals(name))
+            .toList());
+  }
+
+  private void replaceRollups(BoundTable table, List<Rollup> rollups) {
+    workspace.addDefinitionChange(
+        new Change.AlterTable(table.toTarget(), table.schema().replaceRollups(rollups)));
+  }
+
+  /** Defines the views of {@code replaced} on the table that has taken its name. */
+  void transferViews(BoundTable replaced) {
+    for (Rollup rollup : replaced.schema().rollups()) {
+      TableName name = getViewName(replaced, rollup);
+      Relation.View view = (Relation.View) workspace.getSnapshot().findRelation(name).orElseThrow();
+      try {
+        var _ = addRollup(name, view.sql());
+      } catch (LockstepException e) {
+        if (e.getCode() != ErrorCode.INVALID_SQL) {
+          throw e;
+        }
+        throw new LockstepException(
+            ErrorCode.INVALID_SQL,
+            "materialized view %s does not fit the new table %s; drop the view first: %s"
+                .formatted(name, replaced.name(), e.getMessage()),
+            e);
+      }
+    }
+  }
+
+  /** Refuses to drop or rename a table that has a view. */
+  static void checkNoViews(BoundTable table) {
+    if (!table.schema().rollups().isEmpty()) {
+      throw createDependencyError(
+          table, table.schema().rollups().getFirst(), "table " + table.name());
+    }
+  }
+
+  /** Refuses {@code newSchema} if it drops, renames or widens a column that a view reads. */
+  static void checkColumnsKept(BoundTable table, TableSchema newSchema) {
+    for (Rollup rollup : table.schema().rollups()) {
+      for (Column column : RollupDefinition.decode(rollup).listSourceColumns(table.schema())) {
+        if (newSchema
+            .findColumn(column.id())
+            .filter(kept -> kept.name().equals(column.name()) && kept.type().equals(column.type()))
+            .isEmpty()) {
+          throw createDependencyError(table, rollup, "column '%s'".formatted(column.name()));
+        }
+      }
+    }
+  }
+
+  private static LockstepException createDependencyError(
+      BoundTable table, Rollup rollup, String dependency) {
+    return new LockstepException(
+        ErrorCode.INVALID_SQL,
+        "materialized view %s depends on %s; drop the view first, and create it again in the same commit if it is still needed"
+            .formatted(getViewName(table, rollup), dependency));
+  }
+
+  private static TableName getViewName(BoundTable table, Rollup rollup) {
+    return new TableName(table.name().dataset(), rollup.viewName());
+  }
+}

@@ -1,0 +1,252 @@
+package dev.lockstep.transaction.rollup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.maintenance.compaction.DatasetCompactor;
+import dev.lockstep.query.QueryResult;
+import dev.lockstep.transaction.BaseVersion;
+import dev.lockstep.transaction.Operation;
+import dev.lockstep.transaction.Transaction;
+import dev.lockstep.transaction.WarehouseTestBase;
+import java.util.List;
+import java.util.Map;
+import org.assertj.core.api.AbstractStringAssert;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class MaterializedViewTest extends WarehouseTestBase {
+  private static final String CREATE_VIEW =
+      "CREATE MATERIALIZED VIEW fleet.daily AS SELECT t::DATE AS day, count(*) AS n FROM fleet.trips GROUP BY ALL";
+  private static final String READ_VIEW = "FROM fleet.daily ORDER BY day";
+  private static final List<String> THREE_DAYS =
+      List.of("2027-01-01|1440", "2027-01-02|1440", "2027-01-04|1440");
+  private static final TableName TRIPS = TableName.parse("fleet.trips");
+
+  @BeforeEach
+  void createTrips() {
+    warehouse.execute(
+        "CREATE TABLE fleet.trips (t TIMESTAMP, meters INT, speed DOUBLE)",
+        """
+        INSERT INTO fleet.trips
+        SELECT TIMESTAMP '2027-01-01' + INTERVAL (range) MINUTE, range, (range % 2 - 0.5)::DOUBLE * 0
+        FROM range(5760) WHERE range // 1440 <> 2""");
+  }
+
+  @Test
+  void isExactBeforeItsFilesAreAggregatedAndShowsItsProgress() {
+    compactTrips();
+    warehouse.execute(CREATE_VIEW);
+    String progress =
+        "SELECT table_name, base_table_name, file_count, aggregated_file_count, pending_file_count FROM information_schema.materialized_views";
+    assertThat(warehouse.query(progress)).containsExactly("daily|trips|1|0|1");
+    assertThat(warehouse.query(READ_VIEW)).isEqualTo(THREE_DAYS);
+    assertThat(explainQuery(READ_VIEW)).contains("unused_reason=no selected file has usable");
+
+    compactTrips();
+
+    assertThat(warehouse.query(progress)).containsExactly("daily|trips|1|1|0");
+    assertThat(queryPartials(READ_VIEW)).isEqualTo(THREE_DAYS);
+    assertThat(explainQuery("SELECT meters, count(*) FROM fleet.trips GROUP BY 1"))
+        .contains("fleet.daily unused_reason=not grouped by meters");
+    assertThat(explainQuery("SELECT hour(t), count(*) FROM fleet.trips GROUP BY 1"))
+        .contains("unused_reason=buckets too coarse for t");
+    assertThat(explainQuery("SELECT sum(meters) FROM fleet.trips"))
+        .contains("unused_reason=lacks the aggregate sum");
+  }
+
+  @Test
+  void mergesLateRowsIntoTheirBucket() {
+    warehouse.execute(CREATE_VIEW);
+    compactTrips();
+    warehouse.execute("INSERT INTO fleet.trips (t) VALUES ('2027-01-02 10:00'), ('2027-01-02')");
+    assertThat(queryPartials(READ_VIEW))
+        .containsExactly("2027-01-01|1440", "2027-01-02|1442", "2027-01-04|1440");
+  }
+
+  @Test
+  void followsDeletesAndCountsZeroForNoRows() {
+    warehouse.execute(CREATE_VIEW);
+    compactTrips();
+    assertThat(queryPartials("SELECT count(*) FROM fleet.trips WHERE t::DATE = '2027-01-03'"))
+        .containsExactly("0");
+    warehouse.execute("DELETE FROM fleet.trips WHERE t < '2027-01-02'");
+    assertThat(warehouse.query(READ_VIEW)).isEqualTo(THREE_DAYS.subList(1, 3));
+    warehouse.execute("TRUNCATE fleet.trips");
+    assertThat(warehouse.query(READ_VIEW)).isEmpty();
+    assertThat(warehouse.query("SELECT count(*) FROM fleet.trips")).containsExactly("0");
+  }
+
+  @Test
+  void keepsTheSignOfZeroKeysAndFilesWithoutAGroup() {
+    warehouse.execute(
+        "CREATE MATERIALIZED VIEW fleet.speeds (speed, n) AS SELECT speed, count(*) FROM trips GROUP BY 1 WITH DATA",
+        "CREATE MATERIALIZED VIEW fleet.nothing AS SELECT sum(meters) FROM trips WHERE meters % 2 = 5");
+    String sql = "SELECT speed::VARCHAR, count(*) FROM fleet.trips GROUP BY 1 ORDER BY 1";
+    assertThat(warehouse.query(sql)).containsExactly("-0.0|2160", "0.0|2160");
+    compactTrips();
+    assertThat(queryPartials(sql)).containsExactly("-0.0|2160", "0.0|2160");
+    assertThat(queryPartials("SELECT n FROM fleet.speeds")).containsExactly("4320");
+    assertThat(queryPartials("FROM fleet.nothing")).containsExactly("null");
+  }
+
+  @Test
+  void readsRowsWhereAggregationFailsOrReducesNothing() {
+    warehouse.execute(
+        "CREATE MATERIALIZED VIEW fleet.failing AS SELECT t::DATE AS day, max(meters * 1000000) AS top FROM trips GROUP BY 1",
+        "CREATE MATERIALIZED VIEW fleet.unreduced AS SELECT count(DISTINCT meters) FROM trips");
+    compactTrips();
+    assertThat(
+            warehouse.query(
+                "SELECT aggregated_file_count, pending_file_count FROM information_schema.materialized_views"))
+        .containsExactly("0|0", "0|0");
+    assertThat(warehouse.query("SELECT top FROM fleet.failing WHERE day = '2027-01-01'"))
+        .containsExactly("1439000000");
+    assertThat(warehouse.query("FROM fleet.unreduced")).containsExactly("4320");
+  }
+
+  @Test
+  void refusesOtherDefinitionsWithTheReason() {
+    Map.of(
+            "SELECT t FROM trips",
+            "without GROUP BY",
+            "SELECT count(*) FROM trips WHERE t > now()",
+            "current time",
+            "SELECT sum(random()) FROM trips",
+            "volatile",
+            "SELECT count(*) FROM trips, events",
+            "2 tables",
+            "SELECT meters FROM trips GROUP BY 1 HAVING count(*) > 1",
+            "HAVING",
+            "SELECT sum(count(*)) OVER () FROM trips GROUP BY meters",
+            "window",
+            "SELECT meters FROM trips GROUP BY 1 LIMIT 3",
+            "LIMIT",
+            "SELECT median(meters) FROM trips",
+            "aggregate median",
+            "SELECT first(meters) FROM trips",
+            "aggregate first",
+            "SELECT sum(absent) FROM trips",
+            "absent")
+        .forEach(
+            (query, reason) ->
+                assertInvalid("CREATE MATERIALIZED VIEW fleet.v AS " + query).contains(reason));
+    assertInvalid(CREATE_VIEW + " WITH NO DATA").contains("exact from its creation");
+    assertInvalid("CREATE SCHEMA other", CREATE_VIEW.replace("fleet.daily", "other.daily"))
+        .contains("dataset of its table");
+    assertInvalid(CREATE_VIEW, "CREATE MATERIALIZED VIEW fleet.v AS SELECT sum(n) FROM daily")
+        .contains("another view");
+  }
+
+  @Test
+  void refusesChangesThatWouldBreakAView() {
+    warehouse.execute(CREATE_VIEW);
+    for (String sql :
+        List.of(
+            "DROP TABLE fleet.trips",
+            "ALTER TABLE fleet.trips RENAME TO rides",
+            "ALTER TABLE fleet.trips DROP t",
+            "ALTER TABLE fleet.trips RENAME t TO u")) {
+      assertInvalid(sql).contains("materialized view fleet.daily depends on");
+    }
+    assertInvalid("CREATE OR REPLACE TABLE fleet.trips (id INT)").contains("does not fit");
+    assertInvalid("DROP VIEW fleet.daily").contains("use DROP MATERIALIZED VIEW");
+    assertInvalid("CREATE OR REPLACE VIEW fleet.daily AS SELECT 1")
+        .contains("is a materialized view");
+
+    warehouse.execute(
+        "ALTER TABLE fleet.trips DROP speed", "ALTER TABLE fleet.trips ALTER meters TYPE BIGINT");
+    assertThat(warehouse.query(READ_VIEW)).isEqualTo(THREE_DAYS);
+    warehouse.execute("DROP SCHEMA fleet CASCADE");
+    assertThat(warehouse.query("FROM information_schema.materialized_views")).isEmpty();
+  }
+
+  @Test
+  void keepsPartialAggregatesThroughARenameAndARestore() {
+    warehouse.execute(CREATE_VIEW);
+    compactTrips();
+    long version =
+        warehouse.execute(
+            "DROP MATERIALIZED VIEW fleet.daily",
+            "ALTER TABLE fleet.trips RENAME t TO u",
+            CREATE_VIEW.replace("t::", "u::"));
+    assertThat(queryPartials(READ_VIEW)).isEqualTo(THREE_DAYS);
+
+    warehouse.execute(
+        "CREATE OR REPLACE TABLE fleet.trips AS SELECT 1 AS id, TIMESTAMP '2028-01-01' AS u");
+    assertThat(warehouse.query(READ_VIEW)).containsExactly("2028-01-01|1");
+    warehouse.commit(BaseVersion.LATEST, new Operation.Restore(List.of(TRIPS), version));
+    assertThat(queryPartials(READ_VIEW)).isEqualTo(THREE_DAYS);
+
+    warehouse.execute("DROP MATERIALIZED VIEW fleet.daily");
+    warehouse.commit(BaseVersion.LATEST, new Operation.Restore(List.of(TRIPS), version));
+    assertThat(explainQuery("SELECT count(*) FROM fleet.trips"))
+        .doesNotContain("materialized_view");
+  }
+
+  @Test
+  void refusesARenameThatRacesWithTheCreation() {
+    try (Transaction transaction = warehouse.begin()) {
+      transaction.apply(Operation.Sql.of("ALTER TABLE fleet.trips RENAME TO rides"));
+      warehouse.execute(CREATE_VIEW);
+      assertThatThrownBy(() -> transaction.commit(""))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT);
+    }
+    assertThat(warehouse.query(READ_VIEW)).isEqualTo(THREE_DAYS);
+  }
+
+  @Test
+  void letsWritersCommitAcrossTheCreation() {
+    try (Transaction transaction = warehouse.begin()) {
+      transaction.apply(Operation.Sql.of("INSERT INTO fleet.trips (t) VALUES ('2027-01-05')"));
+      warehouse.execute(CREATE_VIEW);
+      transaction.commit("");
+    }
+    assertThat(warehouse.query(READ_VIEW)).endsWith("2027-01-05|1");
+  }
+
+  @Test
+  void reportsReadsOfGroupsAsReadsOfTheTable() {
+    warehouse.execute(CREATE_VIEW);
+    compactTrips();
+    try (Transaction transaction = warehouse.begin();
+        QueryResult result =
+            warehouse
+                .getEngine()
+                .execute(
+                    transaction.getQueryContext(),
+                    "SELECT count(*) FROM fleet.trips WHERE t >= '2027-01-01 12:00'",
+                    List.of())) {
+      transaction.recordScans(result.getScans());
+      transaction.apply(Operation.Sql.of("INSERT INTO fleet.events VALUES (1, 3600)"));
+      warehouse.execute("INSERT INTO fleet.trips (t) VALUES ('2027-01-02 10:00')");
+      assertThatThrownBy(() -> transaction.commit(""))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT);
+    }
+  }
+
+  private AbstractStringAssert<?> assertInvalid(String... statements) {
+    return warehouse.assertRefused(ErrorCode.INVALID_SQL, () -> warehouse.execute(statements));
+  }
+
+  private List<String> queryPartials(String sql) {
+    assertThat(explainQuery("ANALYZE " + sql)).contains("aggregated_file_count=1", "executor java");
+    return warehouse.query(sql);
+  }
+
+  private String explainQuery(String sql) {
+    return String.join("\n", warehouse.query("EXPLAIN " + sql));
+  }
+
+  private void compactTrips() {
+    DatasetCompactor compactor = warehouse.createCompactor();
+    Snapshot snapshot = warehouse.getSnapshot(warehouse.getLatestVersion());
+    compactor.compactTables(snapshot, List.of(snapshot.getTable(TRIPS)), Long.MAX_VALUE - 1);
+    snapshot = warehouse.getSnapshot(warehouse.getLatestVersion());
+    compactor.compactLargeFiles(snapshot, snapshot.getTable(TRIPS), Long.MAX_VALUE - 1, () -> {});
+    assertThat(compactor.listFailingTableIds()).isEmpty();
+  }
+}
