@@ -7,6 +7,7 @@ import dev.lockstep.format.table.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
 
 /**
  * Divides maintenance among nodes. Two nodes that claim the same duty waste work but do no harm,
@@ -35,8 +36,19 @@ public interface MaintenanceDuties {
     return true;
   }
 
-  /** Returns whether this node compacts {@code dataset}, given by its normalized name. */
+  /** Returns whether this node compacts tables of {@code dataset}, a normalized name. */
   boolean ownsDataset(String dataset);
+
+  /** Returns a test for the names of the tables of {@code dataset} that this node compacts now. */
+  default Predicate<String> createTableFilter(String dataset) {
+    boolean isOwned = ownsDataset(dataset);
+    return _ -> isOwned;
+  }
+
+  /** Returns whether this node has no other duty, for which compaction must leave cores. */
+  default boolean isOnlyDuty() {
+    return false;
+  }
 
   /** Offers small compaction outputs to the caches of the nodes that query {@code dataset}. */
   default void offerFiles(String dataset, Map<FileLocation, byte[]> files) {}

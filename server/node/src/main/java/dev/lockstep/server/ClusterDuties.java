@@ -1,11 +1,15 @@
 package dev.lockstep.server;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.lockstep.cluster.feed.FilePusher;
 import dev.lockstep.cluster.feed.LookupColumnClient;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.cluster.rpc.RpcClient;
+import dev.lockstep.commit.sequencer.WriteThrottle;
+import dev.lockstep.format.change.Change;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
@@ -16,11 +20,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** Derives this node's share of maintenance from the cluster view. */
 record ClusterDuties(Membership membership, FilePusher filePusher, RpcClient rpcClient)
     implements MaintenanceDuties {
-  /** Longer than a busy node's pauses, because two compactors of a dataset waste their work. */
+  /** Longer than a busy node's pauses, because two compactors of a table waste their work. */
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
 
   @Override
@@ -35,7 +41,35 @@ record ClusterDuties(Membership membership, FilePusher filePusher, RpcClient rpc
 
   @Override
   public boolean ownsDataset(String dataset) {
-    return isSelf(membership.getView().findCompactor(dataset, this::isAvailable));
+    return membership
+        .getView()
+        .listCompactors(dataset, this::isAvailable)
+        .contains(membership.getSelf());
+  }
+
+  @Override
+  public Predicate<String> createTableFilter(String dataset) {
+    return membership
+        .getView()
+        .createCompactorPredicate(membership.getSelf(), dataset, this::isAvailable);
+  }
+
+  @Override
+  public boolean isOnlyDuty() {
+    return membership.getSelf().duties().equals(Set.of(Duty.MAINTENANCE));
+  }
+
+  /** Returns a throttle that admits everything, and counts it toward the number of compactors. */
+  static WriteThrottle createWriteCounter(Membership membership) {
+    return (_, changeSet) -> {
+      Multiset<String> datasets = HashMultiset.create();
+      for (Change change : changeSet.changes()) {
+        if (change instanceof Change.WriteRows write) {
+          datasets.add(write.target().name().dataset(), write.contents().size());
+        }
+      }
+      datasets.forEachEntry(membership::recordWrittenEntries);
+    };
   }
 
   /** A dead node stays in the view until its catalog session expires, while backlogs grow. */

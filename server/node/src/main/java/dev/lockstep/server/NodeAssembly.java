@@ -318,7 +318,9 @@ final class NodeAssembly {
         new SequencerHooks(
             (changeSet, validatedVersion, published) ->
                 Futures.await(recoveryChecker).findConflict(changeSet, validatedVersion, published),
-            new UpsertThrottle(engine, SCHEDULER).andThen(new BacklogThrottle(CLOCK)),
+            new UpsertThrottle(engine, SCHEDULER)
+                .andThen(new BacklogThrottle(CLOCK))
+                .andThen(ClusterDuties.createWriteCounter(membership)),
             feedPublisher,
             moveCheck::checkCatalogId,
             membership::checkMembersSupport);

@@ -43,7 +43,7 @@ class ClusterDutiesTest {
           IntStream.range(0, 100)
               .mapToObj(index -> "d" + index)
               .filter(
-                  name -> self.getView().findCompactor(name).orElseThrow().equals(other.getSelf()))
+                  name -> self.getView().listCompactors(name, _ -> true).contains(other.getSelf()))
               .findFirst()
               .orElseThrow();
       Pusher pusher = new Pusher(client, ownServer, self.getSelf().rpcAddress());

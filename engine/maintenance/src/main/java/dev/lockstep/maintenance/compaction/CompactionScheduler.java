@@ -27,12 +27,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when each of this node's datasets is compacted. A dataset has one minor round at a time.
+ * Decides when this node's tables are compacted. Those of one dataset share a minor round, and have
+ * one at a time.
  */
 public final class CompactionScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(CompactionScheduler.class);
@@ -159,11 +161,20 @@ public final class CompactionScheduler {
           startCheck(dataset.get(), state);
         } else if (isListingDue) {
           // A round that is slow or blocked must not hide the backlog that grows meanwhile.
-          state.updateBacklog(snapshot.listTables(dataset.get()));
+          state.updateBacklog(selectOwnedTables(name, snapshot.listTables(dataset.get())));
         }
       }
     }
     publishMetrics();
+  }
+
+  /** A node that is handing a dataset over helps with all its tables. */
+  private List<Table> selectOwnedTables(String dataset, List<Table> tables) {
+    if (!duties.ownsDataset(dataset)) {
+      return tables;
+    }
+    Predicate<String> isOwned = duties.createTableFilter(dataset);
+    return tables.stream().filter(table -> isOwned.test(table.getName().name())).toList();
   }
 
   private static boolean hasHandoverBacklog(Snapshot snapshot, Dataset dataset) {
@@ -259,7 +270,8 @@ public final class CompactionScheduler {
 
   private void checkDataset(
       Snapshot snapshot, Dataset dataset, DatasetState state, boolean fullRound) {
-    List<Table> tables = snapshot.listTables(dataset);
+    List<Table> allTables = snapshot.listTables(dataset);
+    List<Table> tables = selectOwnedTables(Identifiers.normalize(dataset.name()), allTables);
     state.tableIds = tables.stream().map(Table::getId).toList();
     long agedVersion = getAgedVersion(tables);
     long startNanos = context.scheduler().getNanos();
@@ -280,7 +292,8 @@ public final class CompactionScheduler {
       RoundResult result = runRound(snapshot, tables, agedVersion, state);
       if (!result.unfinishedTableIds().isEmpty()) {
         state.lastFullRoundNanos = startNanos - getFullRoundInterval().toNanos();
-      } else if (result.isIdle() && state.backlog == 0 && areSettled(tables)) {
+      } else if (result.isIdle() && state.backlog == 0 && areSettled(allTables)) {
+        // The tables of other nodes count, because they can move here without a commit.
         state.settled = dataset;
       }
     } else if (isRoundDue(tables, state)) {

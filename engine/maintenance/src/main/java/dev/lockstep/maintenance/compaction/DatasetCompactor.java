@@ -57,7 +57,7 @@ public final class DatasetCompactor {
   private final PlanRunner runner;
   private final OversizedFiles oversizedFiles;
   private final MisdescribedFiles misdescribedFiles;
-  private final Executor minorPool = createPool("compaction-", /* coresPerThread= */ 2);
+  private final Executor minorPool;
 
   /** The ids of the tables in which a recent check found no replaced rows due. */
   private final Cache<Long, Boolean> erasureChecks;
@@ -89,6 +89,7 @@ public final class DatasetCompactor {
       MaintenanceMetrics metrics,
       long maxOutputBytes) {
     this.scheduler = context.scheduler();
+    this.minorPool = createPool("compaction-", /* coresPerThread= */ duties.isOnlyDuty() ? 1 : 2);
     this.weights = new FileWeights(maxOutputBytes);
     var cacheBuilder =
         Caffeine.newBuilder()

@@ -51,7 +51,7 @@ final class MajorQueue {
           () -> {
             queuedTables.remove(name);
             if (!closed
-                && duties.ownsDataset(Identifiers.normalize(name.dataset()))
+                && duties.createTableFilter(Identifiers.normalize(name.dataset())).test(name.name())
                 && runStep(name, agedVersion)) {
               requestTable(name, agedVersion);
             }

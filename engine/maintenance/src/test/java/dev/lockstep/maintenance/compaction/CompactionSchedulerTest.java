@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.commit.retention.RetentionPolicy;
@@ -31,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -244,6 +246,50 @@ class CompactionSchedulerTest {
 
       waitForEmptyBacklog(warehouse, table);
       compactions.close();
+    }
+  }
+
+  @Test
+  void compactsOnlyItsOwnTablesUntilItIsAssignedTheOthers(@TempDir Path directory) {
+    try (MaintainedWarehouse warehouse = new MaintainedWarehouse(directory)) {
+      TableName ownTable = warehouse.createTable("own", false);
+      TableName otherTable = warehouse.createTable("other", false);
+      appendRows(warehouse, ownTable, 3);
+      appendRows(warehouse, otherTable, 3);
+      Set<String> ownedNames = Sets.newConcurrentHashSet(List.of("own"));
+      MaintenanceDuties duties =
+          new MaintenanceDuties() {
+            @Override
+            public boolean isCollector() {
+              return false;
+            }
+
+            @Override
+            public boolean ownsDataset(String dataset) {
+              return true;
+            }
+
+            @Override
+            public Predicate<String> createTableFilter(String dataset) {
+              return ownedNames::contains;
+            }
+          };
+      CompactionScheduler compactions =
+          new CompactionScheduler(
+              createSynchronousContext(warehouse), warehouse.compactor, duties, warehouse.metrics);
+      for (int minute = 0; minute < 30; minute++) {
+        warehouse.scheduler.advance(Duration.ofMinutes(1));
+        compactions.startDueRounds();
+      }
+      assertThat(warehouse.getTable(ownTable).getBacklog()).isZero();
+      assertThat(warehouse.getTable(otherTable).getBacklog()).isEqualTo(3);
+
+      ownedNames.add("other");
+      warehouse.scheduler.advance(Duration.ofMinutes(1));
+      compactions.startDueRounds();
+      compactions.close();
+
+      assertThat(warehouse.getTable(otherTable).getBacklog()).isZero();
     }
   }
 

@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
@@ -60,7 +61,8 @@ public final class ClusterView {
   private final ImmutableListMultimap<String, DatasetJoin> joinsByJoinedDataset;
   private final String coordinatorAddress;
   private final LoadingCache<String, List<Member>> rankings;
-  private final Rendezvous maintainers;
+  private final LoadingCache<String, List<Member>> maintainerRankings;
+  private final Map<String, Integer> compactorCounts;
   private final List<Member> relays;
 
   /** Creates a view in which datasets without one of the {@code routes} use rendezvous hashing. */
@@ -75,7 +77,7 @@ public final class ClusterView {
       Set<Member> standbyMembers,
       Map<String, List<Member>> routes,
       String coordinatorAddress) {
-    this(members, standbyMembers, routes, List.of(), coordinatorAddress);
+    this(members, standbyMembers, routes, List.of(), Map.of(), coordinatorAddress);
   }
 
   ClusterView(
@@ -83,7 +85,9 @@ public final class ClusterView {
       Set<Member> standbyMembers,
       Map<String, List<Member>> routes,
       List<DatasetJoin> joins,
+      Map<String, Integer> compactorCounts,
       String coordinatorAddress) {
+    this.compactorCounts = ImmutableSortedMap.copyOf(compactorCounts);
     this.joinsByJoinedDataset = Multimaps.index(joins, DatasetJoin::joinedDataset);
     this.members = List.copyOf(members);
     this.standbyMembers = Set.copyOf(standbyMembers);
@@ -95,7 +99,13 @@ public final class ClusterView {
     List<Member> nonQueryMembers =
         others.stream().filter(member -> !member.duties().contains(Duty.QUERY)).toList();
     this.relays = nonQueryMembers.isEmpty() ? others : nonQueryMembers;
-    this.maintainers = new Rendezvous(members.stream().filter(ClusterView::isMaintainer).toList());
+    Rendezvous maintainers =
+        new Rendezvous(members.stream().filter(ClusterView::isMaintainer).toList());
+    this.maintainerRankings =
+        Caffeine.newBuilder()
+            .maximumSize(MAX_CACHED_RANKINGS)
+            .build(
+                key -> maintainers.rankMembers(key, getCompactorCount(key) + RANKING_LENGTH - 1));
     Rendezvous rendezvous = new Rendezvous(queryMembers);
     this.rankings =
         Caffeine.newBuilder()
@@ -126,12 +136,12 @@ public final class ClusterView {
   }
 
   /**
-   * Returns the nodes that receive the changes of {@code dataset}: its owners, its compactor, and
+   * Returns the nodes that receive the changes of {@code dataset}: its owners, its compactors, and
    * the owners of the datasets whose queries join it.
    */
   public Collection<Member> getFollowers(String dataset) {
     Set<Member> followers = new LinkedHashSet<>(getOwners(dataset));
-    findCompactor(dataset).ifPresent(followers::add);
+    followers.addAll(listCompactors(dataset, _ -> true));
     for (DatasetJoin join : joinsByJoinedDataset.get(Ascii.toLowerCase(dataset))) {
       for (Member owner : getOwners(join.dataset())) {
         if (followers.size() >= MAX_FOLLOWER_COUNT) {
@@ -153,39 +163,53 @@ public final class ClusterView {
     return rankings.get(Ascii.toLowerCase(dataset));
   }
 
-  /** Returns the node that compacts {@code dataset}; if possible an owner, which has its files. */
-  public Optional<Member> findCompactor(String dataset) {
-    return findCompactor(dataset, _ -> true);
+  /**
+   * Returns the nodes that divide the tables of {@code dataset} for compaction, among those that
+   * pass {@code isAvailable}; if possible owners, which have its files.
+   */
+  public List<Member> listCompactors(String dataset, Predicate<Member> isAvailable) {
+    String key = Ascii.toLowerCase(dataset);
+    return rankMaintainers(getActiveOwners(dataset).stream(), key)
+        .filter(isAvailable)
+        .limit(getCompactorCount(key))
+        .toList();
   }
 
-  /** Like {@link #findCompactor(String)}, among the members that pass {@code isAvailable}. */
-  public Optional<Member> findCompactor(String dataset, Predicate<Member> isAvailable) {
-    return findMaintainer(
-        getActiveOwners(dataset).stream(), Ascii.toLowerCase(dataset), isAvailable);
+  /** Returns a test for the names of the tables of {@code dataset} that {@code member} compacts. */
+  public Predicate<String> createCompactorPredicate(
+      Member member, String dataset, Predicate<Member> isAvailable) {
+    List<Member> compactors = listCompactors(dataset, isAvailable);
+    if (compactors.size() <= 1) {
+      boolean isCompactor = compactors.contains(member);
+      return _ -> isCompactor;
+    }
+    Rendezvous rendezvous = new Rendezvous(compactors);
+    return table -> rendezvous.rankMembers(Ascii.toLowerCase(table), 1).contains(member);
+  }
+
+  private int getCompactorCount(String key) {
+    return compactorCounts.getOrDefault(key, 1);
+  }
+
+  Map<String, Integer> getCompactorCounts() {
+    return compactorCounts;
   }
 
   /** Returns the node that runs cleanup; if possible the sequencer, which has the metadata. */
   public Optional<Member> findCollector() {
-    return findMaintainer(
-        members.stream().filter(member -> member.rpcAddress().equals(coordinatorAddress)),
-        "",
-        _ -> true);
+    return rankMaintainers(
+            members.stream().filter(member -> member.rpcAddress().equals(coordinatorAddress)), "")
+        .findFirst();
   }
 
-  private Optional<Member> findMaintainer(
-      Stream<Member> preferredMembers, String key, Predicate<Member> isAvailable) {
-    return preferredMembers
-        .filter(ClusterView::isMaintainer)
-        .filter(isAvailable)
-        .findFirst()
-        .or(
-            () ->
-                maintainers.rankMembers(key, RANKING_LENGTH).stream()
-                    .filter(isAvailable)
-                    .findFirst());
+  private Stream<Member> rankMaintainers(Stream<Member> preferredMembers, String key) {
+    return Stream.concat(
+            preferredMembers.filter(ClusterView::isMaintainer),
+            maintainerRankings.get(key).stream())
+        .distinct();
   }
 
-  private static boolean isMaintainer(Member member) {
+  static boolean isMaintainer(Member member) {
     return member.duties().contains(Duty.MAINTENANCE);
   }
 
@@ -245,6 +269,7 @@ public final class ClusterView {
           parseStandbyMembers(message.getMembersList()),
           routes,
           message.getJoinsList().stream().map(DatasetJoin::fromMessage).toList(),
+          message.getCompactorCountsByDatasetMap(),
           message.getCoordinatorAddress());
     } catch (IOException e) {
       throw new UncheckedIOException("the cluster view is malformed", e);
@@ -253,7 +278,9 @@ public final class ClusterView {
 
   ByteString toBytes() {
     ClusterViewMessage.Builder message =
-        ClusterViewMessage.newBuilder().setCoordinatorAddress(coordinatorAddress);
+        ClusterViewMessage.newBuilder()
+            .setCoordinatorAddress(coordinatorAddress)
+            .putAllCompactorCountsByDataset(compactorCounts);
     Map<Member, Integer> indexes = new HashMap<>();
     for (Member member : members) {
       indexes.put(member, message.getMembersCount());

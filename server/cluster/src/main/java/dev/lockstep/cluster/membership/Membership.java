@@ -72,6 +72,7 @@ public final class Membership implements AutoCloseable {
   private final RpcClient rpcClient;
   private final MonotonicClock clock;
   private final LoadEstimator loads;
+  private final CompactorPlanner compactors;
   private final LinkKeeper links;
   private final AtomicLongMap<String> unreportedMicros = AtomicLongMap.create();
   private final AtomicLongMap<String> unreportedRefusals = AtomicLongMap.create();
@@ -103,6 +104,7 @@ public final class Membership implements AutoCloseable {
     this.rpcClient = rpcClient;
     this.clock = clock;
     this.loads = new LoadEstimator(clock);
+    this.compactors = new CompactorPlanner(clock);
     this.links = new LinkKeeper(rpcClient::keepConnected);
     this.lastReportNanos = clock.getNanos();
     this.lastViewCheckNanos = clock.getNanos();
@@ -223,6 +225,11 @@ public final class Membership implements AutoCloseable {
     viewListeners.add(listener);
   }
 
+  /** Counts files and deletes that this node's sequencer has admitted, to plan their compaction. */
+  public void recordWrittenEntries(String dataset, int entryCount) {
+    compactors.addEntries(dataset, entryCount);
+  }
+
   public Member getSelf() {
     return self;
   }
@@ -285,7 +292,7 @@ public final class Membership implements AutoCloseable {
       runIfRequested(needsRegistration, this::registerSelf);
       if (isCoordinator) {
         if (publisher == null) {
-          publisher = new ViewPublisher(catalog, self.rpcAddress(), loads, clock);
+          publisher = new ViewPublisher(catalog, self.rpcAddress(), loads, compactors, clock);
         }
         publisher.publishIfDue();
       } else {

@@ -45,6 +45,7 @@ final class ViewPublisher implements AutoCloseable {
   private final Catalog catalog;
   private final String address;
   private final LoadEstimator loads;
+  private final CompactorPlanner compactors;
   private final MonotonicClock clock;
   private final AtomicBoolean haveMembersChanged = new AtomicBoolean(true);
   private final Catalog.Subscription subscription;
@@ -55,10 +56,16 @@ final class ViewPublisher implements AutoCloseable {
   private long lastPublishNanos;
   private long lastGrowthNanos;
 
-  ViewPublisher(Catalog catalog, String address, LoadEstimator loads, MonotonicClock clock) {
+  ViewPublisher(
+      Catalog catalog,
+      String address,
+      LoadEstimator loads,
+      CompactorPlanner compactors,
+      MonotonicClock clock) {
     this.catalog = catalog;
     this.address = address;
     this.loads = loads;
+    this.compactors = compactors;
     this.clock = clock;
     this.subscription =
         catalog.watch(Membership.MEMBERS_DIRECTORY, () -> haveMembersChanged.set(true));
@@ -90,10 +97,13 @@ final class ViewPublisher implements AutoCloseable {
     }
     Optional<Entry> entry = catalog.readStale(Membership.VIEW_PATH);
     ClusterView previous = entry.map(e -> ClusterView.parse(e.value())).orElse(ClusterView.EMPTY);
+    Map<String, Integer> compactorCounts =
+        compactors.planCounts(members, previous.getCompactorCounts());
     if (!clock.hasElapsed(startNanos, WARM_UP_DURATION)) {
+      compactorCounts = previous.getCompactorCounts();
       previous.getJoins().forEach(loads::addJoin);
     }
-    ByteString value = encodeView(planRoutes(previous), loads.getJoins());
+    ByteString value = encodeView(planRoutes(previous), loads.getJoins(), compactorCounts);
     // A rejected or lost write is repaired by the next rebalance.
     if (entry.isEmpty()) {
       catalog.transact(new Operation.Create(Membership.VIEW_PATH, value));
@@ -108,8 +118,12 @@ final class ViewPublisher implements AutoCloseable {
   }
 
   /** Joins and routes only save time, so they give way to the members: the least used first. */
-  private ByteString encodeView(Map<String, List<Member>> routes, List<DatasetJoin> joins) {
-    ByteString value = new ClusterView(members, standbyMembers, routes, joins, address).toBytes();
+  private ByteString encodeView(
+      Map<String, List<Member>> routes,
+      List<DatasetJoin> joins,
+      Map<String, Integer> compactorCounts) {
+    ByteString value =
+        new ClusterView(members, standbyMembers, routes, joins, compactorCounts, address).toBytes();
     if (value.size() <= MAX_VIEW_BYTES || (routes.isEmpty() && joins.isEmpty())) {
       return value;
     }
@@ -122,8 +136,8 @@ final class ViewPublisher implements AutoCloseable {
             .limit(routes.size() / 2)
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     return joins.isEmpty()
-        ? encodeView(busiestRoutes, joins)
-        : encodeView(routes, joins.subList(0, joins.size() / 2));
+        ? encodeView(busiestRoutes, joins, compactorCounts)
+        : encodeView(routes, joins.subList(0, joins.size() / 2), compactorCounts);
   }
 
   private Map<String, List<Member>> planRoutes(ClusterView previous) {

@@ -82,7 +82,7 @@ class MembershipTest {
     catalog.transact(
         new Operation.Create(
             Membership.VIEW_PATH,
-            new ClusterView(List.of(), Set.of(), Map.of(), List.of(join), "").toBytes()));
+            new ClusterView(List.of(), Set.of(), Map.of(), List.of(join), Map.of(), "").toBytes()));
 
     runTicks(20, Duration.ofSeconds(1));
     ClusterView view = nodes.getLast().getView();
@@ -105,7 +105,8 @@ class MembershipTest {
     nodes.forEach(node -> node.runTick(false));
 
     try (ViewPublisher publisher =
-        new ViewPublisher(catalog, "coordinator", loads, nowNanos::get)) {
+        new ViewPublisher(
+            catalog, "coordinator", loads, new CompactorPlanner(nowNanos::get), nowNanos::get)) {
       nowNanos.addAndGet(Duration.ofMinutes(1).toNanos());
       for (int index = 0; index < 4_000; index++) {
         String dataset = new BigInteger(1_200, random).toString(Character.MAX_RADIX);
