@@ -64,6 +64,9 @@ public interface InternalSession extends AutoCloseable {
    */
   Optional<Batch> aggregateFile(Table table, DataFile file, Rollup rollup, long maxHeapBytes);
 
+  /** Like {@link #aggregateFile}, for the rows of {@code entry} that are live in {@code table}. */
+  Optional<Batch> aggregateLiveRows(Table table, FileEntry entry, Rollup rollup, long maxHeapBytes);
+
   /** Validates an untrusted SELECT and returns it as a subquery with its own column names. */
   String bindSelect(String sql, List<? extends @Nullable Object> parameters);
 

@@ -1,24 +1,46 @@
 package dev.lockstep.format.table;
 
+import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.proto.TableProtos;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The groups of one rollup over all rows of one data file, deleted rows included.
+ * The groups of one rollup over the rows of one data file.
  *
  * @param file null if aggregation does not reduce the rows enough, or fails on them
  * @param objectVersion the version that first referenced {@code file}; 0 until it is committed
+ * @param appliedSequence the groups lack exactly the rows that entries up to this sequence remove
  */
-public record PartialAggregate(long rollupId, @Nullable DataFile file, long objectVersion) {
+public record PartialAggregate(
+    long rollupId, @Nullable DataFile file, long objectVersion, long appliedSequence) {
+  /** Returns whether the groups already reflect {@code change}. */
+  public boolean hasApplied(FileEntry change) {
+    return change.sequence() <= appliedSequence;
+  }
+
+  /**
+   * Returns whether {@code change} removes all or none of the rows that are equal in {@code
+   * groupedColumnIds}.
+   */
+  public static boolean removesWholeGroups(FileEntry change, Set<Integer> groupedColumnIds) {
+    return change.content() instanceof EntryContent.PredicateDelete(RowPredicate predicate)
+        && predicate.hasExactFilter()
+        && groupedColumnIds.containsAll(predicate.columnTypes().keySet());
+  }
+
   PartialAggregate assignVersion(long version) {
-    return objectVersion == 0 ? new PartialAggregate(rollupId, file, version) : this;
+    return objectVersion == 0
+        ? new PartialAggregate(rollupId, file, version, appliedSequence)
+        : this;
   }
 
   TableProtos.PartialAggregate toProto() {
     var proto =
         TableProtos.PartialAggregate.newBuilder()
             .setRollupId(rollupId)
-            .setObjectVersion(objectVersion);
+            .setObjectVersion(objectVersion)
+            .setAppliedSequence(appliedSequence);
     if (file != null) {
       proto.setFile(file.toProto());
     }
@@ -29,6 +51,7 @@ public record PartialAggregate(long rollupId, @Nullable DataFile file, long obje
     return new PartialAggregate(
         proto.getRollupId(),
         proto.hasFile() ? DataFile.fromProto(proto.getFile()) : null,
-        proto.getObjectVersion());
+        proto.getObjectVersion(),
+        proto.getAppliedSequence());
   }
 }

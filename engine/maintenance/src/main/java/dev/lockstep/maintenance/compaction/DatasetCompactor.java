@@ -235,7 +235,11 @@ public final class DatasetCompactor {
                     .or(() -> findErasurePlan(planner))
                     .or(() -> findSplitPlan(snapshot, planner))
                     .or(() -> findCorrectionPlan(planner))
-                    .or(() -> PartialAggregates.findPlan(table, weights, planner.isAvailable())));
+                    .or(
+                        () ->
+                            new AggregationPlanner(table)
+                                .findPlan(
+                                    weights, planner.isAvailable(), scheduler.getWallTime())));
     if (plan.isEmpty()) {
       return false;
     }
@@ -321,7 +325,7 @@ public final class DatasetCompactor {
   public long countDueLargeFiles(Table table) {
     try {
       return new MajorPlanner(table, weights, _ -> true).countDueFiles()
-          + PartialAggregates.listDueFiles(table, _ -> true).size();
+          + new AggregationPlanner(table).listUnaggregatedFiles(_ -> true).size();
     } catch (RuntimeException e) {
       runner.reportFailure(table, List.of(), e);
       return 0;

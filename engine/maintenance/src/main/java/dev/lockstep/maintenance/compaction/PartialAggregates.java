@@ -7,10 +7,9 @@ import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
-import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
-import dev.lockstep.format.table.LayoutSummary;
 import dev.lockstep.format.table.PartialAggregate;
+import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.scan.vector.Batch;
@@ -19,22 +18,22 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Gives each file that has its own object the partial aggregates of exactly its table's rollups.
  */
-record PartialAggregates(Table table, InternalSession session, Stager stager, MergeMemory memory) {
+record PartialAggregates(
+    Table table, long snapshotVersion, InternalSession session, Stager stager, MergeMemory memory) {
   private static final Logger LOG = LoggerFactory.getLogger(PartialAggregates.class);
 
   /** A group has more columns than a row, so fewer rows per group would save nothing. */
   private static final int MIN_ROWS_PER_GROUP = 2;
 
   private static final int ROW_GROUP_ROW_COUNT = 61_440;
-  private static final int MAX_FILES_PER_PLAN = 64;
 
   /** What the executor charges for a key or an accumulator, with room for a short string. */
   private static final long HEAP_BYTES_PER_VALUE = 128;
@@ -44,38 +43,12 @@ record PartialAggregates(Table table, InternalSession session, Stager stager, Me
 
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
-  /** Returns some of the files that lack a partial aggregate, or have one of a dropped view. */
-  static List<FileEntry> listDueFiles(Table table, Predicate<FileEntry> isAvailable) {
-    Predicate<EntrySummary> isDue = LayoutSummary.createUnaggregatedFilter(table.getSchema());
-    return table.listEntries(
-        isDue,
-        entry -> isDue.test(EntrySummary.of(entry)) && isAvailable.test(entry),
-        MAX_FILES_PER_PLAN);
-  }
-
-  static Optional<CompactionPlan> findPlan(
-      Table table, FileWeights weights, Predicate<FileEntry> isAvailable) {
-    List<FileEntry> files = listDueFiles(table, isAvailable);
-    if (files.isEmpty()) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        new CompactionPlan(
-            table,
-            weights.takePrefix(files, weights.getMaxOutputWeight()).stream()
-                .map(
-                    file ->
-                        new CompactionPlan.Merge(
-                            List.of(file),
-                            CompactionPlan.Output.AGGREGATED_INPUT,
-                            FileWeights.getFile(file).level()))
-                .toList()));
-  }
-
-  /** Returns the change that gives {@code entry} its partial aggregates. */
+  /** Returns the change that gives {@code entry} usable partial aggregates of its live rows. */
   Change.Compact aggregateEntry(FileEntry entry) {
-    return Change.Compact.replaceEntry(
-        TableTarget.of(table), entry, aggregateFile(FileWeights.getFile(entry)));
+    DataFile file =
+        FileWeights.getFile(entry)
+            .withPartials(new AggregationPlanner(table).listUsablePartials(entry));
+    return Change.Compact.replaceEntry(TableTarget.of(table), entry, completePartials(file, entry));
   }
 
   /**
@@ -87,7 +60,7 @@ record PartialAggregates(Table table, InternalSession session, Stager stager, Me
       return output;
     }
     try {
-      return aggregateFile(file);
+      return completePartials(file, /* entry= */ null);
     } catch (RuntimeException e) {
       // Writers depend on the merge, so it commits. A plan of its own retries the file.
       LOG.warn("aggregating a new file of table {} failed", table.getName(), e);
@@ -95,29 +68,35 @@ record PartialAggregates(Table table, InternalSession session, Stager stager, Me
     }
   }
 
-  private EntryContent aggregateFile(DataFile file) {
+  /** {@code entry} is null for a file that is not in the table yet. */
+  private EntryContent completePartials(DataFile file, @Nullable FileEntry entry) {
     Map<Long, PartialAggregate> partialsById = new LinkedHashMap<>();
     for (Rollup rollup : table.getSchema().rollups()) {
       file.findPartial(rollup.id()).ifPresent(partial -> partialsById.put(rollup.id(), partial));
-      partialsById.computeIfAbsent(rollup.id(), _ -> createPartial(file, rollup));
+      partialsById.computeIfAbsent(rollup.id(), _ -> createPartial(file, entry, rollup));
     }
     return new EntryContent.Rows(file.withPartials(List.copyOf(partialsById.values())));
   }
 
-  private PartialAggregate createPartial(DataFile file, Rollup rollup) {
+  private PartialAggregate createPartial(DataFile file, @Nullable FileEntry entry, Rollup rollup) {
     TableSchema schema = RollupDefinition.decode(rollup).getSchema();
     long maxGroupCount = file.rowCount() / MIN_ROWS_PER_GROUP;
     long heapBytes =
         Math.min(MAX_HEAP_BYTES, maxGroupCount * schema.columns().size() * HEAP_BYTES_PER_VALUE);
     Supplier<Optional<DataFile>> writer =
         () ->
-            session
-                .aggregateFile(table, file, rollup, FREE_HEAP_BYTES + heapBytes)
+            (entry == null
+                    ? session.aggregateFile(table, file, rollup, FREE_HEAP_BYTES + heapBytes)
+                    : session.aggregateLiveRows(table, entry, rollup, FREE_HEAP_BYTES + heapBytes))
                 .filter(groups -> groups.rowCount() <= maxGroupCount)
                 .map(groups -> stageGroups(schema, groups));
     Optional<DataFile> written =
         heapBytes <= FREE_HEAP_BYTES ? writer.get() : memory.runWithReservation(heapBytes, writer);
-    return new PartialAggregate(rollup.id(), written.orElse(null), /* objectVersion= */ 0);
+    return new PartialAggregate(
+        rollup.id(),
+        written.orElse(null),
+        /* objectVersion= */ 0,
+        entry == null ? 0 : Sequences.getEndOfVersion(snapshotVersion));
   }
 
   private DataFile stageGroups(TableSchema schema, Batch groups) {

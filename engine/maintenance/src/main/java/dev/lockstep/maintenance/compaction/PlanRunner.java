@@ -146,7 +146,8 @@ record PlanRunner(
     try (InternalSession session = engine.openSession(queryContext)) {
       long version = queryContext.snapshot().getVersion();
       List<Change.Compact> changes = new ArrayList<>();
-      PartialAggregates partials = new PartialAggregates(plan.table(), session, stager, memory);
+      PartialAggregates partials =
+          new PartialAggregates(plan.table(), version, session, stager, memory);
       for (CompactionPlan.Merge merge : plan.merges()) {
         if (plan.readsInputs()) {
           ImportChecksums.storeChecksums(merge.inputs(), context.store(), scratchDirectory);

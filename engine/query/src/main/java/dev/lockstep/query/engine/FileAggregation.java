@@ -3,35 +3,33 @@ package dev.lockstep.query.engine;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
 import dev.lockstep.executor.operator.ExecutionContext;
-import dev.lockstep.format.table.DataFile;
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanRequest;
-import dev.lockstep.scan.service.ScanService;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Gives the aggregation of one file its scan and a bounded amount of memory. It serves one thread.
  */
 final class FileAggregation implements ExecutionContext {
 
-  private final ScanService scanner;
+  private final Function<ScanRequest, Scan> scanner;
   private final ScanContext context;
-  private final DataFile file;
+
   private final long maxHeapBytes;
   private long reservedBytes;
 
-  FileAggregation(ScanService scanner, ScanContext context, DataFile file, long maxHeapBytes) {
+  FileAggregation(Function<ScanRequest, Scan> scanner, ScanContext context, long maxHeapBytes) {
     this.maxHeapBytes = maxHeapBytes;
     this.scanner = scanner;
     this.context = context;
-    this.file = file;
   }
 
   @Override
   public Scan openScan(ScanRequest request) {
-    return scanner.openFileScan(context, request, file);
+    return scanner.apply(request);
   }
 
   @Override

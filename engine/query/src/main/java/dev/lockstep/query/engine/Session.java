@@ -100,6 +100,12 @@ final class Session implements InternalSession {
   }
 
   @Override
+  public Optional<Batch> aggregateLiveRows(
+      Table table, FileEntry entry, Rollup rollup, long maxHeapBytes) {
+    return sources.aggregateLiveRows(table, entry, rollup, maxHeapBytes);
+  }
+
+  @Override
   public String bindSelect(String sql, List<? extends @Nullable Object> parameters) {
     execution.limitHeap();
     BoundStatement statement = binder.bind(binder.parse(sql), SqlLiterals.renderAll(parameters));

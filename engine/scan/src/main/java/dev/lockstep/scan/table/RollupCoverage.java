@@ -1,9 +1,12 @@
 package dev.lockstep.scan.table;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
+import dev.lockstep.format.table.PartialAggregate;
 import dev.lockstep.scan.RollupRequest;
 import dev.lockstep.scan.filter.CompiledFilter;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -38,20 +41,24 @@ final class RollupCoverage {
   }
 
   private void addFile(ScanEntry file) {
-    ScanEntry partial = file.findPartial(rollup.rollupId());
-    List<ScanEntry> changes =
-        partial == null ? List.of() : deletions.listOverlappingChanges(file, file);
-    if (partial != null && Iterables.all(changes, this::removesWholeGroups)) {
-      partials.add(partial);
+    ScanEntry groups = file.findPartial(rollup.rollupId());
+    if (groups == null) {
+      rawFiles.add(file);
+      return;
+    }
+    PartialAggregate partial = file.getFile().findPartial(rollup.rollupId()).orElseThrow();
+    Collection<ScanEntry> changes =
+        Collections2.filter(
+            deletions.listOverlappingChanges(file, file),
+            change -> !partial.hasApplied(change.getEntry()));
+    if (Iterables.all(
+        changes,
+        change ->
+            PartialAggregate.removesWholeGroups(change.getEntry(), rollup.groupedColumnIds()))) {
+      partials.add(groups);
       groupDeletes.addAll(changes);
     } else {
       rawFiles.add(file);
     }
-  }
-
-  private boolean removesWholeGroups(ScanEntry change) {
-    return !change.hasFile()
-        && change.getPredicate().hasExactFilter()
-        && rollup.groupedColumnIds().containsAll(change.getPredicate().columnTypes().keySet());
   }
 }

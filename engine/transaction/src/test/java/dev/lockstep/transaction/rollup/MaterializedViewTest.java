@@ -81,6 +81,38 @@ final class MaterializedViewTest extends WarehouseTestBase {
   }
 
   @Test
+  void aggregatesTheLiveRowsAgainLongBeforeADeleteRewritesTheFile() {
+    warehouse.execute(CREATE_VIEW);
+    compactTrips();
+    warehouse.execute("DELETE FROM fleet.trips WHERE meters IN (1, 2, 1440)");
+    assertThat(explainQuery(READ_VIEW)).contains("unused_reason=no selected file has usable");
+    Snapshot snapshot = warehouse.getSnapshot(warehouse.getLatestVersion());
+    warehouse.execute("DELETE FROM fleet.trips WHERE meters = 3");
+    List<String> expected = List.of("2027-01-01|1437", "2027-01-02|1439", "2027-01-04|1440");
+
+    warehouse
+        .createCompactor()
+        .compactLargeFiles(snapshot, snapshot.getTable(TRIPS), /* agedVersion= */ 0, () -> {});
+    assertThat(warehouse.query(READ_VIEW))
+        .as("with a delete that committed meanwhile")
+        .isEqualTo(expected);
+
+    snapshot = warehouse.getSnapshot(warehouse.getLatestVersion());
+    warehouse
+        .createCompactor()
+        .compactLargeFiles(snapshot, snapshot.getTable(TRIPS), /* agedVersion= */ 0, () -> {});
+    assertThat(queryPartials(READ_VIEW)).isEqualTo(expected);
+    assertThat(
+            warehouse
+                .getSnapshot(warehouse.getLatestVersion())
+                .getTable(TRIPS)
+                .findSummary()
+                .orElseThrow()
+                .rowCount())
+        .isEqualTo(4320);
+  }
+
+  @Test
   void keepsTheSignOfZeroKeysAndFilesWithoutAGroup() {
     warehouse.execute(
         "CREATE MATERIALIZED VIEW fleet.speeds (speed, n) AS SELECT speed, count(*) FROM trips GROUP BY 1 WITH DATA",

@@ -150,7 +150,7 @@ final class RollupBenchmark {
       for (int index = 0; index < FILE_COUNT; index++) {
         statement.execute(
             """
-            COPY (SELECT floor(random() * random() * 200)::INT AS tenant, (tenant * 50 + range %% 50)::INT AS vehicle,
+            COPY (SELECT floor(random() * random() * 200)::INT AS tenant, (range %% 10000)::INT AS vehicle,
                 make_timestamp(epoch_us(TIMESTAMP '2027-01-01') + range * %d) AS t,
                 (random() * 900)::INT AS distance_m, (random() * 130)::INT AS speed FROM range(%d, %d))
             TO '%s' (COMPRESSION zstd, PARQUET_VERSION v2)

@@ -204,16 +204,17 @@ final class RollupModelTest {
 
   /** Runs a few steps, so that versions with partly aggregated tables occur too. */
   private void compactTable() {
+    long agedVersion = expectedByVersion.isEmpty() || random.nextBoolean() ? Long.MAX_VALUE - 1 : 0;
     for (int count = 1 + random.nextInt(6); count > 0; count--) {
       Snapshot snapshot = warehouse.getSnapshot(warehouse.getLatestVersion());
-      compactor.compactTables(snapshot, List.of(snapshot.getTable(EVENTS)), Long.MAX_VALUE - 1);
+      compactor.compactTables(snapshot, List.of(snapshot.getTable(EVENTS)), agedVersion);
       if (random.nextBoolean()) {
         compactor.expediteDeletes(
             warehouse.getSnapshot(warehouse.getLatestVersion()).getTable(EVENTS));
       }
       snapshot = warehouse.getSnapshot(warehouse.getLatestVersion());
-      compactor.compactLargeFiles(
-          snapshot, snapshot.getTable(EVENTS), Long.MAX_VALUE - 1, () -> {});
+      // A delete that is not aged leaves its files in place, to be aggregated again.
+      compactor.compactLargeFiles(snapshot, snapshot.getTable(EVENTS), agedVersion, () -> {});
     }
   }
 
