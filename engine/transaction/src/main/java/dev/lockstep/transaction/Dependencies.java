@@ -71,7 +71,7 @@ record Dependencies(
 
   /** A commit that changed no table, or has expired, may belong to any dataset. */
   boolean canReadCommit(long version, DatasetRights rights) {
-    if (rights.readPolicy().canRead("")) {
+    if (rights.readPolicy().canReadAll()) {
       return true;
     }
     List<String> datasets = listChangedDatasets(version);

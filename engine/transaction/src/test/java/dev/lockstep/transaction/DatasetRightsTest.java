@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import java.util.List;
 import java.util.Set;
@@ -19,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The writer owns {@code own}, may only write {@code inbox}, and has no right on {@code fleet}. */
 class DatasetRightsTest extends WarehouseTestBase {
   private static final DatasetRights RIGHTS =
-      new DatasetRights("own"::equals, Set.of("own", "inbox")::contains);
+      new DatasetRights(AccessPolicy.ofDatasets("own"::equals), Set.of("own", "inbox")::contains);
 
   @BeforeEach
   void createDatasets() {

@@ -46,7 +46,8 @@ class HistoryTest extends WarehouseTestBase {
     assertThat(listVersions(null, pageSize, AccessPolicy.ALLOW_ALL))
         .hasSize(7)
         .isSortedAccordingTo(Comparator.reverseOrder());
-    assertThat(listVersions(null, pageSize, "other"::equals)).containsExactly(unrelated);
+    assertThat(listVersions(null, pageSize, AccessPolicy.ofDatasets("other"::equals)))
+        .containsExactly(unrelated);
   }
 
   @Test
@@ -89,7 +90,10 @@ class HistoryTest extends WarehouseTestBase {
     assertThat(rows.addedRows()).containsExactly(List.of(1L, "North", 11));
     assertThat(rows.removedRows()).containsExactly(List.of(1L, "North", 10));
     assertThat(rows.truncated()).isTrue();
-    assertThat(compareWithInitialVersion("other"::equals).compareRelations(null)).isEmpty();
+    assertThat(
+            compareWithInitialVersion(AccessPolicy.ofDatasets("other"::equals))
+                .compareRelations(null))
+        .isEmpty();
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import java.time.Instant;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.Test;
 /** A client can write any object under the prefix of its attempt. */
 class PendingResultsTest extends WarehouseTestBase {
   private static final DatasetRights OTHER_RIGHTS =
-      new DatasetRights("other"::equals, "other"::equals);
+      new DatasetRights(AccessPolicy.ofDatasets("other"::equals), "other"::equals);
   private static final Operation INSERT = Operation.Sql.of("INSERT INTO other.t VALUES (7, 7)");
 
   private long baseVersion;

@@ -6,6 +6,7 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.postgres.dialect.Constants;
 import dev.lockstep.postgres.dialect.Dialect;
+import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Grants;
@@ -88,7 +89,7 @@ class TranslationCacheTest extends EndpointTestBase {
     Dialect reference = new Dialect(services.engine(), services.admission().getMemoryBudget());
     String sql = "SELECT code FROM t WHERE n <> $2 AND " + condition;
     try (var opened = services.snapshots().openSnapshot(new VersionSelector.Latest(), List.of())) {
-      QueryContext context = QueryContext.of(opened.snapshot(), _ -> true);
+      QueryContext context = QueryContext.of(opened.snapshot(), AccessPolicy.ALLOW_ALL);
       // A translation that loads a schema or asks for a type is not cached.
       values.forEach(
           value ->

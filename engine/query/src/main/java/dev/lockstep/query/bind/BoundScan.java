@@ -11,13 +11,17 @@ import dev.lockstep.sql.SqlLiterals;
 import java.util.List;
 
 /** A scan of a base table, and the columns that the statement may read from it. */
-public record BoundScan(Table table, List<Column> columns, Filter filter) {
+public record BoundScan(AuthorizedTable source, List<Column> columns, Filter filter) {
+  public Table table() {
+    return source.table();
+  }
+
   public TableScan toTableScan() {
-    return new TableScan(table.getName(), table, filter);
+    return new TableScan(table().getName(), table(), filter);
   }
 
   public BoundScan restrictTo(Filter other) {
-    return new BoundScan(table, columns, Filter.and(List.of(filter, other)));
+    return new BoundScan(source, columns, Filter.and(List.of(filter, other)));
   }
 
   /** Returns a subquery that gives the physical columns of {@code from} their user names. */

@@ -13,7 +13,6 @@ import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
-import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.sql.FilterBinder;
 import dev.lockstep.query.sql.Scan;
 import dev.lockstep.sql.ResultColumn;
@@ -31,11 +30,12 @@ final class InformationSchema {
   /** A column of a table or view. */
   private record ColumnInfo(ResultColumn column, boolean nullable, boolean key) {}
 
-  private final QueryContext context;
+  private final RelationResolver resolver;
   private final Function<TableName, List<ResultColumn>> viewDescriber;
 
-  InformationSchema(QueryContext context, Function<TableName, List<ResultColumn>> viewDescriber) {
-    this.context = context;
+  InformationSchema(
+      RelationResolver resolver, Function<TableName, List<ResultColumn>> viewDescriber) {
+    this.resolver = resolver;
     this.viewDescriber = viewDescriber;
   }
 
@@ -53,7 +53,7 @@ final class InformationSchema {
               .map(column -> describeColumn(column, false))
               .toList();
     } else {
-      StatementBinder.checkAccess(name, context);
+
       columns = listColumns(name);
     }
     columns.forEach(
@@ -72,7 +72,7 @@ final class InformationSchema {
     return switch (Identifiers.normalize(name.name())) {
       case "schemata" -> {
         SystemTable result = SystemTable.declare("catalog_name", "schema_name");
-        listDatasets().forEach(dataset -> result.addRow(CATALOG, dataset.name()));
+        resolver.listDatasets().forEach(dataset -> result.addRow(CATALOG, dataset.name()));
         yield result;
       }
       case "tables" ->
@@ -133,7 +133,7 @@ final class InformationSchema {
                   "ordinal_position#"),
               restriction,
               (result, table, _) -> addKeyColumns(result, table));
-      default -> throw StatementBinder.createNotFoundError(name, context);
+      default -> throw resolver.createNotFoundError(name);
     };
   }
 
@@ -157,9 +157,9 @@ final class InformationSchema {
         (column, text) ->
             filter.mayOverlap(
                 Filter.equalTo(result.findColumn(column).orElseThrow().id(), Value.ofString(text)));
-    for (Dataset dataset : listDatasets()) {
+    for (Dataset dataset : resolver.listDatasets()) {
       if (mayEqual.test("table_schema", dataset.name())) {
-        context.snapshot().listRelations(dataset).stream()
+        resolver.listRelations(dataset).stream()
             .filter(relation -> mayEqual.test("table_name", relation.name()))
             .forEach(
                 relation ->
@@ -168,12 +168,6 @@ final class InformationSchema {
       }
     }
     return result;
-  }
-
-  private List<Dataset> listDatasets() {
-    return context.snapshot().listDatasets().stream()
-        .filter(dataset -> context.accessPolicy().canRead(Identifiers.normalize(dataset.name())))
-        .toList();
   }
 
   private void addColumns(SystemTable result, TableName table) {
@@ -213,7 +207,10 @@ final class InformationSchema {
     if (relation instanceof Relation.View view && view.isMaterialized()) {
       RollupProgress progress =
           RollupProgress.countFiles(
-              context.snapshot().getTable(new TableName(name.dataset(), view.baseTable())),
+              resolver
+                  .findTable(new TableName(name.dataset(), view.baseTable()))
+                  .orElseThrow()
+                  .table(),
               view.name());
       result.addRow(
           CATALOG,
@@ -256,7 +253,7 @@ final class InformationSchema {
   }
 
   private List<ColumnInfo> listColumns(TableName name) {
-    TableSchema schema = context.snapshot().findSchema(name).orElse(null);
+    TableSchema schema = resolver.findSchema(name).orElse(null);
     return schema == null
         ? viewDescriber.apply(name).stream()
             .map(column -> new ColumnInfo(column, true, false))
@@ -267,7 +264,7 @@ final class InformationSchema {
   }
 
   private List<Column> listKeyColumns(TableName name) {
-    return context.snapshot().findSchema(name).map(TableSchema::getKeyColumns).orElse(List.of());
+    return resolver.findSchema(name).map(TableSchema::getKeyColumns).orElse(List.of());
   }
 
   private static ColumnInfo describeColumn(Column column, boolean key) {

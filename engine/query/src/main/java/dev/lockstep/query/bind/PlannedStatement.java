@@ -1,5 +1,6 @@
 package dev.lockstep.query.bind;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.executor.plan.PlanNode;
@@ -9,7 +10,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A cached plan, with the tables and parameters of one statement. */
-public record PlannedStatement(Plan plan, List<Table> tables, List<List<Constant>> parameters) {
+public record PlannedStatement(
+    Plan plan, List<AuthorizedTable> sources, List<List<Constant>> parameters) {
+  public List<Table> tables() {
+    return Lists.transform(sources, AuthorizedTable::table);
+  }
+
   /**
    * What all statements of a shape share.
    *

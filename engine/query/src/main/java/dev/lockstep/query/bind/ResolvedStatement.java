@@ -5,9 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.filter.Filter;
-import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.schema.TableName;
-import dev.lockstep.format.table.Table;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.sql.Arguments;
 import dev.lockstep.query.sql.HexLiterals;
@@ -44,9 +42,10 @@ final class ResolvedStatement {
   final List<Object> shapeKey = new ArrayList<>();
 
   final List<VariableValue> values = new ArrayList<>();
-  final List<Table> tables = new ArrayList<>();
+  final List<AuthorizedTable> tables = new ArrayList<>();
   private final List<Scan> tableScans = new ArrayList<>();
   private final QueryContext context;
+  private final RelationResolver resolver;
   private final Instant now;
   private final Function<String, StatementParser.Parsed> parser;
   private final Query root;
@@ -61,6 +60,7 @@ final class ResolvedStatement {
       Instant now,
       Function<String, StatementParser.Parsed> parser) {
     this.context = context;
+    this.resolver = new RelationResolver(context);
     this.now = now;
     this.parser = parser;
     this.root = resolveQuery(parsed, parameters, context.defaultDataset(), 0);
@@ -93,32 +93,32 @@ final class ResolvedStatement {
       checkSupported(!Iterables.any(elements, HexLiterals::occursIn), "hexadecimal string");
       values.add(new VariableValue(elements, use.level()));
     }
-    StatementBinder.prefetchTables(template, defaultDataset, context);
+    resolver.prefetchTables(template, defaultDataset);
     for (Scan scan : template.scans()) {
       checkSupported(
-          ++relationCount <= StatementBinder.MAX_RELATION_COUNT
-              && depth < StatementBinder.MAX_VIEW_DEPTH,
+          ++relationCount <= Findings.MAX_RELATION_COUNT && depth < Findings.MAX_VIEW_DEPTH,
           "too many tables or views");
       checkSupported(
           !scan.isUnused() || scan.dataset() != null || defaultDataset != null, "missing table");
-      TableName name = StatementBinder.qualifyName(scan, defaultDataset);
+      TableName name = RelationResolver.qualifyName(scan, defaultDataset);
       checkSupported(!scan.describe() && !InformationSchema.contains(name), "system table");
-      StatementBinder.checkAccess(name, context);
       query.tableIndexes.add(tables.size());
-      Table table = context.snapshot().findTable(name).orElse(null);
-      if (table != null) {
-        tables.add(table);
-        tableScans.add(scan);
-        shapeKey.add(table.getSchema().columns());
-        query.views.add(null);
-      } else if (context.snapshot().findRelation(name).orElse(null) instanceof Relation.View view) {
-        viewLength += view.sql().length();
-        checkSupported(viewLength <= PlanCache.MAX_EXPANDED_LENGTH, "long statement");
-        query.views.add(
-            resolveQuery(parser.apply(view.sql()), List.of(), name.dataset(), depth + 1));
-      } else {
-        checkSupported(!scan.isUnused(), "missing table");
-        throw StatementBinder.createNotFoundError(name, context);
+      switch (resolver.findRelation(name).orElse(null)) {
+        case AuthorizedTable source -> {
+          tables.add(source);
+          tableScans.add(scan);
+          shapeKey.add(source.table().getSchema().columns());
+          query.views.add(null);
+        }
+        case AuthorizedRelation.View(String sql) -> {
+          viewLength += sql.length();
+          checkSupported(viewLength <= PlanCache.MAX_EXPANDED_LENGTH, "long statement");
+          query.views.add(resolveQuery(parser.apply(sql), List.of(), name.dataset(), depth + 1));
+        }
+        case null -> {
+          checkSupported(!scan.isUnused(), "missing table");
+          throw resolver.createNotFoundError(name);
+        }
       }
     }
     return query;
@@ -136,7 +136,7 @@ final class ResolvedStatement {
             i ->
                 new BoundScan(
                     tables.get(i),
-                    tableScans.get(i).selectColumns(tables.get(i).getSchema()),
+                    tableScans.get(i).selectColumns(tables.get(i).table().getSchema()),
                     Filter.all()))
         .toList();
   }

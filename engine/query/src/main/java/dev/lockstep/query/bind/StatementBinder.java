@@ -4,11 +4,9 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.filter.Filter;
-import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.format.table.Table;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.sql.Arguments;
 import dev.lockstep.query.sql.ConstantFolder;
@@ -25,26 +23,15 @@ import dev.lockstep.query.sql.Template;
 import dev.lockstep.query.sql.ValueRewriter;
 import dev.lockstep.sql.ResultColumn;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Binds the statements of one execution. Every table of a statement passes through it. */
+/** Renders the statements of one execution for DuckDB, with their views expanded. */
 public final class StatementBinder {
-  static final int MAX_VIEW_DEPTH = 32;
-  static final int MAX_RELATION_COUNT = 2_000;
-
-  /** The characters that views and repeated parameters may add to a statement. */
-  private static final long MAX_EXPANSION_LENGTH = 16 << 20;
 
   /** The text is rendered in a growing buffer, copied, and encoded for DuckDB. */
   private static final long HEAP_BYTES_PER_CHARACTER = 8;
@@ -55,6 +42,8 @@ public final class StatementBinder {
   private final Instant now;
   private final FilterBinder filters;
   private final ExposedRelations exposedRelations;
+  private final RelationResolver resolver;
+  private final BindingProbes probes;
   private long reservedLength;
   private boolean hasShadowedKeywords;
   private boolean hasRewrittenCounts;
@@ -62,35 +51,13 @@ public final class StatementBinder {
   private boolean hasNarrowedParameters;
   private boolean castsJsonNumbers;
 
-  /** What binding one statement finds, in its views too. */
-  private static final class Findings {
-    final List<BoundScan> scans = new ArrayList<>();
-    final Set<TableName> names = new LinkedHashSet<>();
-    final Deque<TableName> openViews;
-
-    /** The relations that each scan stands for: itself, and those inside a view. */
-    final IdentityHashMap<BoundStatement.Renderer, Integer> relationCounts =
-        new IdentityHashMap<>();
-
-    boolean deterministic = true;
-    boolean hasVolatileValue;
-    boolean readsNow;
-    boolean hasRandomFilter;
-    boolean hasSortedWindow;
-    boolean usesVariant;
-    int relationCount;
-    long expansionLength;
-
-    Findings(Deque<TableName> openViews) {
-      this.openViews = openViews;
-    }
-  }
-
   StatementBinder(Compiler compiler, Execution execution, QueryContext context) {
     this.compiler = compiler;
     this.execution = execution;
     this.context = context;
     this.exposedRelations = new ExposedRelations(execution);
+    this.resolver = new RelationResolver(context);
+    this.probes = new BindingProbes(execution, exposedRelations);
     this.now = compiler.resolveNow(context);
     this.filters = new FilterBinder(compiler.constants, execution);
   }
@@ -156,40 +123,17 @@ public final class StatementBinder {
   }
 
   private BoundStatement bindExactly(StatementParser.Parsed parsed, List<String> parameters) {
-    Findings findings = new Findings(new ArrayDeque<>());
+    Findings findings = new Findings(this::reserveHeap);
     BoundStatement.Renderer renderer =
         bindTemplate(
             parsed, parameters, context.defaultDataset(), FilterBinder.Restriction.NONE, findings);
-    return new BoundStatement(
-        renderer,
-        findings.scans,
-        findings.names,
-        findings.deterministic,
-        findings.hasVolatileValue,
-        findings.readsNow,
-        findings.hasRandomFilter,
-        findings.hasSortedWindow,
-        findings.usesVariant);
+    return findings.toStatement(renderer);
   }
 
-  public List<ResultColumn> describeRelation(TableName name) {
-    Optional<List<ResultColumn>> columns = describeTable(context, name);
-    if (columns.isPresent()) {
-      return columns.get();
-    }
+  public List<ResultColumn> describeView(TableName name) {
     BoundStatement query = bind(parse("SELECT * FROM " + name.toSql()), List.of());
     return compiler.describeView(
         execution, "(" + query.renderer().render(BoundScan::renderEmpty) + ")");
-  }
-
-  /** Returns the columns of {@code name} if it is a readable table. */
-  public static Optional<List<ResultColumn>> describeTable(QueryContext context, TableName name) {
-    return canRead(name.dataset(), context)
-        ? context
-            .snapshot()
-            .findTable(name)
-            .map(table -> ResultColumn.listColumns(table.getSchema()))
-        : Optional.empty();
   }
 
   private BoundStatement.Renderer bindTemplate(
@@ -214,7 +158,7 @@ public final class StatementBinder {
     arguments.checkParameterCount(template.parameterCount());
     Arguments escaped = adaptLiterals(template, arguments, findings);
     List<BoundStatement.Renderer> relations = bindScans(template, escaped, inherited, findings);
-    Fragment resolved = resolveShortNames(template, escaped, relations);
+    Fragment resolved = probes.resolveShortNames(template, escaped, relations);
     hasRewrittenRows |= !resolved.equals(template.body());
     template = template.withParts(resolved, template.scans());
     template
@@ -222,40 +166,20 @@ public final class StatementBinder {
         .ifPresent(
             probe -> {
               var _ =
-                  describeParameters(
+                  probes.describeParameters(
                       createRenderer(ShortName.copyMeanings(resolved, probe), escaped, relations)
                           .render(BoundScan::renderEmpty),
                       RepeatedTotals::checkProbeError);
             });
     boolean rewritesCounts =
         template.hasCountBesideSubquery()
-            && !canPlan(createRenderer(template.body(), escaped, relations));
+            && !probes.canPlan(createRenderer(template.body(), escaped, relations));
     hasRewrittenCounts |= rewritesCounts;
     Fragment body = ValueRewriter.rewriteBody(execution, template, escaped, rewritesCounts);
     if (!body.equals(template.body())) {
-      reserveRepeatedRelations(body, escaped, relations, findings);
+      findings.reserveRepeatedRelations(body, escaped, relations);
     }
     return createRenderer(body, escaped, relations);
-  }
-
-  private Fragment resolveShortNames(
-      Template template, Arguments arguments, List<BoundStatement.Renderer> relations) {
-    return ShortName.resolveNames(
-        template.body(),
-        body -> {
-          // At a parameter without a value, DuckDB would stop binding and report no error.
-          String sql =
-              body.render(
-                  arguments,
-                  index -> relations.get(index).render(BoundScan::renderEmpty),
-                  variable ->
-                      variable.render(arguments).startsWith("$")
-                          ? "NULL"
-                          : variable.render(arguments));
-          List<LockstepException> errors = new ArrayList<>();
-          var _ = describeParameters(sql, errors::add);
-          return errors.isEmpty();
-        });
   }
 
   /** Returns whether a bound statement reads the whole row of a renamed table. */
@@ -263,42 +187,9 @@ public final class StatementBinder {
     return hasRewrittenRows;
   }
 
-  private boolean canPlan(BoundStatement.Renderer renderer) {
-    try {
-      var _ = describeParameters(renderer.render(BoundScan::renderEmpty), _ -> {});
-      return true;
-    } catch (LockstepException e) {
-      execution.checkActive();
-      if (e.getCode() != ErrorCode.INTERNAL) {
-        throw e;
-      }
-      return false;
-    }
-  }
-
   /** Returns whether DuckDB could plan a statement only after its counts were replaced. */
   boolean hasRewrittenCounts() {
     return hasRewrittenCounts;
-  }
-
-  /** A rewrite may repeat a subquery, which nested views would multiply at each level. */
-  private void reserveRepeatedRelations(
-      Fragment body,
-      Arguments arguments,
-      List<BoundStatement.Renderer> relations,
-      Findings findings) {
-    Set<Integer> seenIndexes = new HashSet<>();
-    var _ =
-        body.render(
-            arguments,
-            index -> {
-              if (!seenIndexes.add(index)) {
-                BoundStatement.Renderer relation = relations.get(index);
-                countRelations(findings.relationCounts.getOrDefault(relation, 1), findings);
-                reserveExpansion(relation.render(BoundScan::renderEmpty).length(), findings);
-              }
-              return "";
-            });
   }
 
   private static BoundStatement.Renderer createRenderer(
@@ -312,34 +203,16 @@ public final class StatementBinder {
         placeholders -> {
           List<BoundStatement.Renderer> relations =
               bindScans(
-                  template,
-                  placeholders,
-                  FilterBinder.Restriction.NONE,
-                  new Findings(findings.openViews));
+                  template, placeholders, FilterBinder.Restriction.NONE, findings.createProbe());
           return createRenderer(template.body(), placeholders, relations)
               .render(BoundScan::renderEmpty);
         };
     // Some syntax takes a string but no parameter.
-    Function<String, List<String>> typeInferrer = sql -> describeParameters(sql, _ -> {});
+    Function<String, List<String>> typeInferrer = sql -> probes.describeParameters(sql, _ -> {});
     Arguments escaped = HexLiterals.escapeBlobs(arguments, renderer, typeInferrer);
     return castsJsonNumbers
         ? JsonNumbers.castComparedNumbers(template, escaped, renderer, typeInferrer)
         : escaped;
-  }
-
-  /** Returns no types for invalid {@code sql}. Execution reports the statement's own errors. */
-  private List<String> describeParameters(String sql, Consumer<LockstepException> errorHandler) {
-    try {
-      return exposedRelations.isEmpty()
-          ? execution.describeParameters(sql)
-          : execution.describeSessionParameters(sql);
-    } catch (LockstepException e) {
-      if (e.getCode() != ErrorCode.INVALID_SQL) {
-        throw e;
-      }
-      errorHandler.accept(e);
-      return List.of();
-    }
   }
 
   private List<BoundStatement.Renderer> bindScans(
@@ -348,18 +221,12 @@ public final class StatementBinder {
       FilterBinder.Restriction inherited,
       Findings findings) {
     String defaultDataset = arguments.defaultDataset();
-    findings.deterministic &= template.deterministic();
-    findings.hasVolatileValue |= template.hasVolatileValue();
-    findings.readsNow |= template.readsNow();
-    reserveExpansion(template.body().countRepeatedCharacters(arguments), findings);
-    findings.hasRandomFilter |= template.hasRandomFilter();
-    findings.hasSortedWindow |= template.hasSortedWindow();
-    findings.usesVariant |= template.usesVariant();
-    prefetchTables(template, defaultDataset, context);
+    findings.addTemplate(template, arguments);
+    resolver.prefetchTables(template, defaultDataset);
     List<BoundStatement.Renderer> relations = new ArrayList<>();
     for (Scan scan : template.scans()) {
       int previousCount = findings.relationCount;
-      countRelations(1, findings);
+      findings.countRelations(1);
       try {
         relations.add(
             bindScan(
@@ -379,27 +246,11 @@ public final class StatementBinder {
     return relations;
   }
 
-  private static void countRelations(int count, Findings findings) {
-    findings.relationCount += count;
-    if (findings.relationCount > MAX_RELATION_COUNT) {
-      throw new LockstepException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "the statement and its views name more than %d tables".formatted(MAX_RELATION_COUNT));
-    }
-  }
-
-  private void reserveExpansion(long length, Findings findings) {
-    findings.expansionLength += length;
-    if (findings.expansionLength > MAX_EXPANSION_LENGTH) {
-      throw new LockstepException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "views and repeated parameters add more than MAX_EXPANSION_LENGTH=%d characters to the statement; name each once, in a CTE"
-              .formatted(MAX_EXPANSION_LENGTH));
-    }
-    // Statements are rendered one at a time, so the longest one counts.
-    if (findings.expansionLength > reservedLength) {
-      execution.reserveHeap(HEAP_BYTES_PER_CHARACTER * (findings.expansionLength - reservedLength));
-      reservedLength = findings.expansionLength;
+  /** Statements are rendered one at a time, so the longest one counts. */
+  private void reserveHeap(long expansionLength) {
+    if (expansionLength > reservedLength) {
+      execution.reserveHeap(HEAP_BYTES_PER_CHARACTER * (expansionLength - reservedLength));
+      reservedLength = expansionLength;
     }
   }
 
@@ -411,17 +262,12 @@ public final class StatementBinder {
       return Set.of();
     }
     Set<String> columnNames = new HashSet<>(keywords.aliased());
-    for (TableName name : listReadableNames(template, defaultDataset, context)) {
-      Table table = context.snapshot().findTable(name).orElse(null);
-      if (table != null) {
-        table
-            .getSchema()
-            .columns()
-            .forEach(column -> columnNames.add(Identifiers.normalize(column.name())));
-      } else if (context.snapshot().findRelation(name).isPresent()) {
-        describeView(name, findings)
-            .forEach(column -> columnNames.add(Identifiers.normalize(column.name())));
-      }
+    for (TableName name : resolver.listReadableNames(template, defaultDataset)) {
+      resolver
+          .findRelation(name)
+          .map(relation -> describeRelation(name, relation, findings))
+          .orElse(List.of())
+          .forEach(column -> columnNames.add(Identifiers.normalize(column.name())));
     }
     for (Scan scan : template.scans()) {
       if (isExposed(scan, findings)) {
@@ -434,30 +280,9 @@ public final class StatementBinder {
     return columnNames;
   }
 
-  private static List<TableName> listReadableNames(
-      Template template, @Nullable String defaultDataset, QueryContext context) {
-    List<TableName> names = new ArrayList<>();
-    for (Scan scan : template.scans()) {
-      String dataset = scan.dataset() == null ? defaultDataset : scan.dataset();
-      if (dataset != null && canRead(dataset, context)) {
-        names.add(new TableName(dataset, scan.name()));
-      }
-    }
-    return names;
-  }
-
-  /** On a cold node, fetches the metadata of all tables together instead of one after another. */
-  static void prefetchTables(
-      Template template, @Nullable String defaultDataset, QueryContext context) {
-    List<TableName> names = listReadableNames(template, defaultDataset, context);
-    if (names.size() > 1) {
-      context.snapshot().prefetchTables(names);
-    }
-  }
-
   private boolean isExposed(Scan scan, Findings findings) {
     return scan.dataset() == null
-        && findings.openViews.isEmpty()
+        && !findings.isInView()
         && exposedRelations.containsName(scan.name());
   }
 
@@ -471,94 +296,65 @@ public final class StatementBinder {
       scan.checkShadowing(() -> exposedRelations.describeColumns(scan.name()));
       return _ -> ExposedRelations.renderName(scan.name());
     }
-    TableName name = qualifyName(scan, defaultDataset);
+    TableName name = RelationResolver.qualifyName(scan, defaultDataset);
     if (scan.describe() || InformationSchema.contains(name)) {
       findings.deterministic = false;
       InformationSchema schema =
-          new InformationSchema(context, view -> describeView(view, findings));
+          new InformationSchema(
+              resolver, view -> describeRelation(view, resolver.getRelation(view), findings));
       String sql =
           (scan.describe() ? schema.describe(name) : schema.read(name, restriction))
               .render(execution);
       scan.checkShadowing(() -> execution.describeColumns("FROM " + sql));
       return _ -> sql;
     }
-    checkAccess(name, context);
     findings.names.add(name);
-    Table table = context.snapshot().findTable(name).orElse(null);
-    if (table == null) {
-      BoundStatement.Renderer view = bindView(name, restriction, findings);
-      scan.checkShadowing(
-          () -> compiler.describeView(execution, view.render(BoundScan::renderEmpty)));
-      return view;
-    }
-    TableSchema schema = table.getSchema();
+    return switch (resolver.getRelation(name)) {
+      case AuthorizedTable table -> bindTable(scan, table, restriction, findings);
+      case AuthorizedRelation.View(String sql) -> {
+        BoundStatement.Renderer view = bindView(name, sql, restriction, findings);
+        scan.checkShadowing(() -> describeSubquery(view));
+        yield view;
+      }
+    };
+  }
+
+  private BoundStatement.Renderer bindTable(
+      Scan scan, AuthorizedTable source, FilterBinder.Restriction restriction, Findings findings) {
+    TableSchema schema = source.table().getSchema();
     scan.checkShadowing(() -> ResultColumn.listColumns(schema));
     Filter filter =
         compiler.pruningEnabled ? restriction.toFilter(schema::findColumn) : Filter.all();
-    BoundScan bound = new BoundScan(table, scan.selectColumns(schema), filter);
+    BoundScan bound = new BoundScan(source, scan.selectColumns(schema), filter);
     findings.scans.add(bound);
     return subqueries -> subqueries.apply(bound);
   }
 
-  static TableName qualifyName(Scan scan, @Nullable String defaultDataset) {
-    String dataset = scan.dataset() == null ? defaultDataset : scan.dataset();
-    if (dataset == null) {
-      throw new LockstepException(
-          ErrorCode.TABLE_NOT_FOUND,
-          "table %s does not exist; name a table as dataset.table".formatted(scan.name()));
-    }
-    return new TableName(dataset, scan.name());
-  }
-
   private BoundStatement.Renderer bindView(
-      TableName name, FilterBinder.Restriction restriction, Findings findings) {
-    if (!(context.snapshot().findRelation(name).orElse(null) instanceof Relation.View view)) {
-      throw createNotFoundError(name, context);
-    }
-    if (findings.openViews.contains(name) || findings.openViews.size() == MAX_VIEW_DEPTH) {
-      throw new LockstepException(
-          ErrorCode.INVALID_SQL,
-          "view %s refers to itself, or is nested more than %d deep"
-              .formatted(name, MAX_VIEW_DEPTH));
-    }
-    reserveExpansion(view.sql().length(), findings);
-    findings.openViews.push(name);
+      TableName name, String sql, FilterBinder.Restriction restriction, Findings findings) {
+    findings.enterView(name, sql);
     try {
       BoundStatement.Renderer query =
-          bindTemplate(parse(view.sql()), List.of(), name.dataset(), restriction, findings);
+          bindTemplate(parse(sql), List.of(), name.dataset(), restriction, findings);
       BoundStatement.Renderer subquery = subqueries -> "(" + query.render(subqueries) + ")";
       // Inside a statement, a column that the view's table has lost could bind to another table.
-      compiler.describeView(execution, subquery.render(BoundScan::renderEmpty));
+      var _ = describeSubquery(subquery);
       return subquery;
     } finally {
-      findings.openViews.pop();
+      findings.exitView();
     }
   }
 
-  private List<ResultColumn> describeView(TableName name, Findings outer) {
-    Findings findings = new Findings(outer.openViews);
-    return compiler.describeView(
-        execution,
-        bindView(name, FilterBinder.Restriction.NONE, findings).render(BoundScan::renderEmpty));
+  private List<ResultColumn> describeRelation(
+      TableName name, AuthorizedRelation relation, Findings outer) {
+    return switch (relation) {
+      case AuthorizedTable source -> ResultColumn.listColumns(source.table().getSchema());
+      case AuthorizedRelation.View(String sql) ->
+          describeSubquery(bindView(name, sql, FilterBinder.Restriction.NONE, outer.createProbe()));
+    };
   }
 
-  private static boolean canRead(String dataset, QueryContext context) {
-    return context.accessPolicy().canRead(Identifiers.normalize(dataset));
-  }
-
-  /** Comes before the lookup, so that the error does not tell whether the table exists. */
-  static void checkAccess(TableName name, QueryContext context) {
-    if (!context.accessPolicy().canRead(Identifiers.normalize(name.dataset()))) {
-      throw new LockstepException(
-          ErrorCode.PERMISSION_DENIED,
-          "reading dataset %s is not permitted".formatted(name.dataset()));
-    }
-  }
-
-  static LockstepException createNotFoundError(TableName name, QueryContext context) {
-    return new LockstepException(
-        ErrorCode.TABLE_NOT_FOUND,
-        "table %s does not exist at version %d"
-            .formatted(name, context.snapshot().getBaseVersion()));
+  private List<ResultColumn> describeSubquery(BoundStatement.Renderer subquery) {
+    return compiler.describeView(execution, subquery.render(BoundScan::renderEmpty));
   }
 }

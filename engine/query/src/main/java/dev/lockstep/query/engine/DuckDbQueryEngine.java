@@ -27,7 +27,9 @@ import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
 import dev.lockstep.query.StatementDescription;
 import dev.lockstep.query.TableScan;
+import dev.lockstep.query.bind.AuthorizedTable;
 import dev.lockstep.query.bind.BoundStatement;
+import dev.lockstep.query.bind.RelationResolver;
 import dev.lockstep.query.bind.StatementBinder;
 import dev.lockstep.query.predicate.PredicateCompiler;
 import dev.lockstep.query.sql.ConstantFolder;
@@ -185,12 +187,12 @@ public final class DuckDbQueryEngine implements QueryEngine {
 
   @Override
   public List<ResultColumn> describeRelation(QueryContext context, TableName name) {
-    Optional<List<ResultColumn>> columns = StatementBinder.describeTable(context, name);
-    if (columns.isPresent()) {
-      return columns.get();
+    Optional<AuthorizedTable> table = new RelationResolver(context).findTable(name);
+    if (table.isPresent()) {
+      return ResultColumn.listColumns(table.get().table().getSchema());
     }
     try (Execution execution = components.openExecution(context)) {
-      return components.compiler().createBinder(execution, context).describeRelation(name);
+      return components.compiler().createBinder(execution, context).describeView(name);
     }
   }
 

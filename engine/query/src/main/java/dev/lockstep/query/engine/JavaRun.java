@@ -94,6 +94,7 @@ final class JavaRun {
       return List.of();
     }
     JavaRunContext derivation = new JavaRunContext(components, resources, execution, context);
+    derivation.setSources(statement.sources());
     try {
       List<Filter> filters =
           runOrFallBack(
@@ -185,6 +186,7 @@ final class JavaRun {
   }
 
   private PlanExecution startPlan(PlannedStatement statement) {
+    runContext.setSources(statement.sources());
     return new PlanExecution(
         statement.plan().root(), statement.tables(), statement.parameters(), runContext);
   }

@@ -10,6 +10,7 @@ import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryStats;
+import dev.lockstep.query.bind.AuthorizedTable;
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters;
@@ -17,6 +18,7 @@ import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.vector.Batch;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,6 +39,7 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
   private final ScanCounters counters = new ScanCounters();
   private final Thread owner = Thread.currentThread();
   private final AtomicLong workerNanos = new AtomicLong();
+  private List<AuthorizedTable> sources = List.of();
   private long fetchNanos;
   private long queueNanos;
 
@@ -56,9 +59,25 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
     this.context = context;
   }
 
+  /** Sets the tables that the statement may scan. Call it before the plan starts. */
+  void setSources(List<AuthorizedTable> newSources) {
+    sources = newSources;
+  }
+
   @Override
   public Scan openScan(ScanRequest request) {
-    return components.scanner().openScan(this, request);
+    return getSource(request)
+        .openScan(request, allowed -> components.scanner().openScan(this, allowed));
+  }
+
+  private AuthorizedTable getSource(ScanRequest request) {
+    for (AuthorizedTable source : sources) {
+      if (source.isTableOf(request)) {
+        return source;
+      }
+    }
+    throw new IllegalStateException(
+        "the statement has not resolved table=" + request.table().getName());
   }
 
   @SuppressWarnings("ThreadPriorityCheck")

@@ -21,6 +21,7 @@ import dev.lockstep.query.QueryStats;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.query.bind.BoundScan;
 import dev.lockstep.query.bind.BoundStatement;
+import dev.lockstep.query.bind.RelationResolver;
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters;
@@ -55,6 +56,7 @@ final class ScanSources {
   private final Execution execution;
   private final ScanContext context;
   private final ParquetSources parquetSources;
+  private final RelationResolver resolver;
   private final long maxSerialRows;
 
   ScanSources(Components components, Execution execution, QueryContext queryContext) {
@@ -62,6 +64,7 @@ final class ScanSources {
     this.execution = execution;
     this.context = components.createScanContext(execution, queryContext);
     this.parquetSources = new ParquetSources(components.temporaryFiles(), execution);
+    this.resolver = new RelationResolver(queryContext);
     this.maxSerialRows = components.config().maxSerialRows();
   }
 
@@ -113,7 +116,10 @@ final class ScanSources {
   }
 
   private String openSource(BoundStatement statement, BoundScan bound) {
-    Scan scan = scanner.openScan(context, createRequest(bound));
+    Scan scan =
+        bound
+            .source()
+            .openScan(createRequest(bound), allowed -> scanner.openScan(context, allowed));
     List<String> branches = new ArrayList<>();
     // Java filters a lookup faster, and reads no more than a LIMIT needs.
     if (scan.estimateRowCount() > maxSerialRows
@@ -153,8 +159,11 @@ final class ScanSources {
     return "(FROM " + registerScan(openScan(request), request.columns()) + ")";
   }
 
+  /** Opens a scan for trusted SQL. */
   Scan openScan(ScanRequest request) {
-    return scanner.openInternalScan(context, request);
+    return resolver
+        .authorizeUnrestricted(request.table())
+        .openScan(request, allowed -> scanner.openInternalScan(context, allowed));
   }
 
   Optional<Batch> aggregateFile(Table table, DataFile file, Rollup rollup, long maxHeapBytes) {

@@ -8,6 +8,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
+import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.QueryCancelledException;
 import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryContext;
@@ -228,7 +229,10 @@ final class JavaExecutorTest extends EngineTestBase {
     assertThat(queryInJava("FROM f.w")).isEqualTo("3,null");
     assertFails(
         ErrorCode.PERMISSION_DENIED,
-        () -> query(QueryContext.of(warehouse.getSnapshot(), _ -> false), "FROM f.w"));
+        () ->
+            query(
+                QueryContext.of(warehouse.getSnapshot(), AccessPolicy.ofDatasets(_ -> false)),
+                "FROM f.w"));
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import java.io.IOException;
@@ -38,7 +39,8 @@ class SandboxTest extends EngineTestBase {
   }
 
   private QueryContext createRestrictedContext() {
-    return QueryContext.of(warehouse.getSnapshot(), "open"::equals).withDefaultDataset("open");
+    return QueryContext.of(warehouse.getSnapshot(), AccessPolicy.ofDatasets("open"::equals))
+        .withDefaultDataset("open");
   }
 
   @Test

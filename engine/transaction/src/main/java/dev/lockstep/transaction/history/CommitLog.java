@@ -176,8 +176,7 @@ public final class CommitLog {
     if (commit.maintenance() || !isVisible) {
       return Optional.empty();
     }
-    // No dataset can have the empty name, so only a policy for all datasets accepts it.
-    boolean showsText = !readableTables.isEmpty() || policy.canRead("");
+    boolean showsText = !readableTables.isEmpty() || policy.canReadAll();
     return Optional.of(
         new CommitInfo(
             commit.version(),

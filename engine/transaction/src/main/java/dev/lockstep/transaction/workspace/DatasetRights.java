@@ -46,9 +46,9 @@ public record DatasetRights(
    */
   public String redactRefusal(String reason) {
     Matcher subject = REFUSAL_SUBJECT.matcher(reason);
-    // No dataset can have the empty name, so only a policy for all datasets accepts it.
-    String dataset = subject.lookingAt() ? requireNonNull(subject.group(2)) : "";
-    return readPolicy.canRead(Identifiers.normalize(dataset))
+    return readPolicy.canReadAll()
+            || (subject.lookingAt()
+                && readPolicy.canRead(Identifiers.normalize(requireNonNull(subject.group(2)))))
         ? reason
         : "the commit with this key was refused; the reason needs the right to read its dataset";
   }

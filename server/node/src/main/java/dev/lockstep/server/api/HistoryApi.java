@@ -62,7 +62,7 @@ final class HistoryApi {
                 findTable(exchange).orElse(null),
                 exchange.findLongParameter("max_version").orElse(Long.MAX_VALUE),
                 getLimit(exchange),
-                exchange.getPrincipal().grants()::canRead);
+                exchange.getPrincipal().grants().toAccessPolicy());
     ObjectNode body = Json.createObject();
     ArrayNode commits = body.putArray("commits");
     for (CommitInfo commit : page.commits()) {
@@ -111,7 +111,7 @@ final class HistoryApi {
             services.engine(),
             before,
             after,
-            exchange.getPrincipal().grants()::canRead,
+            exchange.getPrincipal().grants().toAccessPolicy(),
             cancellation);
     Optional<TableName> table = findTable(exchange);
     ObjectNode body =

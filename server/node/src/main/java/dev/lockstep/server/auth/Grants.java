@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import dev.lockstep.commit.intent.ScopedKey;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.server.proto.GrantsMessage;
 import java.util.Collections;
 import java.util.Set;
@@ -81,6 +82,10 @@ public record Grants(boolean admin, Set<String> read, Set<String> write, String 
 
   public boolean canReadAll() {
     return canRead(ALL_DATASETS);
+  }
+
+  public AccessPolicy toAccessPolicy() {
+    return canReadAll() ? AccessPolicy.ALLOW_ALL : AccessPolicy.ofDatasets(this::canRead);
   }
 
   public void checkRead(String dataset) {

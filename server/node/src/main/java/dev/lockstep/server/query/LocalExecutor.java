@@ -101,7 +101,7 @@ public final class LocalExecutor {
             slotTimes.findLatency(shape).orElse(Duration.ZERO),
             SqlCost.estimateTime(request.getSqlLength()));
     long startNanos = MonotonicClock.SYSTEM.getNanos();
-    AccessPolicy policy = caller.principal().grants()::canRead;
+    AccessPolicy policy = caller.principal().grants().toAccessPolicy();
     LocalPage page = new LocalPage(caller, request, datasets, shape);
     try {
       scheduler.checkAdmissible(expectedTime);

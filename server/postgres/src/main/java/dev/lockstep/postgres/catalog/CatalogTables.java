@@ -13,7 +13,6 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Relation;
-import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
@@ -22,6 +21,8 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.postgres.type.PostgresType;
 import dev.lockstep.postgres.type.ScalarType;
 import dev.lockstep.postgres.wire.SqlState;
+import dev.lockstep.query.bind.AuthorizedTable;
+import dev.lockstep.query.bind.RelationResolver;
 import dev.lockstep.server.json.Json;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.SqlLiterals;
@@ -50,13 +51,13 @@ final class CatalogTables {
       Set.of(ErrorCode.INVALID_SQL, ErrorCode.TABLE_NOT_FOUND, ErrorCode.PERMISSION_DENIED);
 
   private final CatalogEnvironment environment;
-  private final Snapshot snapshot;
+  private final RelationResolver resolver;
   private final Map<String, Integer> oidsByName = new HashMap<>();
   private final Set<Integer> usedSlots = new HashSet<>();
 
   CatalogTables(CatalogEnvironment environment) {
     this.environment = environment;
-    this.snapshot = environment.context().snapshot();
+    this.resolver = new RelationResolver(environment.context());
   }
 
   /** Returns the statements that create {@code definition} with its content. */
@@ -88,15 +89,18 @@ final class CatalogTables {
                           .add(statement.getTokenId())
                           .add(Instant.now().minusMillis(statement.getElapsedMillis()).toString())
                           .add(statement.getSql()));
-      case "lockstep_schemas" -> listDatasets().forEach(dataset -> addSchema(rows, dataset));
-      case "lockstep_relations" -> listDatasets().forEach(dataset -> addRelations(rows, dataset));
+      case "lockstep_schemas" ->
+          resolver.listDatasets().forEach(dataset -> addSchema(rows, dataset));
+      case "lockstep_relations" ->
+          resolver.listDatasets().forEach(dataset -> addRelations(rows, dataset));
       case "lockstep_system_relations", "lockstep_system_types" ->
           Definitions.readResource(table.name() + ".csv")
               .lines()
               .forEach(line -> Splitter.on(',').split(line).forEach(rows.addArray()::add));
       case "lockstep_keyed_tables" ->
-          listDatasets().forEach(dataset -> addKeyedTables(rows, dataset));
-      case "lockstep_columns" -> listDatasets().forEach(dataset -> addColumns(rows, dataset));
+          resolver.listDatasets().forEach(dataset -> addKeyedTables(rows, dataset));
+      case "lockstep_columns" ->
+          resolver.listDatasets().forEach(dataset -> addColumns(rows, dataset));
       default ->
           throw new IllegalArgumentException("no rows are defined for table " + table.name());
     }
@@ -112,10 +116,8 @@ final class CatalogTables {
             SqlLiterals.quote(rows.toString()));
   }
 
-  private List<Dataset> listDatasets() {
-    return snapshot.listDatasets().stream()
-        .filter(dataset -> environment.grants().canRead(dataset.name()))
-        .toList();
+  private List<Table> listTables(Dataset dataset) {
+    return Lists.transform(resolver.listTables(dataset), AuthorizedTable::table);
   }
 
   private static void addTypes(ArrayNode rows) {
@@ -143,7 +145,7 @@ final class CatalogTables {
   }
 
   private void addRelations(ArrayNode rows, Dataset dataset) {
-    for (Relation relation : snapshot.listRelations(dataset)) {
+    for (Relation relation : resolver.listRelations(dataset)) {
       checkRowCount(rows);
       rows.addArray()
           .add(assignOid(new TableName(dataset.name(), relation.name()).toSql()))
@@ -155,7 +157,7 @@ final class CatalogTables {
   }
 
   private void addKeyedTables(ArrayNode rows, Dataset dataset) {
-    for (Table table : snapshot.listTables(dataset)) {
+    for (Table table : listTables(dataset)) {
       if (table.getSchema().hasPrimaryKey()) {
         rows.addArray().add(assignOid(table.getName().toSql()));
       }
@@ -163,7 +165,7 @@ final class CatalogTables {
   }
 
   private void addColumns(ArrayNode rows, Dataset dataset) {
-    for (Table table : snapshot.listTables(dataset)) {
+    for (Table table : listTables(dataset)) {
       TableSchema schema = table.getSchema();
       int position = 0;
       for (Column column : schema.columns()) {
@@ -177,7 +179,7 @@ final class CatalogTables {
             .add(schema.primaryKey().indexOf(column.id()) + 1);
       }
     }
-    for (Relation relation : snapshot.listRelations(dataset)) {
+    for (Relation relation : resolver.listRelations(dataset)) {
       if (relation instanceof Relation.View definition) {
         TableName view = new TableName(dataset.name(), relation.name());
         int position = 0;

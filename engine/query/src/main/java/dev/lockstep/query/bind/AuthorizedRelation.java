@@ -1,0 +1,7 @@
+package dev.lockstep.query.bind;
+
+/** A table or view that {@link RelationResolver} lets a statement read. */
+sealed interface AuthorizedRelation permits AuthorizedTable, AuthorizedRelation.View {
+  /** A view, whose own names are resolved with the reader's rights. */
+  record View(String sql) implements AuthorizedRelation {}
+}
