@@ -1,5 +1,6 @@
 package dev.lockstep.commit.witness;
 
+import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.warehouse.WitnessSet;
 import dev.lockstep.commit.witness.QuorumRound.Result;
 import java.util.ArrayList;
@@ -28,30 +29,42 @@ final class SharedReads {
   private static final int REFERENCE_BYTES = 64;
 
   private record Read(
-      WitnessSet witnesses, List<String> datasetKeys, CompletableFuture<Result> result) {}
+      WitnessSet witnesses,
+      List<String> datasetKeys,
+      CompletableFuture<Result> result,
+      AtomicBoolean isQueued) {}
 
   private final BiFunction<WitnessSet, List<String>, CompletableFuture<Result>> roundStarter;
+  private final Scheduler scheduler;
   private final Queue<Read> queuedReads = new ConcurrentLinkedQueue<>();
   private final Semaphore roundPermits = new Semaphore(MAX_ROUNDS_IN_FLIGHT);
+  private volatile boolean isRoundDue;
 
   /** {@code roundStarter} must not block: it also runs on the threads that deliver responses. */
-  SharedReads(BiFunction<WitnessSet, List<String>, CompletableFuture<Result>> roundStarter) {
+  SharedReads(
+      BiFunction<WitnessSet, List<String>, CompletableFuture<Result>> roundStarter,
+      Scheduler scheduler) {
     this.roundStarter = roundStarter;
+    this.scheduler = scheduler;
   }
 
-  /**
-   * Queues a read for the next round. A round may never end, so the caller must cancel the result
-   * when it stops waiting.
-   */
-  CompletableFuture<Result> queueRead(WitnessSet witnesses, List<String> datasetKeys) {
-    Read read = new Read(witnesses, datasetKeys, new CompletableFuture<>());
+  /** A round may never end, so the caller must cancel the result when it stops waiting. */
+  CompletableFuture<Result> startRead(WitnessSet witnesses, List<String> datasetKeys) {
+    Read read =
+        new Read(witnesses, datasetKeys, new CompletableFuture<>(), new AtomicBoolean(true));
     queuedReads.add(read);
+    // A round on a fast network would end before a busy node has parsed its next query.
+    scheduler.yieldToQueuedTasks();
+    if (read.isQueued().get()) {
+      isRoundDue = true;
+      startRounds();
+    }
     return read.result();
   }
 
-  /** Starts the queued reads now, or else when a round in flight ends. */
-  void startRounds() {
-    while (!queuedReads.isEmpty() && roundPermits.tryAcquire()) {
+  private void startRounds() {
+    while (isRoundDue && roundPermits.tryAcquire()) {
+      isRoundDue = false;
       Set<String> datasetKeys = new LinkedHashSet<>();
       List<Read> reads = pollReads(datasetKeys);
       if (reads.isEmpty()) {
@@ -69,12 +82,13 @@ final class SharedReads {
     while (datasetBytes < MAX_DATASET_BYTES) {
       Read read = queuedReads.poll();
       if (read == null) {
-        break;
+        return reads;
       }
       if (!reads.isEmpty() && !read.witnesses().equals(reads.getFirst().witnesses())) {
         queuedReads.add(read);
         break;
       }
+      read.isQueued().set(false);
       if (!read.result().isDone()) {
         reads.add(read);
         for (String key : read.datasetKeys()) {
@@ -82,6 +96,7 @@ final class SharedReads {
         }
       }
     }
+    isRoundDue = true; // For the reads that did not fit.
     return reads;
   }
 

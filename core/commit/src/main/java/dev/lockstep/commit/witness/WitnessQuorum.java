@@ -60,7 +60,7 @@ public final class WitnessQuorum {
   private final Scheduler scheduler;
   private final RootLowerBound lowerBound;
   private final WitnessAdmission admission;
-  private final SharedReads sharedReads = new SharedReads(this::startRead);
+  private final SharedReads sharedReads;
   private final Semaphore refillPermits = new Semaphore(MAX_CONCURRENT_REFILLS);
   private final CompletableFuture<Boolean> activation = new CompletableFuture<>();
   private volatile @Nullable WitnessSet activeSet;
@@ -72,6 +72,7 @@ public final class WitnessQuorum {
     this.transport = transport;
     this.nodeReader = nodeReader;
     this.scheduler = scheduler;
+    this.sharedReads = new SharedReads(this::startRead, scheduler);
   }
 
   /** Returns whether this node has seen a root entry that names witnesses. */
@@ -117,7 +118,7 @@ public final class WitnessQuorum {
       return Optional.empty();
     }
     List<String> keys = toKeys(datasetNames);
-    List<WitnessResponse> responses = runRounds(() -> startSharedRead(witnesses, keys));
+    List<WitnessResponse> responses = runRounds(() -> sharedReads.startRead(witnesses, keys));
     RootPointer pointer = RootPointer.fromBytes(responses.getFirst().getPointer());
     List<String> unknownKeys = new ArrayList<>(keys);
     Map<String, Dataset> datasets = new HashMap<>();
@@ -167,15 +168,6 @@ public final class WitnessQuorum {
           .forEach((key, dataset) -> delta.addDatasets(encodeDataset(key, dataset)));
       broadcastRequest(witnesses, WitnessRequest.newBuilder().setDelta(delta));
     }
-  }
-
-  private CompletableFuture<QuorumRound.Result> startSharedRead(
-      WitnessSet witnesses, List<String> keys) {
-    CompletableFuture<QuorumRound.Result> result = sharedReads.queueRead(witnesses, keys);
-    // A round on a fast network ends before a busy node has parsed its next query.
-    scheduler.yieldToQueuedTasks();
-    sharedReads.startRounds();
-    return result;
   }
 
   private CompletableFuture<QuorumRound.Result> startRead(WitnessSet witnesses, List<String> keys) {
