@@ -147,7 +147,7 @@ final class Dispatcher {
 
     private void refuseRequest(LockstepException error) {
       ErrorResponses.setError(response, error, group.errorFormatter());
-      finishCall();
+      finishCall(() -> {});
     }
 
     private void runHandler(Match match) {
@@ -170,7 +170,7 @@ final class Dispatcher {
           ErrorResponses.setError(response, e, group.errorFormatter());
         }
       } finally {
-        finishCall();
+        finishCall(admission.getQueryQueue().trackUnsentResponse());
       }
     }
 
@@ -183,11 +183,11 @@ final class Dispatcher {
       return tokens.authenticate(header.substring(BEARER_PREFIX.length()).strip());
     }
 
-    private void finishCall() {
+    private void finishCall(Runnable sendListener) {
       metrics.recordRequest(operation, response.getStatus(), System.nanoTime() - startNanos);
       LOG.debug("request finished: operation=\"{}\" status={}", operation, response.getStatus());
       // A draining node keeps its connections until their responses are sent.
-      response.finishResponse(ticket::close);
+      response.finishResponse(sendListener, ticket::close);
     }
   }
 }

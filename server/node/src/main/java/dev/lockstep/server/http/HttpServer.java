@@ -14,7 +14,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -40,7 +40,7 @@ public final class HttpServer implements AutoCloseable {
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
-  private final EventLoopGroup eventLoops;
+  private final NioEventLoopGroup eventLoops;
   private final @Nullable SSLContext tls;
   private final int port;
   private volatile @Nullable Dispatcher dispatcher;
@@ -51,11 +51,17 @@ public final class HttpServer implements AutoCloseable {
         new NioEventLoopGroup(
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_LOOP),
             new DefaultThreadFactory("http", /* daemon= */ true));
+    // A loop sends all pending responses before it reads more requests.
+    eventLoops.setIoRatio(100);
     ServerBootstrap bootstrap =
         new ServerBootstrap()
             .group(eventLoops)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            // By default, a busy loop accepts only 16 connections between its rounds of reading.
+            .option(
+                ChannelOption.RCVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPT_BACKLOG))
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
@@ -117,7 +123,7 @@ public final class HttpServer implements AutoCloseable {
           response,
           new LockstepException(ErrorCode.UNAVAILABLE, "the node is starting"),
           ApiException::toJson);
-      response.finishResponse(() -> {});
+      response.finishResponse(() -> {}, () -> {});
     } else {
       current.dispatchRequest(request, response);
     }

@@ -106,18 +106,26 @@ final class Response {
   }
 
   /**
-   * Sends the rest without blocking, or closes the connection if a stream was not closed. {@code
-   * listener} runs when that has succeeded or failed.
+   * Sends the rest without blocking, or closes the connection if a stream was not closed.
+   *
+   * @param startListener runs when the event loop takes the response
+   * @param endListener runs when the write has succeeded or failed
    */
-  void finishResponse(Runnable listener) {
+  void finishResponse(Runnable startListener, Runnable endListener) {
     HttpObject lastMessage = createLastMessage();
     try {
       connection
           .getChannel()
           .eventLoop()
-          .execute(() -> connection.finishRequest(this, lastMessage, listener));
+          .execute(
+              () -> {
+                startListener.run();
+                connection.finishRequest(this, lastMessage, endListener);
+              });
     } catch (RejectedExecutionException _) {
-      listener.run(); // The server has stopped.
+      // The server has stopped.
+      startListener.run();
+      endListener.run();
     }
   }
 

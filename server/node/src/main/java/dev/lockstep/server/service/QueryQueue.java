@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -36,6 +37,9 @@ public final class QueryQueue implements AutoCloseable {
 
   /** A page is offered to two replicas, and its client expects a refusal within 5 s. */
   static final Duration START_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Leaves room for commits among the requests in progress. */
+  private static final int MAX_QUEUED_COUNT = Admission.MAX_CONCURRENT_REQUESTS / 2;
 
   private static final Duration RECOVERY_TIME = Duration.ofMillis(200);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
@@ -59,6 +63,8 @@ public final class QueryQueue implements AutoCloseable {
   private final Semaphore startPermits;
 
   private final Map<Query, Long> admissionNanos = new ConcurrentHashMap<>();
+  private final AtomicInteger unsentResponseCount = new AtomicInteger();
+  private final int unsentResponseLimit;
   private final MonotonicClock clock;
   private final Lock lock = new ReentrantLock();
   private final WaitQueue<Query> queries;
@@ -72,6 +78,7 @@ public final class QueryQueue implements AutoCloseable {
       int startingLimit, Executor threads, BooleanSupplier hasSlotBacklog, MonotonicClock clock) {
     this.threads = threads;
     this.clock = clock;
+    this.unsentResponseLimit = 2 * startingLimit;
     this.hasSlotBacklog = hasSlotBacklog;
     this.startPermits = new Semaphore(startingLimit);
     this.queries = new WaitQueue<>(clock);
@@ -122,6 +129,20 @@ public final class QueryQueue implements AutoCloseable {
     }
   }
 
+  /**
+   * Counts a response as waiting for its event loop, until the returned action runs. No query
+   * starts while many wait. The kernel would otherwise give a flooded loop only one thread's share
+   * of the core, and requests would queue in their sockets, where nothing refuses them.
+   */
+  public Runnable trackUnsentResponse() {
+    unsentResponseCount.incrementAndGet();
+    return () -> {
+      if (unsentResponseCount.getAndDecrement() == unsentResponseLimit) {
+        dispatchQueries();
+      }
+    };
+  }
+
   public int getQueuedCount() {
     return queuedCount;
   }
@@ -165,7 +186,7 @@ public final class QueryQueue implements AutoCloseable {
     acquireLock();
     try {
       queries.endOverloadIfIdle(RECOVERY_TIME);
-      if (queries.refusesArrival()) {
+      if (queries.refusesArrival() || queries.size() >= MAX_QUEUED_COUNT) {
         return false;
       }
       queries.addLast(query);
@@ -177,7 +198,9 @@ public final class QueryQueue implements AutoCloseable {
   }
 
   private boolean tryReserveStart() {
-    return !hasSlotBacklog.getAsBoolean() && startPermits.tryAcquire();
+    return unsentResponseCount.get() < unsentResponseLimit
+        && !hasSlotBacklog.getAsBoolean()
+        && startPermits.tryAcquire();
   }
 
   private void startQuery(Query query) {

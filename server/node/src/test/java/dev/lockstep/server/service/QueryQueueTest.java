@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class QueryQueueTest {
@@ -86,6 +87,25 @@ class QueryQueueTest {
     submitQueries(1000);
 
     assertThat(refusalDelays).isEmpty();
+  }
+
+  @Test
+  void startsNoQueryWhileManyResponsesWaitForTheirEventLoop() {
+    List<Runnable> senders =
+        Stream.generate(queue::trackUnsentResponse).limit(2 * STARTING_LIMIT).toList();
+    submitQueries(1);
+    assertThat(startedThreads).isEmpty();
+
+    senders.getFirst().run();
+
+    assertThat(startedThreads).hasSize(1);
+  }
+
+  @Test
+  void leavesRoomForCommitsDuringABurst() {
+    submitQueries(Admission.MAX_CONCURRENT_REQUESTS);
+
+    assertThat(queue.getQueuedCount()).isEqualTo(Admission.MAX_CONCURRENT_REQUESTS / 2);
   }
 
   private void runThreads() {
