@@ -24,6 +24,7 @@ import org.apache.hc.core5.http.io.HttpClientResponseHandler;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.http.io.entity.EntityUtils;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
+import org.apache.hc.core5.http.message.MessageSupport;
 import org.apache.hc.core5.http.protocol.HttpCoreContext;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +82,11 @@ final class HttpEndpoint implements AutoCloseable {
       channel.socket().setSoTimeout(Math.toIntExact(timeout.toMillis()));
       writeRequest(channel, request, body.length > MAX_BUFFERED_BYTES ? timeout : null);
       ClassicHttpResponse response = channel.http().receiveResponseHeader();
-      channel.http().receiveResponseEntity(response);
+      if (MessageSupport.canResponseHaveBody(response)) {
+        channel.http().receiveResponseEntity(response);
+      } else {
+        response.setEntity(new ByteArrayEntity(new byte[0], null));
+      }
       T result = handler.handleResponse(response);
       EntityUtils.consume(response.getEntity());
       isReusable =
