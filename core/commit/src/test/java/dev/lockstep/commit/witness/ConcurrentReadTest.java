@@ -48,7 +48,11 @@ class ConcurrentReadTest implements WitnessTransport {
   @Test
   void answersABacklogWithOneRoundThatBeginsAfterIt() {
     CompletableFuture<Boolean> delay = delayResponses();
-    var earlierReads = startReads(SharedReads.MAX_ROUNDS_IN_FLIGHT, 1);
+    // One at a time, so that each occupies a round.
+    var earlierReads =
+        IntStream.range(0, SharedReads.MAX_ROUNDS_IN_FLIGHT)
+            .mapToObj(_ -> startReads(1, 1).getFirst())
+            .toList();
     delivery = CompletableFuture.completedFuture(true);
     publishVersion(3);
     requestCount.set(0);
