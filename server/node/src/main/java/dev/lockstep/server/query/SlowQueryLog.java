@@ -2,6 +2,7 @@ package dev.lockstep.server.query;
 
 import com.google.common.base.Ascii;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.query.QueryStats;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.sql.lexer.Lexer;
@@ -9,6 +10,7 @@ import dev.lockstep.sql.lexer.Token;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,15 +26,29 @@ public final class SlowQueryLog {
   private static final Set<Token.Kind> LITERAL_KINDS =
       EnumSet.of(Token.Kind.STRING, Token.Kind.OPAQUE_LITERAL, Token.Kind.NUMBER);
 
+  /** Every statement of an overloaded node is slow, and a line costs more than a short query. */
+  private static final Duration MEAN_LINE_INTERVAL = Duration.ofMillis(100);
+
+  private static final int MAX_BURST_LINES = 100;
+
   private final Duration threshold;
+  private final MonotonicClock clock;
+  private final AtomicLong skippedCount = new AtomicLong();
+  private final AtomicLong nextLineNanos;
 
   public SlowQueryLog(Duration threshold) {
+    this(threshold, MonotonicClock.SYSTEM);
+  }
+
+  SlowQueryLog(Duration threshold, MonotonicClock clock) {
     this.threshold = threshold;
+    this.clock = clock;
+    this.nextLineNanos = new AtomicLong(getBurstStartNanos(clock.getNanos()));
   }
 
   void recordStatement(
       Principal principal, String sql, long version, Duration elapsedTime, QueryStats stats) {
-    if (elapsedTime.compareTo(threshold) >= 0) {
+    if (elapsedTime.compareTo(threshold) >= 0 && tryAcquireLine()) {
       LOG.warn(
           "slow query: elapsed_ms={} token_id={} outcome=OK version={} stats={} sql={}",
           elapsedTime.toMillis(),
@@ -46,7 +62,7 @@ public final class SlowQueryLog {
   /** An error message can quote a value, so only its code is logged. */
   void recordOutcome(RunningStatement statement) {
     Duration elapsedTime = statement.getElapsedTime();
-    if (elapsedTime.compareTo(threshold) >= 0) {
+    if (elapsedTime.compareTo(threshold) >= 0 && tryAcquireLine()) {
       LOG.warn(
           "slow query: elapsed_ms={} token_id={} outcome={} node={} sql={}",
           elapsedTime.toMillis(),
@@ -55,6 +71,30 @@ public final class SlowQueryLog {
           statement.getNodeName(),
           truncateSql(redactLiterals(statement.getSql())));
     }
+  }
+
+  /** Returns whether the rate limit allows a line, and then first reports the skipped ones. */
+  boolean tryAcquireLine() {
+    long nowNanos = clock.getNanos();
+    long allowedNanos =
+        nextLineNanos.getAndUpdate(
+            nanos ->
+                nanos >= nowNanos
+                    ? nanos
+                    : Math.max(nanos, getBurstStartNanos(nowNanos)) + MEAN_LINE_INTERVAL.toNanos());
+    if (allowedNanos >= nowNanos) {
+      skippedCount.incrementAndGet();
+      return false;
+    }
+    long unreportedCount = skippedCount.getAndSet(0);
+    if (unreportedCount > 0) {
+      LOG.warn("too many slow statements to log: skipped_count={}", unreportedCount);
+    }
+    return true;
+  }
+
+  private static long getBurstStartNanos(long nowNanos) {
+    return nowNanos - MAX_BURST_LINES * MEAN_LINE_INTERVAL.toNanos();
   }
 
   static String truncateSql(String sql) {
