@@ -68,8 +68,36 @@ A replica with three `dashboards` queries a second still planned one page in ten
 With one node at 30 queries a second and another at 2, the second's p99 in its second minute fell from 100 to 34 ms (`bcd7bbe2`; one run each, of 122 queries).
 A shape spreads only after it has run twice, and a node runs 512 before it slows to one per round, so ad hoc statements cannot occupy the cluster.
 
+## Stored working sets
+
+After a restart of all nodes, no replica had a working set to hand over, and `/ready` passed before anything was planned.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Who writes? | One node that gathers all sets: at 600 datasets it would move about 40 MB per round (estimated). One object per node: names change, so a starting node would read all of them. | Each node, one object per dataset, after 10 s and then at intervals that triple up to 5 minutes. It deletes its previous one. |
+| Which object is read? | The newest, which may come from a substitute that answered one query | The largest that is intact |
+| Erasure | Sampling replayed queries again, which passes a literal on for ever | A query keeps the time at which a client sent it. It leaves memory after half a retention period, and its object leaves the store after another half. |
+| The common shapes of other datasets | Storing them too | A node with fewer than 128 queries of its own replays one more large set, chosen by its name |
+| Standby | Keeping a refused request for it: once half of the nodes were ready, the others' datasets would move to nodes that never loaded them | The node withdraws the request |
+
+One query node on one core with `-XX:MaxRAM=4g` and an empty disk, beside a node with the other duties. `dashboards` at 50 pages and 10 commits a second on six
+datasets, with 540 to 600 stored queries. A proxy admitted the load when `/ready` passed, and timed it. One run per row, on a machine with other work.
+
+| Start | Ready after, s | p99 of the next 10 s, ms | Of the 10 s after those |
+|---|--:|--:|--:|
+| Before; the machine was overloaded, and a quieter first start had 4,514 | 4.4 | 14,018 | 255 |
+| Replay and synthetic load, C1 | 22.8 | 73 | 36 |
+| The same with C2 | 28.4 | 33 | 29 |
+| C2, only 10 synthetic rounds | 28.1 | 31 | 25 |
+| C2, no synthetic load; two runs, the second with C2 at nice 10 | 29.7; 25.1 | 50; 45 | 26; 22 |
+| Only 25 stored queries, left by an overloaded node: C1; C2 | 17.8; 20.5 | 282; 2,581 | 29; 47 |
+
+The synthetic load stays, because the replay passes through neither HTTP, forwarding nor commits, and a new cluster has nothing else. But it now runs
+beside the replay and ends with it. A node on standby used to run it for 25 s first.
+
 ## Remaining
 
-- A dataset that moves between two running nodes gets no standby, and neither does a node that starts with most of the cluster.
+- A dataset that moves between two running nodes gets no standby.
+- Loads are not stored, so after a restart of all nodes a hot dataset begins with the minimum of replicas.
 - One core completes only 350 to 1,000 synthetic queries, too few for C2 to compile the request path.
 

@@ -1,5 +1,6 @@
 package dev.lockstep.server;
 
+import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
@@ -54,6 +55,10 @@ public final class Node implements AutoCloseable {
     shutdown.add(this::drainRequests);
     boolean warmsUp = config.tuning().isEnabled(Optimization.WARM_UP);
     if (warmsUp) {
+      services
+          .queries()
+          .getWarmer()
+          .beginStart(Deadline.createAfter(MonotonicClock.SYSTEM, WarmUp.READINESS_TIMEOUT));
       services.membership().requestStandby();
     }
     shutdown.add(services.membership()).start(services.commits()::isSequencer);

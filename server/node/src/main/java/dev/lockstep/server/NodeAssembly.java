@@ -60,6 +60,8 @@ import dev.lockstep.server.query.ShapeGossip;
 import dev.lockstep.server.query.SlowQueryLog;
 import dev.lockstep.server.query.SnapshotSource;
 import dev.lockstep.server.query.StatementRegistry;
+import dev.lockstep.server.query.WorkingSetSaver;
+import dev.lockstep.server.query.WorkingSetStore;
 import dev.lockstep.server.service.Admission;
 import dev.lockstep.server.service.QueryQueue;
 import dev.lockstep.server.service.SlotScheduler;
@@ -220,7 +222,7 @@ final class NodeAssembly {
     return new NodeServices(
         tokens,
         admission,
-        startQueryService(snapshots, statements, admission),
+        startQueryService(snapshots, statements, admission, retention),
         scheduler,
         statements,
         new ClusterStatements(statements, membership, rpcServer, rpcClient),
@@ -242,11 +244,19 @@ final class NodeAssembly {
   }
 
   private QueryService startQueryService(
-      SnapshotSource snapshots, StatementRegistry statements, Admission admission) {
+      SnapshotSource snapshots,
+      StatementRegistry statements,
+      Admission admission,
+      Retention retention) {
     LocalExecutor executor =
         new LocalExecutor(engine, snapshots, scheduler, membership, slowQueryLog);
     ReplicaWarmer warmer = new ReplicaWarmer(executor, membership, rpcClient);
     warmer.register(rpcServer);
+    shutdown
+        .add(new WorkingSetSaver(executor, new WorkingSetStore(store), retention::getPolicy))
+        .start(
+            isEnabled(Optimization.WARM_UP),
+            () -> membership.getView().findCollector().equals(Optional.of(membership.getSelf())));
     if (isEnabled(Optimization.WARM_UP)) {
       shutdown.add(new ShapeGossip(executor, warmer, membership, rpcClient)).start(rpcServer);
     }

@@ -7,7 +7,10 @@ import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
 import dev.lockstep.commit.runtime.Deadline;
+import dev.lockstep.common.Futures;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.server.query.ReplicaWarmer;
+import dev.lockstep.server.query.StartupReplay;
 import dev.lockstep.storage.InMemoryObjectStore;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -15,9 +18,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +36,9 @@ import org.slf4j.LoggerFactory;
  * <p>A {@link SyntheticLoad} runs against two more nodes in this JVM, whose warehouse is in memory,
  * so that the request paths, forwarding and the feed get loaded and compiled. Real queries end it,
  * as they do the same. So do real commits, if there are no queries to prepare for.
+ *
+ * <p>If the cluster has working sets, the synthetic load only accompanies their {@link
+ * StartupReplay}, and the node is ready when both have ended. Otherwise it is ready at once.
  */
 final class WarmUp implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
@@ -39,6 +50,18 @@ final class WarmUp implements AutoCloseable {
   /** Applies once the cluster answers queries. One core needs minutes for all rounds. */
   static final Duration MAX_SYNTHETIC_TIME = Duration.ofSeconds(25);
 
+  /** The node is ready after this time, even if the store does not answer. */
+  static final Duration READINESS_TIMEOUT = Duration.ofSeconds(55);
+
+  /** No query is loaded after this time. Those in progress end before READINESS_TIMEOUT. */
+  private static final Duration MAX_LOAD_TIME = Duration.ofSeconds(40);
+
+  /** No query is repeated after this time. */
+  private static final Duration MAX_REPETITION_TIME = Duration.ofSeconds(15);
+
+  /** A short replay does not end the synthetic load before this many rounds. */
+  private static final int MIN_SYNTHETIC_ROUNDS = 10;
+
   /** More real statements or commits in one round show that the node has load of its own. */
   private static final int MAX_REAL_STATEMENTS_PER_ROUND = 10;
 
@@ -47,6 +70,7 @@ final class WarmUp implements AutoCloseable {
 
   private final NodeConfig config;
   private final NodeServices services;
+  private final ReplicaWarmer warmer;
   private final MonotonicClock clock;
   private final long startNanos;
   private final CountDownLatch stopSignal = new CountDownLatch(1);
@@ -58,6 +82,7 @@ final class WarmUp implements AutoCloseable {
     this.startNanos = clock.getNanos();
     this.config = config;
     this.services = services;
+    this.warmer = services.queries().getWarmer();
   }
 
   static WarmUp start(NodeConfig config, NodeServices services, MonotonicClock clock) {
@@ -68,21 +93,48 @@ final class WarmUp implements AutoCloseable {
 
   private void run() {
     try {
-      int roundCount = runSyntheticLoad();
-      runSyntheticTerms();
-      if (stopSignal.getCount() > 0) {
-        services.queries().warmReplicas();
+      Optional<StartupReplay> replay =
+          config.duties().contains(Duty.QUERY)
+              ? Optional.of(warmer.prepareReplay(services.backends().store()))
+                  .filter(StartupReplay::hasWorkingSets)
+              : Optional.empty();
+      int queryCount = 0;
+      int roundCount;
+      if (replay.isPresent()) {
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+          Future<Integer> result = executor.submit(() -> runReplay(replay.get()));
+          roundCount = runSyntheticLoad(count -> count >= MIN_SYNTHETIC_ROUNDS && result.isDone());
+          queryCount = Futures.await(result);
+        }
+      } else {
+        warmer.finishStart();
+        roundCount = runSyntheticLoad(_ -> false);
+        runSyntheticTerms();
       }
-
       LOG.info(
-          "warmed up: elapsed_ms={} synthetic_rounds={}",
+          "warmed up: elapsed_ms={} replayed_queries={} synthetic_rounds={}",
           clock.getElapsedSince(startNanos).toMillis(),
+          queryCount,
           roundCount);
     } catch (IOException | RuntimeException e) {
       LOG.warn("the warm-up failed, so the first requests will be slower", e);
     } finally {
+      warmer.finishStart();
       services.membership().endStandby();
     }
+  }
+
+  /** Returns the number of distinct queries. */
+  private int runReplay(StartupReplay replay) {
+    int queryCount = replay.loadQueries(() -> shouldStop(MAX_LOAD_TIME));
+    // The queries of clients that ignore readiness compile the same code.
+    replay.repeatQueries(
+        () -> shouldStop(MAX_REPETITION_TIME) || warmer.getClientPageCount() > queryCount);
+    return queryCount;
+  }
+
+  private boolean shouldStop(Duration timeLimit) {
+    return stopSignal.getCount() == 0 || clock.hasElapsed(startNanos, timeLimit);
   }
 
   /**
@@ -105,8 +157,8 @@ final class WarmUp implements AutoCloseable {
     }
   }
 
-  /** Returns the number of rounds. */
-  int runSyntheticLoad() throws IOException {
+  /** Returns the number of rounds, which {@code isFinished} also receives before each round. */
+  int runSyntheticLoad(IntPredicate isFinished) throws IOException {
     // Nothing outside this process knows the secret, and no other node learns the ports.
     String secret = UUID.randomUUID().toString();
     Path directory = config.dataDirectory().resolve("warm-up");
@@ -125,14 +177,15 @@ final class WarmUp implements AutoCloseable {
         SyntheticStoreLoad storeLoad = new SyntheticStoreLoad()) {
       SyntheticLoad load = new SyntheticLoad(entry.getUrl(), secret);
       load.createTables();
-      long statementCount = getRealStatementCount();
+      long pageCount = warmer.getClientPageCount();
       while (roundCount < MAX_SYNTHETIC_ROUNDS
+          && !isFinished.test(roundCount)
           && !(clock.hasElapsed(startNanos, MAX_SYNTHETIC_TIME)
               && services.membership().getView().hasRoutes())
           && stopSignal.getCount() > 0
           && !pollCommitLoad()
-          && getRealStatementCount() - statementCount <= MAX_REAL_STATEMENTS_PER_ROUND) {
-        statementCount = getRealStatementCount();
+          && warmer.getClientPageCount() - pageCount <= MAX_REAL_STATEMENTS_PER_ROUND) {
+        pageCount = warmer.getClientPageCount();
         load.sendCommit();
         storeLoad.sendReads();
         if (config.duties().contains(Duty.QUERY)) {
@@ -143,10 +196,6 @@ final class WarmUp implements AutoCloseable {
     }
     MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     return roundCount;
-  }
-
-  private long getRealStatementCount() {
-    return services.engine().getMetrics().statementCount();
   }
 
   /**

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Nodes in this process, with real sockets, over an in-memory catalog and object store. */
@@ -50,6 +51,7 @@ public final class TestCluster implements AutoCloseable {
   private final WitnessTransport witness =
       new LocalWitness(new Witness(catalog, /* startId= */ 1, MonotonicClock.SYSTEM));
   private volatile BooleanSupplier dataPutCondition = () -> true;
+  private volatile Predicate<String> readCondition = _ -> true;
   private final ObjectStore store =
       new ForwardingObjectStore(new InMemoryObjectStore()) {
         @Override
@@ -58,6 +60,12 @@ public final class TestCluster implements AutoCloseable {
             waitUntil(dataPutCondition);
           }
           super.putIfAbsent(key, content);
+        }
+
+        @Override
+        public byte[] getObject(String key) {
+          waitUntil(() -> readCondition.test(key));
+          return super.getObject(key);
         }
       };
   private final HttpClient httpClient =
@@ -145,6 +153,11 @@ public final class TestCluster implements AutoCloseable {
   /** Makes each PUT of a data pack wait until {@code condition} holds. */
   void delayDataPutsUntil(BooleanSupplier condition) {
     dataPutCondition = condition;
+  }
+
+  /** Makes each GET of a whole object wait until {@code condition} holds for its key. */
+  void delayReadsUntil(Predicate<String> condition) {
+    readCondition = condition;
   }
 
   /** Makes the nodes that start from now on stay on standby until the test ends it. */

@@ -108,7 +108,7 @@ class WarmUpTest {
       }
 
       try {
-        assertThat(warmUp.runSyntheticLoad()).isLessThan(WarmUp.MAX_SYNTHETIC_ROUNDS);
+        assertThat(warmUp.runSyntheticLoad(_ -> false)).isLessThan(WarmUp.MAX_SYNTHETIC_ROUNDS);
       } finally {
         isWriting.set(false);
       }

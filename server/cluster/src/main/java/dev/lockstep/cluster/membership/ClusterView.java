@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -133,6 +134,18 @@ public final class ClusterView {
     return owners != null
         ? owners
         : getSubstitutes(dataset).subList(0, getMinOwnerCount(queryMembers.size()));
+  }
+
+  /**
+   * Returns a test for the lower-case datasets that {@code member} owns without a route, once it
+   * has joined and no node is on standby.
+   */
+  public Predicate<String> createDefaultOwnerPredicate(Member member) {
+    List<Member> futureMembers = new ArrayList<>(filterQueryMembers(members));
+    futureMembers.removeIf(other -> other.name().equals(member.name()));
+    futureMembers.add(member);
+    Rendezvous rendezvous = new Rendezvous(futureMembers);
+    return dataset -> rendezvous.rankMembers(dataset, MIN_OWNER_COUNT).contains(member);
   }
 
   /**

@@ -304,6 +304,12 @@ public final class Membership implements AutoCloseable {
         lastViewCheckNanos = clock.getNanos();
         runIfRequested(hasViewChanged, this::loadView);
       }
+      // Otherwise, after a restart of all nodes, the slower half would later lose its datasets.
+      if (view.getMembers().contains(self)
+          && !isOnStandby()
+          && clock.hasElapsed(standbyStartNanos, MAX_VIEW_DELAY)) {
+        endStandby();
+      }
       checkRegistrationIfDue();
       reportLoadIfDue();
       links.runTick(view, self);

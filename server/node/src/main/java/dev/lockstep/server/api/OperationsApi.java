@@ -77,7 +77,7 @@ final class OperationsApi {
     if (!membership.getView().getMembers().contains(membership.getSelf())) {
       throw new LockstepException(ErrorCode.UNAVAILABLE, "the node has not joined the cluster yet");
     }
-    if (membership.isOnStandby()
+    if ((membership.isOnStandby() || services.queries().getWarmer().isStarting())
         && !exchange.findQueryParameter("allow_standby").equals(Optional.of("true"))) {
       throw new LockstepException(
           ErrorCode.UNAVAILABLE,

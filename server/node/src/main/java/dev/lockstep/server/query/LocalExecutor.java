@@ -24,6 +24,7 @@ import dev.lockstep.transaction.Transaction;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -43,11 +44,12 @@ public final class LocalExecutor {
   private final Membership membership;
   private final SlowQueryLog slowQueryLog;
 
-  private final WorkingSets workingSets = new WorkingSets();
+  private final WorkingSets workingSets = new WorkingSets(InstantSource.system());
   private final ShapeHistory slotTimes = new ShapeHistory();
   private final ShapeHistory successes = new ShapeHistory();
   private final PortableQueries portableQueries = new PortableQueries();
   private final LongAdder openPageCount = new LongAdder();
+  private final LongAdder clientPageCount = new LongAdder();
 
   public LocalExecutor(
       QueryEngine engine,
@@ -64,6 +66,10 @@ public final class LocalExecutor {
 
   public long getOpenPageCount() {
     return openPageCount.sum();
+  }
+
+  long getClientPageCount() {
+    return clientPageCount.sum();
   }
 
   WorkingSets getWorkingSets() {
@@ -150,6 +156,13 @@ public final class LocalExecutor {
       this.datasets = datasets;
       openPageCount.increment();
       cleanups.push(openPageCount::decrement);
+      if (hasClient()) {
+        clientPageCount.increment();
+      }
+    }
+
+    private boolean hasClient() {
+      return !caller.connection().equals(ReplicaWarmer.CONNECTION);
     }
 
     void admitPage(QueryContext baseContext, Duration expectedTime) {
@@ -165,7 +178,7 @@ public final class LocalExecutor {
               successes.recordLatency(ShapeHistory.computeIdentity(request), slot.getUsedTime());
             }
             // Counting the queries that warm a new replica would ask for more new replicas.
-            if (!datasets.isEmpty() && !caller.connection().equals(ReplicaWarmer.CONNECTION)) {
+            if (!datasets.isEmpty() && hasClient()) {
               membership.recordQueryTime(
                   datasets.getFirst(), slot.getUsedTime().plus(duckDbCpuTime));
             }
@@ -285,7 +298,9 @@ public final class LocalExecutor {
 
         if (statementIndex == request.statements().size()
             && stats.timings().executeCpu().compareTo(MAX_SAMPLED_CPU_TIME) < 0) {
-          workingSets.recordQuery(datasets.getFirst(), caller.principal(), request, scans);
+          if (hasClient()) {
+            workingSets.recordQuery(datasets.getFirst(), caller.principal(), request, scans);
+          }
           if (duckDbCpuTime.isZero()) {
             portableQueries.recordQuery(shape, caller.principal(), request, scans);
           }

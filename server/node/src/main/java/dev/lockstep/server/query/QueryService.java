@@ -92,9 +92,8 @@ public final class QueryService {
     metrics.addCounter("hedged_queries", "Pages also sent to a second replica", hedgeCount::sum);
   }
 
-  /** Loads the working sets of the datasets that this standby node is about to serve. */
-  public void warmReplicas() {
-    warmer.loadAll();
+  public ReplicaWarmer getWarmer() {
+    return warmer;
   }
 
   /** Starts {@code request}, whose statements all read one version. */

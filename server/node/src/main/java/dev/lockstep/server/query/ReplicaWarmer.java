@@ -10,21 +10,25 @@ import dev.lockstep.cluster.rpc.RpcMethod.Codec;
 import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.proto.ForwardedQuery;
 import dev.lockstep.server.proto.ResultFormat;
+import dev.lockstep.server.proto.SampledQuery;
 import dev.lockstep.server.proto.WorkingSet;
+import dev.lockstep.storage.ObjectStore;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,12 +47,12 @@ public final class ReplicaWarmer {
           Codec.forMessage(StringValue.parser()),
           Codec.forMessage(WorkingSet.parser()));
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
-  private static final int MAX_STANDBY_PASSES = 20;
 
   private final LocalExecutor executor;
   private final Membership membership;
   private final RpcClient rpcClient;
   private final Map<String, CompletableFuture<Void>> loadsByDataset = new ConcurrentHashMap<>();
+  private volatile @Nullable Deadline startDeadline;
 
   public ReplicaWarmer(LocalExecutor executor, Membership membership, RpcClient rpcClient) {
     this.executor = executor;
@@ -60,32 +64,35 @@ public final class ReplicaWarmer {
     rpcServer.registerMethod(
         READ_WORKING_SET,
         dataset ->
-            WorkingSet.newBuilder()
-                .addAllQueries(
-                    isWarming(dataset.getValue())
-                        ? List.of()
-                        : executor.getWorkingSets().listQueries(dataset.getValue()))
-                .build());
+            isStarting() || isWarming(dataset.getValue())
+                ? WorkingSet.getDefaultInstance()
+                : executor.getWorkingSets().getWorkingSet(dataset.getValue()));
     membership.addViewListener(this::startLoads);
   }
 
-  /**
-   * Loads the datasets that a standby node is about to serve. It repeats their queries, so that the
-   * JVM compiles the operators that they use.
-   */
-  void loadAll() {
-    startLoads(membership.getView());
-    loadsByDataset.values().forEach(CompletableFuture::join);
-    long startNanos = MonotonicClock.SYSTEM.getNanos();
-    for (int pass = 0;
-        pass < MAX_STANDBY_PASSES
-            && membership.isOnStandby()
-            && !MonotonicClock.SYSTEM.hasElapsed(startNanos, TIMEOUT);
-        pass++) {
-      ClusterView view = membership.getView();
-      view.listRoutedDatasets(membership.getSelf())
-          .forEach(dataset -> loadDataset(view, dataset, startNanos));
-    }
+  /** Makes {@link #isStarting} true until {@code deadline}, or until {@link #finishStart}. */
+  public void beginStart(Deadline deadline) {
+    startDeadline = deadline;
+  }
+
+  public void finishStart() {
+    startDeadline = null;
+  }
+
+  /** Returns whether this node is not ready, because its {@link StartupReplay} has not ended. */
+  public boolean isStarting() {
+    Deadline deadline = startDeadline;
+    return deadline != null && !deadline.hasPassed();
+  }
+
+  /** Lists the working sets in {@code store}. */
+  public StartupReplay prepareReplay(ObjectStore store) {
+    return new StartupReplay(executor, this, membership, new WorkingSetStore(store));
+  }
+
+  /** Returns the number of pages that this node has run, without replays. */
+  public long getClientPageCount() {
+    return executor.getClientPageCount();
   }
 
   /** Returns whether another replica should answer for {@code dataset}. */
@@ -95,6 +102,9 @@ public final class ReplicaWarmer {
   }
 
   private void startLoads(ClusterView view) {
+    if (isStarting()) {
+      return;
+    }
     Set<String> datasets = view.listRoutedDatasets(membership.getSelf());
     loadsByDataset.keySet().retainAll(datasets);
     for (String dataset : datasets) {
@@ -102,24 +112,25 @@ public final class ReplicaWarmer {
           loadsByDataset.computeIfAbsent(
               dataset,
               _ ->
-                  executor.getWorkingSets().listQueries(dataset).isEmpty()
+                  executor.getWorkingSets().getWorkingSet(dataset).getQueriesCount() == 0
                       ? CompletableFuture.runAsync(
-                          () -> loadDataset(view, dataset, MonotonicClock.SYSTEM.getNanos()),
-                          Futures.VIRTUAL_THREADS)
+                          () -> loadDataset(view, dataset), Futures.VIRTUAL_THREADS)
                       : CompletableFuture.completedFuture(null));
     }
   }
 
-  private void loadDataset(ClusterView view, String dataset, long startNanos) {
-    for (ForwardedQuery query : fetchQueries(view, dataset)) {
-      if (MonotonicClock.SYSTEM.hasElapsed(startNanos, TIMEOUT)) {
+  private void loadDataset(ClusterView view, String dataset) {
+    Deadline deadline = Deadline.createAfter(MonotonicClock.SYSTEM, TIMEOUT);
+    WorkingSet workingSet = fetchWorkingSet(view, dataset).orElse(WorkingSet.getDefaultInstance());
+    for (SampledQuery query : workingSet.getQueriesList()) {
+      if (deadline.hasPassed()) {
         return;
       }
-      var _ = runQuery(query);
+      var _ = runQuery(query.getQuery());
     }
   }
 
-  private List<ForwardedQuery> fetchQueries(ClusterView view, String dataset) {
+  Optional<WorkingSet> fetchWorkingSet(ClusterView view, String dataset) {
     for (Member peer : view.getActiveOwners(dataset)) {
       try {
         WorkingSet found =
@@ -130,13 +141,13 @@ public final class ReplicaWarmer {
                 TIMEOUT,
                 RpcClient.SUSPICION_TIMEOUT);
         if (found.getQueriesCount() > 0) {
-          return found.getQueriesList();
+          return Optional.of(found);
         }
       } catch (LockstepException e) {
         LOG.debug("node={} did not send its working set", peer.name(), e);
       }
     }
-    return List.of();
+    return Optional.empty();
   }
 
   /** Runs {@code query} at the latest version, and returns whether it succeeded. */

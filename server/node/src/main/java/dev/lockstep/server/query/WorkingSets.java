@@ -7,25 +7,49 @@ import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.proto.ForwardedQuery;
+import dev.lockstep.server.proto.SampledQuery;
+import dev.lockstep.server.proto.WorkingSet;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A bounded sample of each dataset's recent short queries, one per shape and tables. Thread-safe.
  */
 final class WorkingSets {
-  private static final int MAX_DATASET_COUNT = 128;
-  private static final int MAX_QUERIES_PER_DATASET = 128;
-  private static final int MAX_QUERY_BYTES = 4 << 10;
+  static final int MAX_DATASET_COUNT = 128;
+  static final int MAX_QUERIES_PER_DATASET = 128;
+  static final int MAX_QUERY_BYTES = 4 << 10;
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(200);
   private static final MonotonicClock CLOCK = MonotonicClock.SYSTEM;
 
   private static final class Sample {
-    final LinkedHashMap<Long, ForwardedQuery> queriesByShape = new LinkedHashMap<>();
+    final LinkedHashMap<Long, SampledQuery> queriesByShape = new LinkedHashMap<>();
     volatile long lastSampleNanos = CLOCK.getNanos() - SAMPLE_INTERVAL.toNanos();
+
+    synchronized void addQuery(SampledQuery query) {
+      queriesByShape.putLast(query.getShape(), query);
+      if (queriesByShape.size() > MAX_QUERIES_PER_DATASET) {
+        queriesByShape.pollFirstEntry();
+      }
+    }
+
+    synchronized void removeQueriesBefore(Instant cutoff) {
+      queriesByShape.values().removeIf(query -> query.getTimeMillis() < cutoff.toEpochMilli());
+    }
+
+    synchronized WorkingSet toMessage() {
+      return WorkingSet.newBuilder()
+          .addAllQueries(queriesByShape.sequencedValues().reversed())
+          .build();
+    }
   }
 
+  private final InstantSource wallClock;
   private final Cache<String, Sample> samples =
       Caffeine.newBuilder()
           .maximumSize(MAX_DATASET_COUNT)
@@ -33,6 +57,11 @@ final class WorkingSets {
           .executor(Runnable::run)
           .build();
 
+  WorkingSets(InstantSource wallClock) {
+    this.wallClock = wallClock;
+  }
+
+  /** Samples a page of a client. A replay must not call this, or a literal would never expire. */
   void recordQuery(
       String dataset, Principal principal, QueryRequest request, List<TableScan> scans) {
     Sample sample = samples.get(dataset, _ -> new Sample());
@@ -42,25 +71,37 @@ final class WorkingSets {
     sample.lastSampleNanos = CLOCK.getNanos();
     ForwardedQuery query = ForwardedQueries.encodeQuery(principal, request);
     if (query.getSerializedSize() <= MAX_QUERY_BYTES) {
-      synchronized (sample) {
-        sample.queriesByShape.putLast(
-            ShapeHistory.computeShape(request.listSqlTexts())
-                + Lists.transform(scans, TableScan::name).hashCode(),
-            query);
-        if (sample.queriesByShape.size() > MAX_QUERIES_PER_DATASET) {
-          sample.queriesByShape.pollFirstEntry();
-        }
-      }
+      sample.addQuery(
+          SampledQuery.newBuilder()
+              .setQuery(query)
+              .setShape(
+                  ShapeHistory.computeShape(request.listSqlTexts())
+                      + Lists.transform(scans, TableScan::name).hashCode())
+              .setTimeMillis(wallClock.millis())
+              .build());
     }
   }
 
-  List<ForwardedQuery> listQueries(String dataset) {
+  /** Adds the queries of another process, which keep their times. */
+  void addQueries(String dataset, WorkingSet workingSet) {
+    for (SampledQuery query : workingSet.getQueriesList().reversed()) {
+      samples.get(dataset, _ -> new Sample()).addQuery(query);
+    }
+  }
+
+  void removeQueriesBefore(Instant cutoff) {
+    samples.asMap().values().forEach(sample -> sample.removeQueriesBefore(cutoff));
+  }
+
+  WorkingSet getWorkingSet(String dataset) {
     Sample sample = samples.getIfPresent(dataset);
-    if (sample == null) {
-      return List.of();
-    }
-    synchronized (sample) {
-      return List.copyOf(sample.queriesByShape.sequencedValues().reversed());
-    }
+    return sample == null ? WorkingSet.getDefaultInstance() : sample.toMessage();
+  }
+
+  /** Returns all working sets by dataset, without postponing their expiry. */
+  Map<String, WorkingSet> getWorkingSets() {
+    Map<String, WorkingSet> workingSets = new HashMap<>();
+    samples.asMap().forEach((dataset, sample) -> workingSets.put(dataset, sample.toMessage()));
+    return workingSets;
   }
 }

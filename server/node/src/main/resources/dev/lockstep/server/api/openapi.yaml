@@ -534,9 +534,9 @@ paths:
   /ready:
     get:
       operationId: getReadiness
-      summary: Whether the node reaches the catalog, has joined the cluster, and is neither on standby nor draining.
+      summary: Whether the node reaches the catalog, has joined the cluster, and is neither warming up nor draining.
       parameters:
-        - {name: allow_standby, in: query, description: Also succeed while the node warms up on standby., schema: {type: boolean}}
+        - {name: allow_standby, in: query, description: Also succeed while the node warms up., schema: {type: boolean}}
       security: []
       responses:
         "200": {$ref: "#/components/responses/Probe"}
