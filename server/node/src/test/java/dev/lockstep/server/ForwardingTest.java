@@ -57,12 +57,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** A query service whose two replicas are mocks. */
+/** A query service whose replicas are mocks. */
 class ForwardingTest extends SingleNodeTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Duration REFUSAL_BACKOFF = Duration.ofMillis(40);
@@ -94,14 +95,20 @@ class ForwardingTest extends SingleNodeTest {
             var _ = carriers.thenRunAsync(task, Futures.VIRTUAL_THREADS);
           });
 
+  private final List<FreezableProxy> proxies = new ArrayList<>();
   private final List<RpcServer> servers = new ArrayList<>();
-  @AutoClose private final RpcClient rpcClient = new RpcClient(SECURITY, MonotonicClock.SYSTEM);
-  private final QueryService queries = createService();
+  private volatile long maxRpcNanos = Long.MAX_VALUE;
+  private final MonotonicClock rpcClock =
+      () -> Math.min(MonotonicClock.SYSTEM.getNanos(), maxRpcNanos);
+  @AutoClose private final RpcClient rpcClient = new RpcClient(SECURITY, rpcClock);
+  private QueryService queries =
+      createService(List.of(startReplica(), startReplica()), new Random(1));
 
   @AfterEach
   void stopReplicas() {
     carriers.complete(true);
     cancelCount.incrementAndGet();
+    proxies.forEach(FreezableProxy::close);
     servers.forEach(RpcServer::close);
   }
 
@@ -261,6 +268,51 @@ class ForwardingTest extends SingleNodeTest {
     assertThat(fatalFlags).containsOnlyOnce(true);
   }
 
+  @Test
+  void reachesAThirdReplicaWithNewLiteralsWhileTwoAreFrozen() {
+    startReplicasAndFreezeTwo(3);
+
+    for (int literal = 0; literal < 6; literal++) {
+      assertThat(runQuery("SELECT %d FROM %s".formatted(literal, events))).isEqualTo("proxy-2");
+    }
+  }
+
+  @Test
+  void hedgesANewLiteralBeforeItsFrozenReplicasAreSuspected() {
+    startReplicasAndFreezeTwo(3);
+    maxRpcNanos = MonotonicClock.SYSTEM.getNanos();
+
+    var nodeName = CompletableFuture.supplyAsync(this::runQuery, Futures.VIRTUAL_THREADS);
+
+    // Each step is far below SUSPICION_TIMEOUT, so only hedges can reach the next replica.
+    for (FreezableProxy proxy : proxies.subList(0, 2)) {
+      TestCluster.waitUntil(proxy::hasBlockedBytes);
+      maxRpcNanos = rpcClock.getNanos() + Duration.ofMillis(40).toNanos();
+    }
+    assertThat(nodeName).succeedsWithin(TIMEOUT).isEqualTo("proxy-2");
+  }
+
+  @Test
+  void usesASubstituteWithoutAnErrorWhenBothReplicasAreFrozen() {
+    startReplicasAndFreezeTwo(2);
+
+    assertThat(runQuery()).isEqualTo("node-0");
+  }
+
+  /** Queries try the replicas in the order of their names. */
+  private void startReplicasAndFreezeTwo(int replicaCount) {
+    List<Member> replicas = new ArrayList<>();
+    for (int index = 0; index < replicaCount; index++) {
+      FreezableProxy proxy = new FreezableProxy(servers.getFirst().getPort());
+      proxies.add(proxy);
+      rpcClient.checkReachable(proxy.getAddress(), TIMEOUT);
+      replicas.add(
+          new Member("proxy-" + index, proxy.getAddress(), client.url(), Set.of(Duty.QUERY), 1));
+    }
+    proxies.subList(0, 2).forEach(FreezableProxy::freezeConnections);
+    queries = createService(replicas, () -> 0);
+  }
+
   private String runQuery() {
     return runQuery("FROM " + events);
   }
@@ -284,16 +336,15 @@ class ForwardingTest extends SingleNodeTest {
     }
   }
 
-  private QueryService createService() {
+  private QueryService createService(List<Member> replicas, RandomGenerator random) {
     NodeServices services = cluster.getNode(0).getServices();
-    List<Member> replicas = List.of(startReplica(), startReplica());
     ClusterView view = new ClusterView(replicas, Map.of(dataset, replicas), "");
     LocalExecutor executor = createExecutor(services);
     return new QueryService(
         executor,
         new ReplicaWarmer(executor, services.membership(), rpcClient),
         services.statements(),
-        new QueryRouter(services.membership().getSelf(), () -> view, (_, _) -> true, new Random(1)),
+        new QueryRouter(services.membership().getSelf(), () -> view, (_, _) -> true, random),
         rpcClient,
         () -> false);
   }

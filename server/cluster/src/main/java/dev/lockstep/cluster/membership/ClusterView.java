@@ -47,6 +47,12 @@ public final class ClusterView {
   /** Each dataset has a second warm owner that survives the first. */
   private static final int MIN_OWNER_COUNT = 2;
 
+  /**
+   * From this size on, a dataset has a third owner. With a tenth of the nodes frozen, one dataset
+   * in a hundred would otherwise have no warm one. See journal/frozen-replicas.md.
+   */
+  private static final int MIN_LARGE_CLUSTER_SIZE = 20;
+
   /** Every follower receives every commit, so this bounds the fan-out of the feed. */
   static final int MAX_FOLLOWER_COUNT = 32;
 
@@ -145,7 +151,8 @@ public final class ClusterView {
     futureMembers.removeIf(other -> other.name().equals(member.name()));
     futureMembers.add(member);
     Rendezvous rendezvous = new Rendezvous(futureMembers);
-    return dataset -> rendezvous.rankMembers(dataset, MIN_OWNER_COUNT).contains(member);
+    return dataset ->
+        rendezvous.rankMembers(dataset, getMinOwnerCount(futureMembers.size())).contains(member);
   }
 
   /**
@@ -258,7 +265,9 @@ public final class ClusterView {
   }
 
   static int getMinOwnerCount(int queryNodeCount) {
-    return Math.min(queryNodeCount, MIN_OWNER_COUNT);
+    return queryNodeCount >= MIN_LARGE_CLUSTER_SIZE
+        ? MIN_OWNER_COUNT + 1
+        : Math.min(queryNodeCount, MIN_OWNER_COUNT);
   }
 
   static Set<Member> parseStandbyMembers(List<MemberMessage> messages) {

@@ -2,6 +2,7 @@ package dev.lockstep.cluster.rpc;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.cluster.rpc.PeerUnavailableException.Cause;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
@@ -25,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class Peer {
   private static final Duration PING_INTERVAL = Duration.ofMillis(100);
 
-  /** Every node may wait for one slow peer, which then gets at most 250 pings a second. */
+  /**
+   * Every node may wait for one slow peer, which then gets at most 250 pings a second, and one for
+   * each request.
+   */
   private static final Duration PING_INTERVAL_PER_PEER = Duration.ofMillis(4);
 
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
@@ -56,6 +60,10 @@ final class Peer {
   private final AtomicBoolean isPinging = new AtomicBoolean();
   private volatile boolean isAwaitingResponse;
   private volatile long silenceStartNanos;
+
+  /** A request began the current silence, and no ping has followed it. */
+  private volatile boolean needsFirstPing;
+
   private volatile boolean hasFailed;
   private volatile long nextPingNanos;
   private volatile long lastReconnectNanos;
@@ -77,8 +85,11 @@ final class Peer {
     return response;
   }
 
-  void sendRequest(ClientCall call, @Nullable Duration timeout) {
-    recordRequest();
+  /** Returns the time of the request. */
+  @CanIgnoreReturnValue
+  long sendRequest(ClientCall call, @Nullable Duration timeout) {
+    recordRequest(call);
+    long requestNanos = clock.getNanos();
     eventLoop.execute(
         () -> {
           if (isClosed) {
@@ -98,6 +109,7 @@ final class Peer {
           }
           requireNonNull(connection).startCall(call);
         });
+    return requestNanos;
   }
 
   void sendCredit(ClientCall call, int byteCount) {
@@ -112,7 +124,8 @@ final class Peer {
         () -> {
           if (failCall(call, "the call was cancelled")) {
             // No response may follow, so an idle peer would seem silent.
-            var _ = eventLoop.schedule(this::sendPing, getPingDelayNanos(), TimeUnit.NANOSECONDS);
+            var _ =
+                eventLoop.schedule(this::sendPing, PING_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
           }
         });
   }
@@ -141,11 +154,18 @@ final class Peer {
     return isAwaitingResponse && clock.hasElapsed(silenceStartNanos, duration);
   }
 
-  /** Sends a ping, unless one is in flight or was just sent. */
+  /** Returns whether the peer has answered nothing since the request at {@code nanos}. */
+  boolean isSilentSince(long nanos) {
+    return isAwaitingResponse && silenceStartNanos - nanos <= 0;
+  }
+
+  /** Sends a ping, unless one is in flight, or was just sent and no new silence has begun. */
   void sendPing() {
-    if (clock.getNanos() - nextPingNanos < 0 || !isPinging.compareAndSet(false, true)) {
+    if ((!needsFirstPing && clock.getNanos() - nextPingNanos < 0)
+        || !isPinging.compareAndSet(false, true)) {
       return;
     }
+    needsFirstPing = false;
     nextPingNanos =
         clock.getNanos()
             + Math.max(
@@ -216,11 +236,6 @@ final class Peer {
     return isDue;
   }
 
-  /** Returns a delay of at least {@link #PING_INTERVAL} after which a ping is allowed. */
-  private long getPingDelayNanos() {
-    return Math.max(PING_INTERVAL.toNanos(), nextPingNanos - clock.getNanos());
-  }
-
   boolean isPinging() {
     return isPinging.get();
   }
@@ -229,16 +244,16 @@ final class Peer {
     isPinging.set(false);
   }
 
-  private void recordRequest() {
+  private void recordRequest(ClientCall call) {
     if (!isAwaitingResponse) {
-      // A peer is not silent while it cannot be pinged.
-      long graceNanos = isPinging.get() ? 0 : getPingDelayNanos() - PING_INTERVAL.toNanos();
-      silenceStartNanos = clock.getNanos() + graceNanos;
+      silenceStartNanos = clock.getNanos();
+      needsFirstPing = call.methodId != RpcMethod.PING.getId();
       isAwaitingResponse = true;
     }
   }
 
   void recordCompletion(boolean isFailure) {
+    needsFirstPing = false;
     isAwaitingResponse = false;
     hasFailed = isFailure;
     reconnectCount.set(0);

@@ -18,6 +18,7 @@ public final class ResponseStream<R> implements AutoCloseable {
   private final Queue<byte[]> responses = new ConcurrentLinkedQueue<>();
   private volatile @Nullable Supplier<LockstepException> failure;
   private int consumedBytes;
+  private long requestNanos;
 
   ResponseStream(Peer peer, RpcMethod<?, R> method, byte[] request, Semaphore events) {
     this.peer = peer;
@@ -27,7 +28,7 @@ public final class ResponseStream<R> implements AutoCloseable {
   }
 
   void sendRequest() {
-    peer.sendRequest(call, /* timeout= */ null);
+    requestNanos = peer.sendRequest(call, /* timeout= */ null);
   }
 
   /**
@@ -57,6 +58,11 @@ public final class ResponseStream<R> implements AutoCloseable {
     if (peer.isSilentFor(silenceTimeout)) {
       throw peer.createSilenceError(silenceTimeout);
     }
+  }
+
+  /** Returns whether the peer has answered no call or ping since this one began. */
+  public boolean isSilentSinceRequest() {
+    return peer.isSilentSince(requestNanos);
   }
 
   /** Returns false if the request certainly did not reach its handler. */

@@ -87,7 +87,7 @@ class MembershipTest {
     runTicks(20, Duration.ofSeconds(1));
     ClusterView view = nodes.getLast().getView();
     assertThat(view.getFollowers("Products"))
-        .hasSize(4)
+        .hasSize(6)
         .containsAll(view.getOwners("products"))
         .containsAll(view.getOwners("sales"));
     assertThat(view.getFollowers("sales")).containsExactlyElementsOf(view.getOwners("sales"));

@@ -62,7 +62,7 @@ class RoutePlannerTest {
 
     assertThat(getMaxLoad(view, loads)).isLessThanOrEqualTo(0.25);
     assertThat(view.getOwners("dataset1")).hasSize(32);
-    assertThat(view.getOwners("dataset600")).hasSize(2);
+    assertThat(view.getOwners("dataset600")).hasSize(3);
     assertThat(view.toBytes().size()).isLessThan(32 * 1024);
     assertThat(ClusterView.parse(view.toBytes()).getRoutes()).isEqualTo(view.getRoutes());
   }
@@ -130,7 +130,7 @@ class RoutePlannerTest {
         .replaceAll(
             member ->
                 new Member(member.name(), member.rpcAddress(), member.url(), member.duties(), 8));
-    Map<String, Double> loads = createZipfLoads(600, 20);
+    Map<String, Double> loads = createZipfLoads(600, 30);
     ClusterView first = new ClusterView(members, Map.of(), "");
     ClusterView view =
         new ClusterView(
@@ -142,7 +142,7 @@ class RoutePlannerTest {
 
     for (int rank = 1; rank <= 8; rank++) {
       assertThat(view.getOwners("dataset" + rank))
-          .hasSizeBetween(2, 4)
+          .hasSizeBetween(3, 6)
           .allMatch(owner -> owner.coreCount() == 8);
     }
     view = planView(members, loads, view);
@@ -162,10 +162,10 @@ class RoutePlannerTest {
   @Test
   void addsOwnersGraduallyUntilEachIsNearTheTarget() {
     List<Member> members = createMembers(300);
-    Map<String, Double> loads = Map.of("hot", 1.7);
+    Map<String, Double> loads = Map.of("hot", 2.5);
     ClusterView view = new ClusterView(members, Map.of(), "");
 
-    for (int expectedCount : List.of(4, 8, 16, 16)) {
+    for (int expectedCount : List.of(6, 12, 24, 24)) {
       view =
           new ClusterView(
               members,
@@ -235,7 +235,7 @@ class RoutePlannerTest {
             new ClusterView(members, Map.of(), ""),
             1);
 
-    assertThat(routes.get("slow")).hasSize(2);
+    assertThat(routes.get("slow")).hasSize(3);
     assertThat(routes.get("refused")).hasSize(20);
   }
 

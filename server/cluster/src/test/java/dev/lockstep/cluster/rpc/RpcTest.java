@@ -119,7 +119,7 @@ class RpcTest {
   }
 
   @Test
-  void countsNoSilenceUntilTheNextPingOfALargeClusterIsAllowed() {
+  void probesEachRequestOnceWithinThePingIntervalOfALargeCluster() {
     AtomicLong nowNanos = new AtomicLong();
     CompletableFuture<byte[]> response = new CompletableFuture<>();
     server.registerMethod(ECHO, _ -> response.join());
@@ -132,12 +132,18 @@ class RpcTest {
       peer.recordCompletion(/* isFailure= */ false);
       var _ = peer.startCall(ECHO, PAYLOAD, TIMEOUT);
 
+      nowNanos.set(RpcClient.SUSPICION_TIMEOUT.toNanos());
+      assertThat(peer.isResponsive(RpcClient.SUSPICION_TIMEOUT)).isFalse();
+      peer.sendPing();
+      while (peer.isPinging()) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+      }
+      assertThat(peer.isResponsive(RpcClient.SUSPICION_TIMEOUT)).isTrue();
+
       nowNanos.set(Duration.ofSeconds(3).toNanos());
       peer.sendPing();
-      assertThat(peer.isResponsive(RpcClient.SUSPICION_TIMEOUT)).isTrue();
       assertThat(peer.isPinging()).isFalse();
-      nowNanos.set(Duration.ofSeconds(5).toNanos());
-      assertThat(peer.isResponsive(RpcClient.SUSPICION_TIMEOUT)).isFalse();
+      assertThat(peer.isResponsive(RpcClient.SUSPICION_TIMEOUT)).isTrue();
     } finally {
       response.complete(PAYLOAD);
       peer.close();

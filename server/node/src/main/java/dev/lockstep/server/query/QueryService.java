@@ -34,6 +34,15 @@ public final class QueryService {
   /** Bounds the nodes that one page can overload or kill. */
   private static final int MAX_EXECUTIONS = 2;
 
+  /** Also counts the nodes that were frozen before the page reached them. */
+  private static final int MAX_ATTEMPTS = 3;
+
+  /** How often a page checks its calls while a hedge is possible. Each check may send a ping. */
+  private static final Duration HEDGE_POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** Leaves a live replica at least 20 ms to answer the first ping. */
+  private static final Duration HEDGE_SILENCE_TIMEOUT = Duration.ofMillis(30);
+
   private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(2);
 
   /** A page is hedged after this multiple of its shape's usual latency. */
@@ -139,10 +148,11 @@ public final class QueryService {
     private final RunningStatement statement;
     private final QueryRequest request;
     private final List<String> datasets;
-    private final List<RemotePage> calls = new ArrayList<>(MAX_EXECUTIONS);
+    private final List<RemotePage> calls = new ArrayList<>(MAX_ATTEMPTS);
     private final Semaphore events = new Semaphore(0);
     private long shape;
     private int lostCount;
+    private int lostExecutionCount;
     private int failedCallCount;
     private boolean mayBeFatal;
     private @Nullable LockstepException refusal;
@@ -226,7 +236,7 @@ public final class QueryService {
         return Optional.empty();
       }
       long startNanos = CLOCK.getNanos();
-      RemotePage call =
+      var _ =
           startCall(
               target,
               mayBeFatal,
@@ -234,12 +244,9 @@ public final class QueryService {
                   || failedCallCount >= MAX_EXECUTIONS
                   || alternatives.isEmpty());
       shape = ShapeHistory.computeShape(request.listSqlTexts());
-      Duration hedgeDelay = getHedgeDelay();
-      Duration waitTime = Comparators.min(hedgeDelay, MAX_HEDGE_DELAY);
-      Duration silenceTimeout = waitTime.plus(RemotePage.POLL_INTERVAL);
-      boolean canHedge = lostCount == 0 && refusal == null && !alternatives.isEmpty();
+      Hedges hedges = new Hedges(alternatives, getHedgeDelay());
       while (!calls.isEmpty()) {
-        if (Uninterruptibles.tryAcquireUninterruptibly(events, waitTime)) {
+        if (Uninterruptibles.tryAcquireUninterruptibly(events, hedges.getWaitTime())) {
           Optional<PageSource> page = pollCalls();
           if (page.isPresent()) {
             forwardedCount.increment();
@@ -250,18 +257,8 @@ public final class QueryService {
           }
           continue;
         }
-        removeSilentCalls(
-            alternatives.isEmpty() ? QueryRouter.FAILURE_TIMEOUT : RpcClient.SUSPICION_TIMEOUT);
-        if (canHedge && !calls.isEmpty()) {
-          boolean isSilent = !rpcClient.isResponsive(target.rpcAddress(), silenceTimeout);
-          canHedge =
-              !tryHedge(
-                  call,
-                  alternatives.getFirst(),
-                  /* isSlow= */ waitTime.equals(hedgeDelay),
-                  isSilent);
-        }
-        waitTime = RemotePage.POLL_INTERVAL;
+        removeSilentCalls(alternatives);
+        hedges.startHedgeIfDue();
       }
       return Optional.empty();
     }
@@ -277,30 +274,91 @@ public final class QueryService {
                   latency.multipliedBy(HEDGE_DELAY_FACTOR), latency.plus(MAX_HEDGE_MARGIN)));
     }
 
-    /** Sends the page of {@code call} to {@code alternative} too, if a budget allows that. */
-    private boolean tryHedge(
-        RemotePage call, Member alternative, boolean isSlow, boolean isSilent) {
-      boolean isLocal = router.isSelf(alternative);
-      boolean isAllowed =
-          isSilent
-              ? silentReplicaHedges.tryAcquireAttempt()
-              : isSlow
-                  && !isLocal
-                  && !refusals.hasRecentRefusal()
-                  && extraAttempts.tryAcquireAttempt();
-      if (!isAllowed) {
-        return false;
+    /** The further calls of a page whose replica is slow or silent. */
+    private final class Hedges {
+      private final Deque<Member> alternatives;
+      private final Duration delay;
+      private final List<Member> slowHedgeTargets = new ArrayList<>();
+      private final List<Member> silentHedgeTargets = new ArrayList<>();
+
+      Hedges(Deque<Member> alternatives, Duration delay) {
+        this.alternatives = alternatives;
+        this.delay = delay;
       }
-      hedgeCount.increment();
-      if (isLocal) {
-        // This thread cannot both wait for the call and run the page.
-        removeCall(call);
-      } else {
-        var _ =
-            startCall(
-                alternative, /* isSuspect= */ !hasSucceeded(), /* acceptsColdReplica= */ false);
+
+      Duration getWaitTime() {
+        Duration elapsedTime = calls.getLast().getElapsedTime();
+        if (elapsedTime.compareTo(MAX_HEDGE_DELAY) > 0) {
+          return RemotePage.POLL_INTERVAL;
+        }
+        Duration remainingDelay = delay.minus(elapsedTime);
+        return remainingDelay.isPositive()
+            ? Comparators.min(remainingDelay, HEDGE_POLL_INTERVAL)
+            : HEDGE_POLL_INTERVAL;
       }
-      return true;
+
+      void startHedgeIfDue() {
+        if (calls.isEmpty()
+            || calls.size() + lostCount >= MAX_ATTEMPTS
+            || lostExecutionCount > 0
+            || refusal != null) {
+          return;
+        }
+        long executionCount = calls.stream().filter(call -> !wasFrozenBefore(call)).count();
+        if (executionCount >= MAX_EXECUTIONS) {
+          return;
+        }
+        boolean isSuspect = executionCount > 0 && !hasSucceeded();
+        if (calls.stream().allMatch(Dispatch.this::isSilent)) {
+          takeTarget(silentHedgeTargets, MAX_ATTEMPTS - 1)
+              .filter(
+                  _ -> silentReplicaHedges.tryAcquireAttempt() || extraAttempts.tryAcquireAttempt())
+              .ifPresent(target -> startHedge(target, isSuspect));
+        } else if (delay.compareTo(
+                Comparators.min(MAX_HEDGE_DELAY, calls.getLast().getElapsedTime()))
+            <= 0) {
+          takeTarget(slowHedgeTargets, calls.size())
+              .filter(
+                  target ->
+                      !router.isSelf(target)
+                          && !refusals.hasRecentRefusal()
+                          && extraAttempts.tryAcquireAttempt())
+              .ifPresent(target -> startHedge(target, isSuspect));
+        }
+      }
+
+      /** Returns an alternative without a call, and adds it to {@code usedTargets}. */
+      private Optional<Member> takeTarget(List<Member> usedTargets, int maxTargetCount) {
+        Optional<Member> target =
+            alternatives.stream()
+                .filter(
+                    member -> usedTargets.size() < maxTargetCount && !usedTargets.contains(member))
+                .filter(member -> calls.stream().noneMatch(call -> call.getTarget().equals(member)))
+                .findFirst();
+        target.ifPresent(usedTargets::add);
+        return target;
+      }
+
+      private void startHedge(Member target, boolean isSuspect) {
+        hedgeCount.increment();
+        if (router.isSelf(target)) {
+          // This thread cannot both wait for the calls and run the page.
+          List.copyOf(calls).forEach(Dispatch.this::removeCall);
+          alternatives.remove(target);
+          alternatives.addFirst(target);
+        } else {
+          var _ = startCall(target, isSuspect, /* acceptsColdReplica= */ false);
+        }
+      }
+    }
+
+    private boolean isSilent(RemotePage call) {
+      return !rpcClient.isResponsive(call.getTarget().rpcAddress(), HEDGE_SILENCE_TIMEOUT);
+    }
+
+    /** A node that a statement exhausts still answers the first ping after it. */
+    private boolean wasFrozenBefore(RemotePage call) {
+      return call.getStream().isSilentSinceRequest() && isSilent(call);
     }
 
     private RemotePage startCall(Member target, boolean isSuspect, boolean acceptsColdReplica) {
@@ -333,7 +391,7 @@ public final class QueryService {
           }
         } catch (PeerUnavailableException e) {
           mayBeFatal |= call.getStream().isRequestSent() && !hasSucceeded();
-          recordLoss(call, e);
+          recordLoss(call, e, /* mayHaveExecuted= */ true);
         } catch (LockstepException e) {
           if (!e.getCode().isRetryable()) {
             throw e;
@@ -354,12 +412,16 @@ public final class QueryService {
     }
 
     /** A silent node is paused or cut off. One that a statement has killed closes its sockets. */
-    private void removeSilentCalls(Duration silenceTimeout) {
+    private void removeSilentCalls(Deque<Member> alternatives) {
       for (RemotePage call : List.copyOf(calls)) {
+        boolean isLastReplica = alternatives.stream().allMatch(call.getTarget()::equals);
         try {
-          call.getStream().checkResponsive(silenceTimeout);
+          call.getStream()
+              .checkResponsive(
+                  isLastReplica ? QueryRouter.FAILURE_TIMEOUT : RpcClient.SUSPICION_TIMEOUT);
         } catch (PeerUnavailableException e) {
-          recordLoss(call, e);
+          alternatives.remove(call.getTarget());
+          recordLoss(call, e, /* mayHaveExecuted= */ !wasFrozenBefore(call));
         }
       }
     }
@@ -368,10 +430,17 @@ public final class QueryService {
       return successes.findLatency(ShapeHistory.computeIdentity(request)).isPresent();
     }
 
-    private void recordLoss(RemotePage call, PeerUnavailableException error) {
+    private void recordLoss(
+        RemotePage call, PeerUnavailableException error, boolean mayHaveExecuted) {
       removeCall(call);
-      if (call.getStream().isRequestSent() && ++lostCount == MAX_EXECUTIONS) {
+      if (!call.getStream().isRequestSent()) {
+        return;
+      }
+      if (mayHaveExecuted && ++lostExecutionCount == MAX_EXECUTIONS) {
         successes.removeShape(ShapeHistory.computeIdentity(request));
+        throw error;
+      }
+      if (++lostCount == MAX_ATTEMPTS) {
         throw error;
       }
     }

@@ -9,6 +9,7 @@ import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.routing.QueryRouter;
 import dev.lockstep.cluster.rpc.ResponseStream;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.proto.ResultBatch;
@@ -37,6 +38,7 @@ final class RemotePage implements PageSource {
   private final Cancellation cancellation;
   private final QueryRouter router;
   private final Runnable canceller;
+  private final long startNanos = MonotonicClock.SYSTEM.getNanos();
   private ResultBatch batch = ResultBatch.getDefaultInstance();
   private @Nullable CodedInputStream rows;
 
@@ -59,6 +61,10 @@ final class RemotePage implements PageSource {
 
   Member getTarget() {
     return target;
+  }
+
+  Duration getElapsedTime() {
+    return MonotonicClock.SYSTEM.getElapsedSince(startNanos);
   }
 
   ResponseStream<ResultBatch> getStream() {
