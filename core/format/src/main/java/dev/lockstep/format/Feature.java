@@ -7,7 +7,10 @@ package dev.lockstep.format;
  */
 public enum Feature {
   /** Schemas have rollups, and file entries reference their partial aggregates. */
-  MATERIALIZED_VIEWS(0);
+  MATERIALIZED_VIEWS(0),
+
+  /** Relation trees hold row policies. */
+  ROW_POLICIES(1);
 
   private final int bitIndex;
 

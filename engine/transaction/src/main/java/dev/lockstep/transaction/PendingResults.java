@@ -158,6 +158,10 @@ final class PendingResults {
           case Change.CreateDataset(String name) -> List.of(name);
           case Change.DropDataset(String name) -> List.of(name);
           case Change.CreateTable(var name, _, _) -> List.of(name.dataset());
+          case Change.EditPolicy edit -> {
+            rights.checkPolicyChange();
+            yield List.of(edit.dataset());
+          }
           case Change.PutView view -> List.of(view.name().dataset());
           case Change.DropView(var name) -> List.of(name.dataset());
           case Change.RenameTable(var target, var newName) ->

@@ -28,6 +28,8 @@ import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
+import dev.lockstep.query.QueryResult;
+import dev.lockstep.query.Tenant;
 import dev.lockstep.query.engine.DuckDbQueryEngine;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
@@ -36,6 +38,7 @@ import dev.lockstep.transaction.workspace.DatasetRights;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.assertj.core.api.AbstractStringAssert;
@@ -236,5 +239,11 @@ public final class TestWarehouse implements AutoCloseable {
     resolver.close();
     commitService.close();
     engine.close();
+  }
+
+  public QueryResult queryAsTenant(Map<String, String> claims, String sql) {
+    Snapshot latest = getSnapshot(getLatestVersion());
+    AccessPolicy policy = AccessPolicy.ofTenant(_ -> true, new Tenant(claims, () -> latest));
+    return engine.execute(QueryContext.of(latest, policy), sql, List.of());
   }
 }

@@ -73,6 +73,30 @@ public sealed interface Change {
   record DropView(TableName name) implements Change {}
 
   /**
+   * Creates or drops a row policy.
+   *
+   * @param table null for all tables of {@code dataset}
+   * @param name normalized
+   * @param condition null to drop the policy
+   */
+  record EditPolicy(
+      String dataset, @Nullable TableTarget table, String name, @Nullable String condition)
+      implements Change {
+    @Override
+    public FeatureSet getRequiredFeatures() {
+      return FeatureSet.of(Feature.ROW_POLICIES);
+    }
+  }
+
+  /** Gives the policies of {@code target} to the table that replaces it later in this commit. */
+  record CopyPolicies(TableTarget target, long successorId) implements OnTable {
+    @Override
+    public FeatureSet getRequiredFeatures() {
+      return FeatureSet.of(Feature.ROW_POLICIES);
+    }
+  }
+
+  /**
    * Adds rows and deletes, in order. {@code keyHashes} covers the keys in all their files, or is
    * null.
    */

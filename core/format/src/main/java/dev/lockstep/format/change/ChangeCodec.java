@@ -10,6 +10,7 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** The stored form of a {@link Change}. */
@@ -48,6 +49,9 @@ final class ChangeCodec {
               .setBaseTable(baseTable)
               .setReplace(replace);
       case Change.DropView(var name) -> proto.setDropView(name.toProto());
+      case Change.EditPolicy edit -> proto.setEditPolicy(encodeEditPolicy(edit));
+      case Change.CopyPolicies(var target, long successorId) ->
+          proto.getCopyPoliciesBuilder().setTarget(target.toProto()).setSuccessorId(successorId);
       case Change.WriteRows(var target, var contents, var keyHashes) -> {
         var write = proto.getWriteRowsBuilder().setTarget(target.toProto());
         write.addAllContents(Lists.transform(contents, EntryContent::toProto));
@@ -89,6 +93,14 @@ final class ChangeCodec {
     return proto.build();
   }
 
+  private static ChangeProtos.Change.EditPolicy encodeEditPolicy(Change.EditPolicy edit) {
+    var proto =
+        ChangeProtos.Change.EditPolicy.newBuilder().setDataset(edit.dataset()).setName(edit.name());
+    Optional.ofNullable(edit.table()).map(TableTarget::toProto).ifPresent(proto::setTable);
+    Optional.ofNullable(edit.condition()).ifPresent(proto::setCondition);
+    return proto.build();
+  }
+
   static Change decode(ChangeProtos.Change proto) {
     return switch (proto.getKindCase()) {
       case CREATE_DATASET -> new Change.CreateDataset(proto.getCreateDataset());
@@ -122,6 +134,18 @@ final class ChangeCodec {
             view.getReplace());
       }
       case DROP_VIEW -> new Change.DropView(TableName.fromProto(proto.getDropView()));
+      case EDIT_POLICY -> {
+        var edit = proto.getEditPolicy();
+        yield new Change.EditPolicy(
+            edit.getDataset(),
+            edit.hasTable() ? TableTarget.fromProto(edit.getTable()) : null,
+            edit.getName(),
+            edit.hasCondition() ? edit.getCondition() : null);
+      }
+      case COPY_POLICIES ->
+          new Change.CopyPolicies(
+              TableTarget.fromProto(proto.getCopyPolicies().getTarget()),
+              proto.getCopyPolicies().getSuccessorId());
       case WRITE_ROWS -> decodeWriteRows(proto.getWriteRows());
       case RESTORE_ENTRIES -> {
         var restore = proto.getRestoreEntries();

@@ -59,7 +59,11 @@ public record DefinitionRead(Definition definition, long digest) {
           snapshot.findDataset(dataset).stream().map(Dataset::name);
       case Definition.RelationList(String dataset) ->
           snapshot.findDataset(dataset).stream()
-              .flatMap(found -> snapshot.listRelations(found).stream())
+              .flatMap(
+                  found ->
+                      Stream.concat(
+                          snapshot.listRelations(found).stream(),
+                          snapshot.listPolicies(found).stream()))
               .flatMap(DefinitionRead::listFields);
       case Definition.RelationName(TableName name) ->
           snapshot.findRelation(name).stream().flatMap(DefinitionRead::listFields);
@@ -73,6 +77,10 @@ public record DefinitionRead(Definition definition, long digest) {
   }
 
   private static Stream<String> listFields(Relation relation) {
+    if (relation instanceof Relation.Policies(long tableId, var conditionsByName, _)) {
+      return conditionsByName.entrySet().stream()
+          .flatMap(policy -> Stream.of(Long.toString(tableId), policy.getKey(), policy.getValue()));
+    }
     return Stream.of(relation.name(), relation instanceof Relation.View view ? view.sql() : "");
   }
 

@@ -82,20 +82,27 @@ final class NamespaceEditor {
   }
 
   Optional<Relation> findRelation(TableName name) {
-    ByteString key = Dataset.toKey(name.name());
-    var edits = relationEdits.get(Identifiers.normalize(name.dataset()));
+    return findEntry(name.dataset(), Dataset.toKey(name.name()));
+  }
+
+  Optional<Relation> findEntry(String datasetName, ByteString key) {
+    var edits = relationEdits.get(Identifiers.normalize(datasetName));
     if (edits != null && edits.containsKey(key)) {
       return edits.get(key);
     }
-    return findDataset(name.dataset())
+    return findDataset(datasetName)
         .flatMap(dataset -> Relation.TREE.find(sharedWriter, dataset.relations(), key));
   }
 
   /** Sets the relation called {@code name}, or removes it if {@code relation} is null. */
   void putRelation(TableName name, @Nullable Relation relation) {
+    putEntry(name.dataset(), Dataset.toKey(name.name()), relation);
+  }
+
+  void putEntry(String dataset, ByteString key, @Nullable Relation entry) {
     relationEdits
-        .computeIfAbsent(Identifiers.normalize(name.dataset()), _ -> Relation.TREE.createEdits())
-        .put(Dataset.toKey(name.name()), Optional.ofNullable(relation));
+        .computeIfAbsent(Identifiers.normalize(dataset), _ -> Relation.TREE.createEdits())
+        .put(key, Optional.ofNullable(entry));
   }
 
   /** Relocates each dataset in its own scope, so that its followers receive the moved nodes. */

@@ -47,6 +47,7 @@ final class RootEditor {
   final Set<TableName> changedTables = new LinkedHashSet<>();
 
   private final NamespaceEditor namespace;
+  private final PolicyEditor policies;
   private final long version;
 
   /** The first version of the batch, under which the ledger records its pack's files. */
@@ -61,6 +62,7 @@ final class RootEditor {
   RootEditor(NamespaceEditor namespace, long version, long packVersion, long epochSecond) {
     this.packVersion = packVersion;
     this.namespace = namespace;
+    this.policies = new PolicyEditor(namespace);
     this.version = version;
     this.epochSecond = epochSecond;
   }
@@ -90,10 +92,22 @@ final class RootEditor {
                   namespace.getWriter(name.dataset()), version, epochSecond, tableId, schema));
       case Change.AlterTable alter -> alterTable(alter);
       case Change.RenameTable(var target, var newName) -> renameTable(target, newName);
-      case Change.DropTable(var target) ->
-          droppedTables.put(target.tableId(), removeTable(target).writeManifest());
+      case Change.DropTable(var target) -> {
+        droppedTables.put(target.tableId(), removeTable(target).writeManifest());
+        policies.removePolicies(target.name().dataset(), target.tableId());
+      }
       case Change.PutView view -> putView(view);
       case Change.DropView(var name) -> dropView(name);
+      case Change.EditPolicy edit -> {
+        TableTarget table = edit.table();
+        policies.editPolicy(
+            edit,
+            table == null
+                ? Relation.Policies.ALL_TABLES
+                : openCompatible(table).editor.getTableId());
+      }
+      case Change.CopyPolicies(var target, long successorId) ->
+          policies.copyPolicies(open(target).name.dataset(), target.tableId(), successorId);
       case Change.WriteRows(var target, var contents, var keyHashes) ->
           addedEntries.addAll(
               markChanged(openCompatible(target)).addUserEntries(contents, keyHashes, packVersion));
@@ -167,6 +181,7 @@ final class RootEditor {
         .anyMatch(table -> Identifiers.normalize(table.dataset()).equals(key))) {
       throw new ChangeRefusedException(name, "is not empty");
     }
+    policies.removePolicies(name, Relation.Policies.ALL_TABLES);
     namespace.dropDataset(name);
   }
 
@@ -209,6 +224,7 @@ final class RootEditor {
     // The new schema id refuses earlier writers even if the table later regains its name.
     editor.setSchema(editor.getSchema().invalidateWriters());
     addTable(newName, editor);
+    policies.movePolicies(target.name().dataset(), target.tableId(), newName.dataset());
   }
 
   private void alterTable(Change.AlterTable alter) {

@@ -21,7 +21,7 @@ public sealed interface Definition {
     }
   }
 
-  /** Every {@link RelationName} of a dataset. */
+  /** Every {@link RelationName} and row policy of a dataset. */
   record RelationList(String dataset) implements Definition {
     @Override
     public String toString() {

@@ -1,16 +1,66 @@
 package dev.lockstep.format.root;
 
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.tree.Tree;
 import dev.lockstep.format.tree.TreeType;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
-/** A table or view in a dataset's tree. */
+/** A table or view in a dataset's tree, or the row policies that the tree holds after them. */
 public sealed interface Relation {
   Tree<Relation, TreeType.NoSummary> TREE =
       new Tree<>(TreeType.withoutSummary(32, new RelationCodec()));
 
   String name();
+
+  /**
+   * The row policies of one table. No name finds them, and no listing of relations has them.
+   *
+   * @param tableId {@link #ALL_TABLES} for the policies of the whole dataset
+   * @param conditionsByName SQL conditions, by the normalized name of their policy
+   * @param predecessorIds the tables that this one has replaced, the latest first
+   */
+  record Policies(long tableId, Map<String, String> conditionsByName, List<Long> predecessorIds)
+      implements Relation {
+    public static final long ALL_TABLES = 0;
+
+    private static final int MAX_PREDECESSOR_COUNT = 64;
+
+    /** No UTF-8 name has this byte. */
+    private static final ByteString KEY_PREFIX = ByteString.copyFrom(new byte[] {(byte) 0xFF});
+
+    public Policies {
+      conditionsByName = ImmutableSortedMap.copyOf(conditionsByName);
+      predecessorIds = List.copyOf(predecessorIds);
+    }
+
+    public static Policies createEmpty(long tableId) {
+      return new Policies(tableId, ImmutableSortedMap.of(), List.of());
+    }
+
+    public static ByteString toKey(long tableId) {
+      return KEY_PREFIX.concat(ByteString.copyFrom(Longs.toByteArray(tableId)));
+    }
+
+    /** Returns the same policies for a table that replaces this one. */
+    public Policies copyTo(long successorId) {
+      return new Policies(
+          successorId,
+          conditionsByName,
+          Stream.concat(Stream.of(tableId), predecessorIds.stream())
+              .limit(MAX_PREDECESSOR_COUNT)
+              .toList());
+    }
+
+    @Override
+    public String name() {
+      return "";
+    }
+  }
 
   /** A table, represented by its manifest. */
   record TableLink(String name, NodeRef manifest) implements Relation {}

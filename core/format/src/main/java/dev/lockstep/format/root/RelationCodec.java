@@ -7,6 +7,8 @@ import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.proto.RootProtos;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The stored form of a {@link Relation}. */
 final class RelationCodec implements NodeCodec<Relation> {
@@ -15,6 +17,13 @@ final class RelationCodec implements NodeCodec<Relation> {
     var proto = RootProtos.Relation.newBuilder().setName(relation.name());
     switch (relation) {
       case Relation.TableLink table -> children.add(table.manifest());
+      case Relation.Policies(long tableId, var conditionsByName, var predecessorIds) ->
+          proto
+              .getPoliciesBuilder()
+              .setTableId(tableId)
+              .addAllNames(conditionsByName.keySet())
+              .addAllConditions(conditionsByName.values())
+              .addAllPredecessorIds(predecessorIds);
       case Relation.View view ->
           proto
               .setViewSql(view.sql())
@@ -28,6 +37,15 @@ final class RelationCodec implements NodeCodec<Relation> {
   @Override
   public Relation decode(ByteString payload, Iterator<NodeRef> children) {
     var proto = Messages.parse(RootProtos.Relation.parser(), payload);
+    if (proto.hasPolicies()) {
+      var policies = proto.getPolicies();
+      return new Relation.Policies(
+          policies.getTableId(),
+          IntStream.range(0, policies.getNamesCount())
+              .boxed()
+              .collect(Collectors.toMap(policies::getNames, policies::getConditions)),
+          policies.getPredecessorIdsList());
+    }
     return proto.hasViewSql()
         ? new Relation.View(
             proto.getName(),

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,10 +147,32 @@ public final class Snapshot {
 
   /** Returns the tables and views of {@code dataset} in name order. */
   public List<Relation> listRelations(Dataset dataset) {
-    observer.accept(new Definition.RelationList(dataset.name()));
-    return Relation.TREE.listAll(reader, dataset.relations()).stream()
-        .map(Map.Entry::getValue)
+    return listEntries(dataset).filter(entry -> !(entry instanceof Relation.Policies)).toList();
+  }
+
+  public List<Relation.Policies> listPolicies(Dataset dataset) {
+    return listEntries(dataset)
+        .filter(Relation.Policies.class::isInstance)
+        .map(Relation.Policies.class::cast)
         .toList();
+  }
+
+  /** Returns the policies of a table, or of {@link Relation.Policies#ALL_TABLES}. */
+  public Relation.Policies getPolicies(String dataset, long tableId) {
+    return readDataset(dataset)
+                .flatMap(
+                    found ->
+                        Relation.TREE.find(
+                            reader, found.relations(), Relation.Policies.toKey(tableId)))
+                .orElse(null)
+            instanceof Relation.Policies policies
+        ? policies
+        : Relation.Policies.createEmpty(tableId);
+  }
+
+  private Stream<Relation> listEntries(Dataset dataset) {
+    observer.accept(new Definition.RelationList(dataset.name()));
+    return Relation.TREE.listAll(reader, dataset.relations()).stream().map(Map.Entry::getValue);
   }
 
   /**

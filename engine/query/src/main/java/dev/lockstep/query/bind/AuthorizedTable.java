@@ -2,18 +2,23 @@ package dev.lockstep.query.bind;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanRequest;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A table that a statement may read. Only {@link RelationResolver} creates one. */
+/** The rows of a table that a statement may read. Only {@link RelationResolver} creates one. */
 public final class AuthorizedTable implements AuthorizedRelation {
   private final Table table;
 
-  AuthorizedTable(Table table) {
+  private final Filter rowFilter;
+
+  AuthorizedTable(Table table, Filter rowFilter) {
     this.table = table;
+    this.rowFilter = rowFilter;
   }
 
   public Table table() {
@@ -23,7 +28,18 @@ public final class AuthorizedTable implements AuthorizedRelation {
   /** Opens {@code request}, which must be for this table. Every executor reads through it. */
   public Scan openScan(ScanRequest request, Function<ScanRequest, Scan> scanner) {
     checkArgument(isTableOf(request), "the request is not for table=%s", table.getName());
-    return scanner.apply(request);
+    return rowFilter.isAll()
+        ? scanner.apply(request)
+        : new RestrictedScan(scanner.apply(restrictRequest(request)), rowFilter);
+  }
+
+  public ScanRequest restrictRequest(ScanRequest request) {
+    return new ScanRequest(
+        request.table(),
+        request.columns(),
+        Filter.and(List.of(rowFilter, request.filter())),
+        request.orderHint(),
+        request.entries());
   }
 
   public boolean isTableOf(ScanRequest request) {
@@ -32,7 +48,9 @@ public final class AuthorizedTable implements AuthorizedRelation {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof AuthorizedTable that && table.equals(that.table);
+    return other instanceof AuthorizedTable that
+        && table.equals(that.table)
+        && rowFilter.equals(that.rowFilter);
   }
 
   @Override

@@ -16,7 +16,9 @@ import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.query.sql.FilterBinder;
 import dev.lockstep.query.sql.Scan;
 import dev.lockstep.sql.ResultColumn;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -26,6 +28,10 @@ import java.util.stream.Stream;
 final class InformationSchema {
   private static final String NAME = "information_schema";
   private static final String CATALOG = Scan.CATALOG_NAME;
+
+  /** The views that a tenant may read, since they have no statistic. */
+  private static final Set<String> TENANT_VIEWS =
+      Set.of("schemata", "tables", "views", "columns", "table_constraints", "key_column_usage");
 
   /** A column of a table or view. */
   private record ColumnInfo(ResultColumn column, boolean nullable, boolean key) {}
@@ -69,7 +75,15 @@ final class InformationSchema {
   }
 
   SystemTable read(TableName name, FilterBinder.Restriction restriction) {
+    if (!TENANT_VIEWS.contains(Identifiers.normalize(name.name()))) {
+      resolver.getAccessPolicy().checkUnrestricted(name.toString());
+    }
     return switch (Identifiers.normalize(name.name())) {
+      case "policies" -> {
+        SystemTable result = declare("policy_name", "condition");
+        resolver.listDatasets().forEach(dataset -> addPolicies(result, dataset));
+        yield result;
+      }
       case "schemata" -> {
         SystemTable result = SystemTable.declare("catalog_name", "schema_name");
         resolver.listDatasets().forEach(dataset -> result.addRow(CATALOG, dataset.name()));
@@ -159,7 +173,7 @@ final class InformationSchema {
                 Filter.equalTo(result.findColumn(column).orElseThrow().id(), Value.ofString(text)));
     for (Dataset dataset : resolver.listDatasets()) {
       if (mayEqual.test("table_schema", dataset.name())) {
-        resolver.listRelations(dataset).stream()
+        resolver.listRelations(dataset, view -> !listReadableColumns(view).isEmpty()).stream()
             .filter(relation -> mayEqual.test("table_name", relation.name()))
             .forEach(
                 relation ->
@@ -170,19 +184,41 @@ final class InformationSchema {
     return result;
   }
 
-  private void addColumns(SystemTable result, TableName table) {
-    List<ColumnInfo> columns;
+  private void addPolicies(SystemTable result, Dataset dataset) {
+    List<Relation.Policies> entries = resolver.listPolicies(dataset);
+    Map<Long, String> namesById = new HashMap<>();
+    if (!entries.isEmpty()) {
+      resolver
+          .listTables(dataset)
+          .forEach(
+              source -> namesById.put(source.table().getId(), source.table().getName().name()));
+    }
+    for (Relation.Policies entry : entries) {
+      entry
+          .conditionsByName()
+          .forEach(
+              (name, condition) ->
+                  result.addRow(
+                      CATALOG, dataset.name(), namesById.get(entry.tableId()), name, condition));
+    }
+  }
+
+  /** Returns none for a broken or unreadable view, which must not hide everything else. */
+  private List<ColumnInfo> listReadableColumns(TableName table) {
     try {
-      columns = listColumns(table);
+      return listColumns(table);
     } catch (LockstepException e) {
       if (Set.of(ErrorCode.INVALID_SQL, ErrorCode.TABLE_NOT_FOUND, ErrorCode.PERMISSION_DENIED)
           .contains(e.getCode())) {
-        return; // A broken or unreadable view must not hide the columns of everything else.
+        return List.of();
       }
       throw e;
     }
+  }
+
+  private void addColumns(SystemTable result, TableName table) {
     int position = 0;
-    for (ColumnInfo info : columns) {
+    for (ColumnInfo info : listReadableColumns(table)) {
       ColumnType decimal =
           info.column()
               .findColumnType()

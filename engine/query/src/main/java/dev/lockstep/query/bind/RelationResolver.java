@@ -2,6 +2,7 @@ package dev.lockstep.query.bind;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.root.Snapshot;
@@ -16,6 +17,7 @@ import dev.lockstep.query.sql.Template;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +27,12 @@ import org.jspecify.annotations.Nullable;
 public final class RelationResolver {
   private final Snapshot snapshot;
   private final AccessPolicy policy;
+  private final @Nullable RowPolicies rowPolicies;
 
   public RelationResolver(QueryContext context) {
     this.snapshot = context.snapshot();
     this.policy = context.accessPolicy();
+    this.rowPolicies = policy.findTenant().map(RowPolicies::new).orElse(null);
   }
 
   static TableName qualifyName(Scan scan, @Nullable String defaultDataset) {
@@ -50,7 +54,7 @@ public final class RelationResolver {
     }
     Table table = snapshot.findTable(name).orElse(null);
     if (table != null) {
-      return Optional.of(new AuthorizedTable(table));
+      return authorizeTable(table).map(AuthorizedRelation.class::cast);
     }
     return snapshot.findRelation(name).orElse(null) instanceof Relation.View view
         ? Optional.of(new AuthorizedRelation.View(view.sql()))
@@ -78,21 +82,61 @@ public final class RelationResolver {
 
   /** Authorizes all rows for trusted SQL, whose caller has checked the right to the dataset. */
   public AuthorizedTable authorizeUnrestricted(Table table) {
-    return new AuthorizedTable(table);
+    policy.checkUnrestricted("an internal scan");
+    return new AuthorizedTable(table, Filter.all());
+  }
+
+  private Optional<AuthorizedTable> authorizeTable(Table table) {
+    return rowPolicies == null
+        ? Optional.of(new AuthorizedTable(table, Filter.all()))
+        : rowPolicies.findRowFilter(table).map(filter -> new AuthorizedTable(table, filter));
+  }
+
+  /** Returns the stored spelling of the name of a table or view. */
+  public Optional<String> findStoredName(TableName name) {
+    return findRelation(name).flatMap(_ -> snapshot.findRelation(name)).map(Relation::name);
+  }
+
+  AccessPolicy getAccessPolicy() {
+    return policy;
+  }
+
+  List<Relation.Policies> listPolicies(Dataset dataset) {
+    return snapshot.listPolicies(dataset);
   }
 
   public List<Dataset> listDatasets() {
-    return snapshot.listDatasets().stream().filter(dataset -> canRead(dataset.name())).toList();
+    return snapshot.listDatasets().stream()
+        .filter(dataset -> canRead(dataset.name()))
+        .filter(dataset -> rowPolicies == null || rowPolicies.hasPolicy(dataset.name()))
+        .toList();
   }
 
-  /** Returns the tables and views of one of {@link #listDatasets}. */
-  public List<Relation> listRelations(Dataset dataset) {
-    return snapshot.listRelations(dataset);
+  /**
+   * Returns the tables and views of one of {@link #listDatasets}.
+   *
+   * @param isViewReadable decides which views a tenant sees
+   */
+  public List<Relation> listRelations(Dataset dataset, Predicate<TableName> isViewReadable) {
+    return snapshot.listRelations(dataset).stream()
+        .filter(
+            relation -> {
+              if (rowPolicies == null) {
+                return true;
+              }
+              TableName name = new TableName(dataset.name(), relation.name());
+              return relation instanceof Relation.View
+                  ? isViewReadable.test(name)
+                  : findTable(name).isPresent();
+            })
+        .toList();
   }
 
   /** Returns the tables of one of {@link #listDatasets}. */
   public List<AuthorizedTable> listTables(Dataset dataset) {
-    return snapshot.listTables(dataset).stream().map(AuthorizedTable::new).toList();
+    return snapshot.listTables(dataset).stream()
+        .flatMap(table -> authorizeTable(table).stream())
+        .toList();
   }
 
   /** Returns the names in {@code template} whose datasets are readable. */
@@ -117,7 +161,11 @@ public final class RelationResolver {
   LockstepException createNotFoundError(TableName name) {
     return new LockstepException(
         ErrorCode.TABLE_NOT_FOUND,
-        "table %s does not exist at version %d".formatted(name, snapshot.getBaseVersion()));
+        "table %s does not exist at version %d%s"
+            .formatted(
+                name,
+                snapshot.getBaseVersion(),
+                rowPolicies == null ? "" : ", or no policy applies to it"));
   }
 
   private boolean canRead(String dataset) {

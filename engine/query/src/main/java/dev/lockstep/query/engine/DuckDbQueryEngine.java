@@ -134,6 +134,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
       JavaRun run =
           createRun(execution, context, explain.map(Explain::statement).orElse(sql), parameters);
       if (explain.isPresent()) {
+        context.accessPolicy().checkUnrestricted("EXPLAIN");
         return explain.get().run(run);
       }
       Optional<QueryResult> result = run.computeResult();

@@ -202,7 +202,11 @@ final class JavaRun {
       // The plan reads one scan after the other, and each would wait for the store.
       if (statement.tables().size() > 1
           && !Iterables.all(statement.tables(), components.scanner()::isFollowed)) {
-        components.scanner().loadPackedFiles(runContext, scans);
+        components
+            .scanner()
+            .loadPackedFiles(
+                runContext,
+                Lists.transform(scans, scan -> runContext.getSource(scan).restrictRequest(scan)));
       }
       rows =
           new RowBatch(

@@ -70,7 +70,7 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
         .openScan(request, allowed -> components.scanner().openScan(this, allowed));
   }
 
-  private AuthorizedTable getSource(ScanRequest request) {
+  AuthorizedTable getSource(ScanRequest request) {
     for (AuthorizedTable source : sources) {
       if (source.isTableOf(request)) {
         return source;

@@ -77,7 +77,9 @@ final class ScanSources {
     // DuckDB reads one source after the other, and each would wait for the store.
     if (statement.scans().size() > 1) {
       scanner.loadPackedFiles(
-          context, Lists.transform(statement.scans(), ScanSources::createRequest));
+          context,
+          Lists.transform(
+              statement.scans(), bound -> bound.source().restrictRequest(createRequest(bound))));
     }
     // Equal scans share a source.
     Map<BoundScan, Filter> filters = new HashMap<>();

@@ -18,6 +18,7 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.parquet.RowGroupLimits;
+import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryResult;
@@ -49,6 +50,7 @@ final class Session implements InternalSession {
   private final Execution execution;
   private final StatementBinder binder;
   private final ScanSources sources;
+  private final AccessPolicy accessPolicy;
   private final List<TableScan> scans = new ArrayList<>();
   private boolean deterministic = true;
   private boolean bypassesLoadQueue;
@@ -60,6 +62,7 @@ final class Session implements InternalSession {
     this.execution = components.openExecution(context);
     execution.setWorkload(workload);
     this.binder = components.compiler().createBinder(execution, context);
+    this.accessPolicy = context.accessPolicy();
     this.sources = new ScanSources(components, execution, context);
   }
 
@@ -88,6 +91,7 @@ final class Session implements InternalSession {
 
   @Override
   public String bindFiles(List<Column> columns, Collection<FileEntry> entries) {
+    accessPolicy.checkUnrestricted("an internal scan");
     List<FileEntry> withFiles =
         entries.stream().filter(entry -> entry.content().findFile().isPresent()).toList();
     return sources.renderFiles(columns, withFiles);

@@ -91,7 +91,7 @@ final class OperandParser {
     return schema.findColumn(path.getLast()).filter(_ -> isOfTable);
   }
 
-  private static boolean isName(Token token) {
+  static boolean isName(Token token) {
     return token.isIdentifier()
         && !LITERAL_KEYWORDS.contains(Ascii.toUpperCase(token.text()))
         && !ConstantFolder.isSessionKeyword(token);

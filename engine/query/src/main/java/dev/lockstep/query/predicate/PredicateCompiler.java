@@ -81,7 +81,7 @@ public final class PredicateCompiler {
         : parseTest(range.slice(0, index), range.skip(index), truthValue);
   }
 
-  private static boolean startsTest(Token token) {
+  static boolean startsTest(Token token) {
     return Operator.findByToken(token).isPresent()
         || Stream.of("IS", "NOT", "IN", "BETWEEN", "LIKE").anyMatch(token::matches);
   }

@@ -22,9 +22,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -107,6 +109,7 @@ final class ExecutorDifferentialTest {
 
   private ReferenceResults reference;
   private GeneratedTables tables;
+  private UnaryOperator<QueryContext> rights = UnaryOperator.identity();
 
   static LongStream listSeeds() {
     return LongStream.iterate(Long.getLong("executor.seed", 1), seed -> seed + 1)
@@ -116,9 +119,19 @@ final class ExecutorDifferentialTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void returnsTheRowsOfPlainDuckDb(long seed) throws Exception {
+    compareRound(seed, SHAPES_PER_ROUND, /* isTenant= */ false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void givesATenantTheAnswersOfACopyWithOnlyItsRows(long seed) throws Exception {
+    compareRound(seed, SHAPES_PER_ROUND / 2, /* isTenant= */ true);
+  }
+
+  private void compareRound(long seed, int shapeCount, boolean isTenant) throws Exception {
     Path fingerprintFile =
         Path.of(System.getProperty("executor.references", directory.toString()))
-            .resolve(seed + "-" + GeneratedTables.LARGE_KEY_COUNT);
+            .resolve(seed + "-" + GeneratedTables.LARGE_KEY_COUNT + (isTenant ? "-tenant" : ""));
     TestWarehouse warehouse = new TestWarehouse();
     QueryConfig config = QueryConfig.createDefault(directory).withThreadCount(3);
     try (var openedEngine =
@@ -137,7 +150,18 @@ final class ExecutorDifferentialTest {
       reference = openedReference;
       Random random = new Random(seed);
       tables = new GeneratedTables(warehouse, engine, reference, random);
-      runRound(random);
+      if (isTenant) {
+        // Upserts change code_, so keys move between tenants.
+        tables.createPolicies(
+            "code_ IN (lockstep_claim('a'), lockstep_claim('b')) OR integer_ IS NULL");
+        tables.restrictReference("code_ IN (2, 4) OR integer_ IS NULL");
+        rights =
+            context ->
+                warehouse
+                    .createTenantContext(context.snapshot(), Map.of("a", "2", "b", "4"))
+                    .withDefaultDataset(context.defaultDataset());
+      }
+      runRound(random, shapeCount);
     }
     System.out.printf(
         "seed=%d executions=%d shapes=%d differences=%d outcomes=%s forcedOutcomes=%s%n",
@@ -148,14 +172,14 @@ final class ExecutorDifferentialTest {
         outcomes,
         forcedOutcomes);
     assertThat(differences.stream().sorted(Comparator.comparingInt(String::length))).isEmpty();
-    assertThat(comparedShapes).hasSizeGreaterThan(SHAPES_PER_ROUND * 3 / 4);
+    assertThat(comparedShapes).hasSizeGreaterThan(shapeCount * 3 / 4);
     assertThat(outcomes.count(EQUAL)).isGreaterThan(outcomes.size() * 3 / 4);
     assertThat(outcomes.count(AVOIDED_ERROR)).isLessThan(outcomes.size() / 100);
     assertThat(forcedOutcomes.count(EQUAL_IN_DUCKDB)).isGreaterThan(forcedOutcomes.size() * 3 / 4);
   }
 
-  private void runRound(Random seeds) {
-    for (int shape = 0; shape < SHAPES_PER_ROUND; shape++) {
+  private void runRound(Random seeds, int shapeCount) {
+    for (int shape = 0; shape < shapeCount; shape++) {
       Random random = new Random(seeds.nextLong());
       boolean isOrdered = random.nextInt(3) == 0;
       compareShape(
@@ -165,7 +189,7 @@ final class ExecutorDifferentialTest {
     }
     FIXED_TEMPLATES.forEach(
         template -> compareShape(template, /* isOrdered= */ true, new Random(seeds.nextLong())));
-    for (int shape = 0; shape < SHAPES_PER_ROUND / 3; shape++) {
+    for (int shape = 0; shape < shapeCount / 3; shape++) {
       Random random = new Random(seeds.nextLong());
       compareShape(
           new RewritableStatementGenerator(random, tables.getSources()).generateStatement(),
@@ -199,7 +223,7 @@ final class ExecutorDifferentialTest {
       if (!finishedRuns.add(version + statement.inlinedSql)) {
         continue;
       }
-      List<QueryContext> contexts = tables.listContexts(version);
+      List<QueryContext> contexts = tables.listContexts(version).stream().map(rights).toList();
       for (QueryContext context : contexts) {
         String outcome = runStatement("default", statement, context, version, engine::execute);
         outcomes.add(outcome);

@@ -94,6 +94,23 @@ final class GeneratedTables {
     return listDatasets().map(context::withDefaultDataset).toList();
   }
 
+  /** Gives every table the policy {@code condition}, after all versions. */
+  void createPolicies(String condition) {
+    TABLES.forEach(
+        table -> listNames(table).forEach(name -> warehouse.editPolicy(name, "tenant", condition)));
+  }
+
+  /** Deletes the rows that fail {@code condition} from each version of the reference. */
+  void restrictReference(String condition) throws SQLException {
+    for (int version = 0; version < VERSION_COUNT; version++) {
+      for (TableSpec table : TABLES) {
+        reference.execute(
+            "CREATE OR REPLACE TABLE v%1$d.%2$s AS FROM v%1$d.%2$s WHERE %3$s"
+                .formatted(version, table.name, condition));
+      }
+    }
+  }
+
   private static List<String> listNames(TableSpec table) {
     return Stream.concat(listDatasets(), Stream.of(PADDED_DATASET))
         .map(dataset -> dataset + "." + table.name)

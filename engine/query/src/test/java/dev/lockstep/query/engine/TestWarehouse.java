@@ -31,6 +31,7 @@ import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
+import dev.lockstep.query.Tenant;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
@@ -112,6 +113,17 @@ final class TestWarehouse {
 
   static ColumnType parseType(String type) {
     return new ResultColumn("", type).findColumnType().orElseThrow();
+  }
+
+  /** Creates a policy, or drops it if {@code condition} is null. */
+  void editPolicy(String table, String name, String condition) {
+    TableTarget target = TableTarget.of(getTable(table));
+    commit(new Change.EditPolicy(target.name().dataset(), target, name, condition));
+  }
+
+  QueryContext createTenantContext(Snapshot version, Map<String, String> claims) {
+    return QueryContext.of(
+        version, AccessPolicy.ofTenant(_ -> true, new Tenant(claims, this::getSnapshot)));
   }
 
   void createView(String name, String sql) {

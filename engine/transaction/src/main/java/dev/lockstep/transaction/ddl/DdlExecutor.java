@@ -33,11 +33,13 @@ public final class DdlExecutor {
       Set.of("information_schema", "pg_catalog", "system", "temp");
 
   private final Workspace workspace;
+  private final PolicyDefinitions policies;
   private final RandomGenerator random;
   private final MaterializedViews materializedViews;
 
   public DdlExecutor(Workspace workspace, RandomGenerator random) {
     this.workspace = workspace;
+    this.policies = new PolicyDefinitions(workspace);
     this.random = random;
     this.materializedViews = new MaterializedViews(workspace);
   }
@@ -47,6 +49,11 @@ public final class DdlExecutor {
     switch (statement) {
       case DdlStatement.CreateSchema(String name, boolean ifNotExists) ->
           createDataset(name, ifNotExists);
+      case DdlStatement.CreatePolicy create -> {
+        checkNameLength(create.name());
+        policies.createPolicy(create);
+      }
+      case DdlStatement.DropPolicy drop -> policies.dropPolicy(drop);
       case DdlStatement.DropSchema drop -> dropDataset(drop);
       case DdlStatement.CreateTable(var name, var mode, var columns, var key, var clustering) -> {
         if (needsCreation(name, mode)) {
@@ -111,12 +118,15 @@ public final class DdlExecutor {
    */
   public BoundTable replaceTable(TableName name, TableSchema schema) {
     Optional<BoundTable> replaced = findTable(name, true);
-    replaced.ifPresent(this::dropTable);
+    long tableId = generateTableId();
+    replaced.ifPresent(
+        predecessor -> {
+          policies.copyPolicies(predecessor, tableId);
+          dropTable(predecessor);
+        });
     BoundTable table =
         new BoundTable(
-            name,
-            generateTableId(),
-            schema.rollups().isEmpty() ? schema : schema.replaceRollups(List.of()));
+            name, tableId, schema.rollups().isEmpty() ? schema : schema.replaceRollups(List.of()));
     workspace.addDefinitionChange(new Change.CreateTable(name, table.id(), table.schema()));
     replaced.ifPresent(materializedViews::transferViews);
     return table;
@@ -150,6 +160,7 @@ public final class DdlExecutor {
           new SchemaDefinitions(table.name()).alterSchema(table.schema(), alteration);
       if (!schema.equals(table.schema())) {
         MaterializedViews.checkColumnsKept(table, schema);
+        policies.checkColumnsKept(table, schema);
         workspace.addDefinitionChange(new Change.AlterTable(table.toTarget(), schema));
         table = new BoundTable(table.name(), table.id(), schema);
       } else {

@@ -39,6 +39,8 @@ final class DdlParser {
 
   DdlStatement parseStatement(StatementKind kind) {
     return switch (kind) {
+      case CREATE_POLICY -> PolicyStatements.parseCreate(cursor);
+      case DROP_POLICY -> PolicyStatements.parseDrop(cursor);
       case CREATE_SCHEMA -> parseCreateSchema();
       case DROP_SCHEMA -> parseDropSchema();
       case CREATE_TABLE -> parseCreateTable();
@@ -51,6 +53,7 @@ final class DdlParser {
   }
 
   private RuntimeException rejectStatement() {
+    cursor.rejectUnsupported("drop and create it in one commit", "ALTER POLICY");
     cursor.rejectUnsupported(
         "use CLUSTER BY to speed up lookups", "CREATE INDEX", "CREATE UNIQUE INDEX");
     cursor.rejectUnsupported("create an ordinary table", "CREATE TEMP", "CREATE TEMPORARY");
@@ -239,6 +242,11 @@ final class DdlParser {
   }
 
   private Alteration parseAlteration() {
+    cursor.rejectUnsupported(
+        "policies always govern tokens with claims, and no others",
+        "ENABLE ROW LEVEL SECURITY",
+        "DISABLE ROW LEVEL SECURITY",
+        "FORCE ROW LEVEL SECURITY");
     cursor.rejectUnsupported(
         "constraints are fixed when the table is created",
         "ADD CONSTRAINT",

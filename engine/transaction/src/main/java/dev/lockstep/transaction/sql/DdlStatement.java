@@ -3,6 +3,7 @@ package dev.lockstep.transaction.sql;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableName;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A statement that creates, alters or drops datasets, tables or views. */
 public sealed interface DdlStatement extends Statement {
@@ -18,6 +19,19 @@ public sealed interface DdlStatement extends Statement {
   record CreateSchema(String dataset, boolean ifNotExists) implements DdlStatement {}
 
   record DropSchema(String dataset, boolean ifExists, boolean cascade) implements DdlStatement {}
+
+  /** What a policy is on. {@code table} is null for all tables of {@code dataset}. */
+  record PolicyScope(String dataset, @Nullable TableName table) {
+    @Override
+    public String toString() {
+      return table == null ? "ALL TABLES IN SCHEMA " + dataset : table.toString();
+    }
+  }
+
+  record CreatePolicy(String name, PolicyScope scope, SqlFragment condition)
+      implements DdlStatement {}
+
+  record DropPolicy(String name, PolicyScope scope, boolean ifExists) implements DdlStatement {}
 
   record CreateTable(
       TableName table,

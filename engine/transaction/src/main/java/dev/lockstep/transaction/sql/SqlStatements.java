@@ -45,6 +45,8 @@ public final class SqlStatements {
           .put(StatementKind.DELETE, List.of("DELETE"))
           .put(StatementKind.MERGE, List.of("MERGE"))
           .put(StatementKind.TRUNCATE, List.of("TRUNCATE"))
+          .put(StatementKind.CREATE_POLICY, List.of("CREATE POLICY"))
+          .put(StatementKind.DROP_POLICY, List.of("DROP POLICY"))
           .put(StatementKind.CREATE_SCHEMA, List.of("CREATE SCHEMA"))
           .put(StatementKind.DROP_SCHEMA, List.of("DROP SCHEMA"))
           .put(StatementKind.CREATE_TABLE, List.of("CREATE TABLE", "CREATE OR REPLACE TABLE"))

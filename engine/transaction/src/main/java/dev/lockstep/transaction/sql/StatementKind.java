@@ -28,6 +28,8 @@ public enum StatementKind {
   DROP_VIEW,
   CREATE_MATERIALIZED_VIEW,
   DROP_MATERIALIZED_VIEW,
+  CREATE_POLICY,
+  DROP_POLICY,
   /** Anything else, savepoints included. */
   UNSUPPORTED;
 
@@ -39,6 +41,7 @@ public enum StatementKind {
       case CREATE_SCHEMA, DROP_SCHEMA, CREATE_VIEW, DROP_VIEW -> true;
       case CREATE_MATERIALIZED_VIEW, DROP_MATERIALIZED_VIEW -> true;
       case CREATE_TABLE, ALTER_TABLE, DROP_TABLE -> true;
+      case CREATE_POLICY, DROP_POLICY -> true;
     };
   }
 

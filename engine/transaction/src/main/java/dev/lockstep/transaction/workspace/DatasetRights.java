@@ -15,21 +15,35 @@ import java.util.regex.Pattern;
  * The datasets that a writer may read and change. Both are asked with normalized names.
  *
  * @param principal whose idempotency keys the writer uses
+ * @param isAdmin whether the writer may change policies
  */
 public record DatasetRights(
-    AccessPolicy readPolicy, Predicate<String> writePolicy, String principal) {
-  public static final DatasetRights ALL = new DatasetRights(AccessPolicy.ALLOW_ALL, _ -> true);
+    AccessPolicy readPolicy, Predicate<String> writePolicy, String principal, boolean isAdmin) {
+  public static final DatasetRights ALL =
+      new DatasetRights(
+          AccessPolicy.ALLOW_ALL, _ -> true, ScopedKey.SHARED_PRINCIPAL, /* isAdmin= */ true);
 
   private static final Pattern REFUSAL_SUBJECT =
       Pattern.compile("(?:table |view |dataset )?(['\"]?)(\\w+)\\1[. ]");
 
   /** Creates the rights of a writer that uses the shared keys. */
   public DatasetRights(AccessPolicy readPolicy, Predicate<String> writePolicy) {
-    this(readPolicy, writePolicy, ScopedKey.SHARED_PRINCIPAL);
+    this(readPolicy, writePolicy, ScopedKey.SHARED_PRINCIPAL, /* isAdmin= */ false);
   }
 
   public static DatasetRights ofReader(AccessPolicy readPolicy) {
     return new DatasetRights(readPolicy, _ -> false);
+  }
+
+  public DatasetRights withReadPolicy(AccessPolicy policy) {
+    return new DatasetRights(policy, writePolicy, principal, isAdmin);
+  }
+
+  public void checkPolicyChange() {
+    if (!isAdmin) {
+      throw new LockstepException(
+          ErrorCode.PERMISSION_DENIED, "only an admin may create or drop a policy");
+    }
   }
 
   public void checkReadable(String dataset) {

@@ -59,6 +59,29 @@ final class MaterializedViewTest extends WarehouseTestBase {
   }
 
   @Test
+  void givesATenantPartialsOnlyIfTheyAreGroupedByThePolicysColumns() {
+    warehouse.execute(
+        "CREATE TABLE fleet.rides AS SELECT range % 4 AS tenant, range % 3 AS kind, range AS meters FROM range(6000)",
+        "CREATE MATERIALIZED VIEW fleet.by_tenant AS SELECT tenant, count(*) AS n FROM fleet.rides GROUP BY 1",
+        "CREATE MATERIALIZED VIEW fleet.by_kind AS SELECT kind, max(meters) AS n FROM fleet.rides GROUP BY 1",
+        "CREATE POLICY own ON fleet.rides USING (tenant = lockstep_claim('tenant'))");
+    compactTable(TableName.parse("fleet.rides"));
+    Map<String, String> claims = Map.of("tenant", "1");
+    assertThat(queryPartials("FROM fleet.by_tenant")).hasSize(4);
+    assertThat(queryPartials("FROM fleet.by_kind ORDER BY 1")).contains("2|5999");
+
+    warehouse.getEngine().clearCaches();
+    QueryResult counts = warehouse.queryAsTenant(claims, "FROM fleet.by_tenant");
+    assertThat(counts.readAllRows()).hasToString("[[1, 1500]]");
+    QueryResult maxima = warehouse.queryAsTenant(claims, "FROM fleet.by_kind ORDER BY 1");
+    assertThat(maxima.readAllRows()).hasToString("[[0, 5997], [1, 5989], [2, 5993]]");
+    assertThat(counts.getStats().fetchedBytes())
+        .as("only the second query fetches the raw file")
+        .isPositive()
+        .isLessThan(maxima.getStats().fetchedBytes());
+  }
+
+  @Test
   void mergesLateRowsIntoTheirBucket() {
     warehouse.execute(CREATE_VIEW);
     compactTrips();
@@ -274,11 +297,15 @@ final class MaterializedViewTest extends WarehouseTestBase {
   }
 
   private void compactTrips() {
+    compactTable(TRIPS);
+  }
+
+  private void compactTable(TableName name) {
     DatasetCompactor compactor = warehouse.createCompactor();
     Snapshot snapshot = warehouse.getSnapshot(warehouse.getLatestVersion());
-    compactor.compactTables(snapshot, List.of(snapshot.getTable(TRIPS)), Long.MAX_VALUE - 1);
+    compactor.compactTables(snapshot, List.of(snapshot.getTable(name)), Long.MAX_VALUE - 1);
     snapshot = warehouse.getSnapshot(warehouse.getLatestVersion());
-    compactor.compactLargeFiles(snapshot, snapshot.getTable(TRIPS), Long.MAX_VALUE - 1, () -> {});
+    compactor.compactLargeFiles(snapshot, snapshot.getTable(name), Long.MAX_VALUE - 1, () -> {});
     assertThat(compactor.listFailingTableIds()).isEmpty();
   }
 }

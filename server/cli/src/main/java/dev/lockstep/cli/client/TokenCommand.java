@@ -2,7 +2,9 @@ package dev.lockstep.cli.client;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -44,6 +46,18 @@ public final class TokenCommand {
             "Use this principal's own idempotency keys. Keep it when you rotate the token.")
     private @Nullable String principal;
 
+    @Option(
+        names = "--claim",
+        paramLabel = "NAME=VALUE",
+        description = "Make it a tenant's token, which reads only the rows that policies allow.")
+    private Map<String, String> claims = new LinkedHashMap<>();
+
+    @Option(
+        names = "--expires-at",
+        paramLabel = "TIME",
+        description = "When it becomes invalid, such as 2030-01-31T00:00:00Z.")
+    private @Nullable String expiresAt;
+
     @Override
     void runCommand(ApiClient client) {
       ObjectNode request =
@@ -51,8 +65,14 @@ public final class TokenCommand {
               .createObjectNode()
               .put("name", name)
               .put("admin", isAdmin)
-              .put("principal", principal);
-      readDatasets.forEach(request.putArray("read")::add);
+              .put("principal", principal)
+              .put("expires_at", expiresAt);
+      if (!claims.isEmpty()) {
+        request.putPOJO("claims", claims);
+      }
+      if (!readDatasets.isEmpty()) {
+        request.putPOJO("read", readDatasets);
+      }
       writeDatasets.forEach(request.putArray("write")::add);
       printObject(client.sendOnce("POST", PATH, request, "token list"));
     }

@@ -5,9 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.server.json.JsonReader;
 import java.io.IOException;
-import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the version selector among the fields of a request. */
@@ -29,7 +26,7 @@ final class SelectorFields {
           case "version" -> new VersionSelector.Exact(reader.readNonNegativeLong());
           case "pin" -> new VersionSelector.Pinned(reader.readString());
           case "tag" -> new VersionSelector.Tagged(reader.readString());
-          case "timestamp" -> new VersionSelector.AsOf(readTimestamp(reader));
+          case "timestamp" -> new VersionSelector.AsOf(reader.readTimestamp());
           default -> throw reader.createUnknownFieldError();
         };
     if (selector != null) {
@@ -44,13 +41,5 @@ final class SelectorFields {
 
   VersionSelector getSelector() {
     return requireNonNullElse(selector, new VersionSelector.Latest());
-  }
-
-  private static Instant readTimestamp(JsonReader reader) throws IOException {
-    try {
-      return OffsetDateTime.parse(reader.readString()).toInstant();
-    } catch (DateTimeParseException e) {
-      throw reader.createError("must be an ISO 8601 time with an offset, as 2027-01-07T12:00:00Z");
-    }
   }
 }

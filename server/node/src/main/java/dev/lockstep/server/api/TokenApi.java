@@ -9,7 +9,9 @@ import dev.lockstep.server.http.Route;
 import dev.lockstep.server.json.Json;
 import dev.lockstep.server.json.JsonReader;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -35,12 +37,9 @@ final class TokenApi {
 
   private void createToken(Exchange exchange) throws IOException {
     TokenFields fields = exchange.parseBody(new TokenFields()::readFields);
-    Grants grants = new Grants(fields.admin, Set.copyOf(fields.read), Set.copyOf(fields.write));
     TokenStore.IssuedToken issued =
         tokens.createToken(
-            exchange.getPrincipal(),
-            fields.name,
-            fields.principal == null ? grants : grants.withPrincipal(fields.principal));
+            exchange.getPrincipal(), fields.name, fields.toGrants(), fields.expiresAt);
     exchange.sendJson(formatToken(issued.info()).put("token", issued.token()));
   }
 
@@ -66,6 +65,12 @@ final class TokenApi {
     if (!info.grants().principal().isEmpty()) {
       token.put("principal", info.grants().principal());
     }
+    if (info.grants().hasClaims()) {
+      token.putPOJO("claims", info.grants().claims());
+    }
+    if (info.expiresAt() != null) {
+      token.put("expires_at", info.expiresAt().toString());
+    }
     return info.disabled() ? token.put("disabled", true) : token;
   }
 
@@ -73,8 +78,21 @@ final class TokenApi {
     private String name = "";
     private @Nullable String principal;
     private boolean admin;
-    private List<String> read = List.of();
+    private @Nullable Map<String, String> claims;
+    private @Nullable Instant expiresAt;
+    private @Nullable List<String> read;
     private List<String> write = List.of();
+
+    Grants toGrants() {
+      // Policies deny by default, so a tenant needs no list of datasets.
+      List<String> defaultRead = claims == null ? List.of() : List.of(Grants.ALL_DATASETS);
+      Grants grants =
+          new Grants(admin, Set.copyOf(read == null ? defaultRead : read), Set.copyOf(write));
+      if (claims != null) {
+        grants = grants.withClaims(claims);
+      }
+      return principal == null ? grants : grants.withPrincipal(principal);
+    }
 
     TokenFields readFields(JsonReader reader) throws IOException {
       reader.readObject(
@@ -82,6 +100,8 @@ final class TokenApi {
             switch (field) {
               case "name" -> name = reader.readString();
               case "principal" -> principal = reader.readString();
+              case "claims" -> claims = reader.readStringMap();
+              case "expires_at" -> expiresAt = reader.readTimestamp();
               case "admin" -> admin = reader.readBoolean();
               case "read" -> read = reader.readStrings();
               case "write" -> write = reader.readStrings();

@@ -1,14 +1,20 @@
 package dev.lockstep.server.auth;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSortedMap;
 import dev.lockstep.commit.intent.ScopedKey;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.query.AccessPolicy;
+import dev.lockstep.query.Tenant;
 import dev.lockstep.server.proto.GrantsMessage;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -21,8 +27,15 @@ import java.util.stream.Collectors;
  * @param read readable datasets, or {@link #ALL_DATASETS}
  * @param write writable datasets, or {@link #ALL_DATASETS}
  * @param principal whose idempotency keys the token uses; empty for the shared ones
+ * @param claims if there are any, the token is a tenant's, and reads only what policies allow
  */
-public record Grants(boolean admin, Set<String> read, Set<String> write, String principal) {
+public record Grants(
+    boolean admin,
+    Set<String> read,
+    Set<String> write,
+    String principal,
+    Map<String, String> claims) {
+  private static final int MAX_CLAIMS_LENGTH = 4_096;
   private static final Pattern PRINCIPAL_PATTERN = Pattern.compile("[a-z0-9_.-]{1,64}");
 
   public static final String ALL_DATASETS = "*";
@@ -31,11 +44,12 @@ public record Grants(boolean admin, Set<String> read, Set<String> write, String 
   public Grants {
     read = normalizeNames(read);
     write = normalizeNames(write);
+    claims = ImmutableSortedMap.copyOf(claims);
   }
 
   /** Creates grants for the shared idempotency keys. */
   public Grants(boolean admin, Set<String> read, Set<String> write) {
-    this(admin, read, write, ScopedKey.SHARED_PRINCIPAL);
+    this(admin, read, write, ScopedKey.SHARED_PRINCIPAL, Map.of());
   }
 
   /**
@@ -48,7 +62,36 @@ public record Grants(boolean admin, Set<String> read, Set<String> write, String 
           ErrorCode.INVALID_REQUEST,
           "principal must have 1 to 64 ASCII letters, digits, '_', '.' or '-'");
     }
-    return new Grants(admin, read, write, normalized);
+    return new Grants(admin, read, write, normalized, claims);
+  }
+
+  /** Empty {@code newClaims} are refused, because the token would then ignore all policies. */
+  public Grants withClaims(Map<String, String> newClaims) {
+    if (newClaims.isEmpty() || canWriteAny()) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "claims must not be empty, and cannot be combined with admin or write");
+    }
+    String text = newClaims.toString();
+    // Storing would replace an unpaired surrogate, and so make different claims equal.
+    if (text.length() > MAX_CLAIMS_LENGTH || !StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "claims must be valid Unicode, of at most MAX_CLAIMS_LENGTH=%d characters"
+              .formatted(MAX_CLAIMS_LENGTH));
+    }
+    return new Grants(admin, read, write, principal, newClaims);
+  }
+
+  public boolean hasClaims() {
+    return !claims.isEmpty();
+  }
+
+  /** Throws for a tenant, to whom {@code feature} could reveal hidden rows. */
+  public void checkUnrestricted(String feature) {
+    if (hasClaims()) {
+      throw Tenant.createRefusal(feature);
+    }
   }
 
   public static Grants fromMessage(GrantsMessage message) {
@@ -56,7 +99,8 @@ public record Grants(boolean admin, Set<String> read, Set<String> write, String 
         message.getAdmin(),
         Set.copyOf(message.getReadList()),
         Set.copyOf(message.getWriteList()),
-        message.getPrincipal());
+        message.getPrincipal(),
+        message.getClaimsMap());
   }
 
   public GrantsMessage toMessage() {
@@ -65,6 +109,7 @@ public record Grants(boolean admin, Set<String> read, Set<String> write, String 
         .addAllRead(read)
         .addAllWrite(write)
         .setPrincipal(principal)
+        .putAllClaims(claims)
         .build();
   }
 
@@ -84,7 +129,18 @@ public record Grants(boolean admin, Set<String> read, Set<String> write, String 
     return canRead(ALL_DATASETS);
   }
 
+  /** Returns what queries may read. Only those of a tenant call {@code latestSnapshot}. */
+  public AccessPolicy toAccessPolicy(Supplier<Snapshot> latestSnapshot) {
+    return hasClaims()
+        ? AccessPolicy.ofTenant(this::canRead, new Tenant(claims, latestSnapshot))
+        : toAccessPolicy();
+  }
+
+  /** Returns the datasets of which all rows are readable. A tenant has none. */
   public AccessPolicy toAccessPolicy() {
+    if (hasClaims()) {
+      return AccessPolicy.ofDatasets(_ -> false);
+    }
     return canReadAll() ? AccessPolicy.ALLOW_ALL : AccessPolicy.ofDatasets(this::canRead);
   }
 

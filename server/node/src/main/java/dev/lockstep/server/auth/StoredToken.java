@@ -27,6 +27,9 @@ record StoredToken(TokenInfo info, HashCode sha256, ScramVerifier scramVerifier)
             message.getName(),
             Grants.fromMessage(message.getGrants()),
             Instant.ofEpochSecond(message.getCreatedAtEpochSeconds()),
+            message.hasExpiresAtEpochMillis()
+                ? Instant.ofEpochMilli(message.getExpiresAtEpochMillis())
+                : null,
             message.getDisabled()),
         HashCode.fromBytes(message.getSha256().toByteArray()),
         new ScramVerifier(message.getScramStoredKey(), message.getScramServerKey()));
@@ -34,7 +37,8 @@ record StoredToken(TokenInfo info, HashCode sha256, ScramVerifier scramVerifier)
 
   StoredToken withDisabled(boolean disabled) {
     return new StoredToken(
-        new TokenInfo(info.id(), info.name(), info.grants(), info.createdAt(), disabled),
+        new TokenInfo(
+            info.id(), info.name(), info.grants(), info.createdAt(), info.expiresAt(), disabled),
         sha256,
         scramVerifier);
   }
@@ -50,6 +54,9 @@ record StoredToken(TokenInfo info, HashCode sha256, ScramVerifier scramVerifier)
             .setSha256(ByteString.copyFrom(sha256.asBytes()))
             .setScramStoredKey(scramVerifier.storedKey())
             .setScramServerKey(scramVerifier.serverKey());
+    if (info.expiresAt() != null) {
+      message.setExpiresAtEpochMillis(info.expiresAt().toEpochMilli());
+    }
     return AccessChange.newBuilder().setToken(message).build();
   }
 

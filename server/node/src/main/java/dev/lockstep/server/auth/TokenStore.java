@@ -21,6 +21,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Issues, verifies and revokes tokens. The {@link AccessLog} holds their hashes. Thread-safe. */
 public final class TokenStore {
@@ -35,6 +36,7 @@ public final class TokenStore {
    */
   private static final Duration REVOCATION_DELIVERY_TIME = Duration.ofMillis(25);
 
+  private static final Instant MAX_EXPIRY = Instant.parse("9999-12-31T23:59:59Z");
   private static final String ADMIN_TOKEN_ID = "admin";
   private static final Pattern TOKEN_PATTERN = Pattern.compile("lst_([0-9a-f]{16})_[0-9a-f]{64}");
 
@@ -64,7 +66,12 @@ public final class TokenStore {
     this.adminToken =
         StoredToken.create(
             new TokenInfo(
-                ADMIN_TOKEN_ID, ADMIN_TOKEN_ID, Grants.ADMIN, Instant.EPOCH, /* disabled= */ false),
+                ADMIN_TOKEN_ID,
+                ADMIN_TOKEN_ID,
+                Grants.ADMIN,
+                Instant.EPOCH,
+                null,
+                /* disabled= */ false),
             adminToken);
   }
 
@@ -77,8 +84,7 @@ public final class TokenStore {
     Matcher matcher = TOKEN_PATTERN.matcher(token);
     Optional<StoredToken> stored =
         matcher.matches() ? findById(requireNonNull(matcher.group(1))) : Optional.empty();
-    return requireEnabled(stored.filter(candidate -> candidate.sha256().equals(hash)))
-        .toPrincipal();
+    return requireValid(stored.filter(candidate -> candidate.sha256().equals(hash))).toPrincipal();
   }
 
   /** Finds the token whose holder computed {@code clientProof}, or throws UNAUTHENTICATED. */
@@ -87,20 +93,33 @@ public final class TokenStore {
     StoredToken token =
         isMatch.test(adminToken.scramVerifier())
             ? adminToken
-            : requireEnabled(findToken(state -> scramIndex.findToken(state, isMatch)));
+            : requireValid(findToken(state -> scramIndex.findToken(state, isMatch)));
     return new ScramLogin(
         token.toPrincipal(), token.scramVerifier().computeServerSignature(authMessage));
   }
 
-  /** Throws UNAUTHENTICATED if the token was revoked. Long-lived sessions call it per request. */
+  /**
+   * Throws UNAUTHENTICATED if the token was revoked or has expired. Sessions call it per request.
+   */
   public void checkNotRevoked(Principal principal) {
     if (!principal.tokenId().equals(ADMIN_TOKEN_ID)) {
-      var _ = requireEnabled(findById(principal.tokenId()));
+      var _ = requireValid(findById(principal.tokenId()));
     }
   }
 
   public IssuedToken createToken(Principal caller, String name, Grants grants) {
+    return createToken(caller, name, grants, null);
+  }
+
+  public IssuedToken createToken(
+      Principal caller, String name, Grants grants, @Nullable Instant expiresAt) {
     caller.grants().checkAdmin();
+    if (expiresAt != null
+        && (!expiresAt.isAfter(wallClock.instant()) || expiresAt.isAfter(MAX_EXPIRY))) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "expires_at=%s must lie between now and %s".formatted(expiresAt, MAX_EXPIRY));
+    }
     if (name.isBlank() || name.length() > MAX_NAME_LENGTH) {
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST,
@@ -109,7 +128,7 @@ public final class TokenStore {
     String id = generateHex(8);
     String token = "lst_" + id + "_" + generateHex(32);
     Instant createdAt = wallClock.instant().truncatedTo(ChronoUnit.SECONDS);
-    TokenInfo info = new TokenInfo(id, name, grants, createdAt, /* disabled= */ false);
+    TokenInfo info = new TokenInfo(id, name, grants, createdAt, expiresAt, /* disabled= */ false);
     AccessChange change = StoredToken.create(info, token).toChange();
     if (change.getSerializedSize() > MAX_TOKEN_BYTES) {
       throw new LockstepException(
@@ -185,7 +204,7 @@ public final class TokenStore {
     return token;
   }
 
-  private static StoredToken requireEnabled(Optional<StoredToken> token) {
+  private StoredToken requireValid(Optional<StoredToken> token) {
     if (token.isEmpty()) {
       throw new LockstepException(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked");
     }
@@ -194,6 +213,10 @@ public final class TokenStore {
           ErrorCode.UNAUTHENTICATED,
           "the token comes from a backup, and is disabled until an admin runs `lockstep token enable %s`"
               .formatted(token.get().info().id()));
+    }
+    Instant expiresAt = token.get().info().expiresAt();
+    if (expiresAt != null && !wallClock.instant().isBefore(expiresAt)) {
+      throw new LockstepException(ErrorCode.UNAUTHENTICATED, "the token expired at " + expiresAt);
     }
     return token.get();
   }

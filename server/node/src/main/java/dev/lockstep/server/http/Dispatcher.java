@@ -18,6 +18,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -34,6 +35,10 @@ final class Dispatcher {
   private static final Pattern REQUEST_ID_PATTERN = Pattern.compile("[\\w.:-]{1,64}");
   private static final String BEARER_PREFIX = "Bearer ";
   private static final String UNMATCHED_ROUTE = "unmatched";
+
+  /** All that a token with claims may call. */
+  private static final Set<String> TENANT_OPERATIONS =
+      Set.of("POST /v1/query", "GET /v1/queries", "DELETE /v1/queries/{id}");
 
   private record Match(Route route, Map<String, String> pathParameters, String operation) {
     Match(Route route, Map<String, String> pathParameters) {
@@ -180,7 +185,11 @@ final class Dispatcher {
         throw new LockstepException(
             ErrorCode.UNAUTHENTICATED, "the header 'Authorization: Bearer TOKEN' is required");
       }
-      return tokens.authenticate(header.substring(BEARER_PREFIX.length()).strip());
+      Principal principal = tokens.authenticate(header.substring(BEARER_PREFIX.length()).strip());
+      if (!TENANT_OPERATIONS.contains(operation)) {
+        principal.grants().checkUnrestricted(operation);
+      }
+      return principal;
     }
 
     private void finishCall(Runnable sendListener) {

@@ -7,6 +7,9 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.server.service.Limits;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -84,6 +87,14 @@ public final class JsonReader {
   public String readString() throws IOException {
     expectToken(JsonToken.VALUE_STRING, "a string");
     return parser.getText();
+  }
+
+  public Instant readTimestamp() throws IOException {
+    try {
+      return OffsetDateTime.parse(readString()).toInstant();
+    } catch (DateTimeParseException e) {
+      throw createError("must be an ISO 8601 time with an offset, as 2027-01-07T12:00:00Z");
+    }
   }
 
   /** Reads a base64 string and applies {@code decoder}, which may throw for malformed bytes. */

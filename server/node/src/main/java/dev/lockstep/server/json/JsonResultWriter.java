@@ -13,7 +13,11 @@ import java.util.concurrent.TimeUnit;
 public final class JsonResultWriter {
   private final JsonGenerator json;
 
-  public JsonResultWriter(OutputStream output) throws IOException {
+  private final boolean showsCosts;
+
+  /** {@code showsCosts} must be false for a tenant, since costs depend on hidden rows. */
+  public JsonResultWriter(OutputStream output, boolean showsCosts) throws IOException {
+    this.showsCosts = showsCosts;
     json = Json.createGenerator(output);
     json.writeStartArray();
   }
@@ -53,6 +57,13 @@ public final class JsonResultWriter {
   private void writeStats(QueryStats stats) throws IOException {
     json.writeObjectFieldStart("stats");
     json.writeStringField("executor", stats.getExecutor());
+    if (showsCosts) {
+      writeCosts(stats);
+    }
+    json.writeEndObject();
+  }
+
+  private void writeCosts(QueryStats stats) throws IOException {
     if (stats.fallbackReason() != null) {
       json.writeStringField("fallback_reason", stats.fallbackReason());
     }
@@ -67,7 +78,6 @@ public final class JsonResultWriter {
     writeMillis("fetch", stats.timings().fetch());
     writeMillis("queue", stats.timings().queue());
     writeMillis("execute", stats.timings().execute());
-    json.writeEndObject();
     json.writeEndObject();
   }
 

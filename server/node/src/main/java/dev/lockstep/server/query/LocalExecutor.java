@@ -2,6 +2,7 @@ package dev.lockstep.server.query;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -9,12 +10,13 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.pack.NodeRef;
-import dev.lockstep.query.AccessPolicy;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
 import dev.lockstep.query.TableScan;
+import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.json.JsonResultWriter;
 import dev.lockstep.server.proto.ResultFormat;
 import dev.lockstep.server.service.SlotScheduler;
@@ -30,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Executes pages on this node, and accounts for their load. Thread-safe. */
@@ -107,7 +110,8 @@ public final class LocalExecutor {
             slotTimes.findLatency(shape).orElse(Duration.ZERO),
             SqlCost.estimateTime(request.getSqlLength()));
     long startNanos = MonotonicClock.SYSTEM.getNanos();
-    AccessPolicy policy = caller.principal().grants().toAccessPolicy();
+    Grants grants = caller.principal().grants();
+    Supplier<Snapshot> latest = Suppliers.memoize(() -> snapshots.readLatest(datasets));
     LocalPage page = new LocalPage(caller, request, datasets, shape);
     try {
       scheduler.checkAdmissible(expectedTime);
@@ -118,11 +122,17 @@ public final class LocalExecutor {
             case ReadSource.Selected(VersionSelector selector) -> {
               var opened = snapshots.openSnapshot(selector, datasets);
               page.cleanups.push(opened::close);
-              yield QueryContext.of(opened.snapshot(), policy);
+              yield QueryContext.of(
+                  opened.snapshot(),
+                  grants.toAccessPolicy(
+                      selector instanceof VersionSelector.Latest ? opened::snapshot : latest));
             }
-            case ReadSource.Leased leased -> QueryContext.of(snapshots.openLeased(leased), policy);
+            case ReadSource.Leased leased ->
+                QueryContext.of(snapshots.openLeased(leased), grants.toAccessPolicy(latest));
             case ReadSource.Uncommitted(Transaction transaction) -> transaction.getQueryContext();
           };
+      // Waiting for the latest policies must not hold a slot.
+      var _ = context.accessPolicy().findTenant().map(tenant -> tenant.latestSnapshot().get());
       page.snapshotTime = MonotonicClock.SYSTEM.getElapsedSince(startNanos);
       page.admitPage(context, expectedTime);
       return page;
@@ -228,7 +238,8 @@ public final class LocalExecutor {
         }
         return;
       }
-      JsonResultWriter writer = new JsonResultWriter(output);
+      JsonResultWriter writer =
+          new JsonResultWriter(output, /* showsCosts= */ !caller.principal().grants().hasClaims());
       while (statementIndex < request.statements().size()) {
         writer.startResult(readColumns());
         for (var row = readRow(); row != null; row = readRow()) {

@@ -6,6 +6,8 @@ import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.query.AccessPolicy;
+import dev.lockstep.server.auth.Grants;
 import java.util.List;
 
 /** Opens the snapshots of queries, through the change feed where that saves work. Thread-safe. */
@@ -44,6 +46,18 @@ public final class SnapshotSource {
 
   public Snapshot openLeased(ReadSource.Leased source) {
     return feed.addHints(Snapshot.open(reader, source.version(), source.root()));
+  }
+
+  /** Returns the latest version, for a brief read of the metadata of {@code datasets}. */
+  public Snapshot readLatest(List<String> datasets) {
+    try (OpenSnapshot opened = openSnapshot(new VersionSelector.Latest(), datasets)) {
+      return opened.snapshot();
+    }
+  }
+
+  /** Returns rights under which each statement of a tenant looks up the latest policies. */
+  public AccessPolicy createAccessPolicy(Grants grants) {
+    return grants.toAccessPolicy(() -> readLatest(List.of()));
   }
 
   /** Returns the number of the selected version. */

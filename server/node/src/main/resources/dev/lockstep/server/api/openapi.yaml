@@ -778,6 +778,12 @@ components:
           type: string
           pattern: "^[A-Za-z0-9_.-]{1,64}$"
           description: The owner of the token's idempotency keys. Tokens without one share their keys.
+        claims:
+          type: object
+          minProperties: 1
+          additionalProperties: {type: string}
+          description: Makes it a tenant's token, which can only query the rows that policies allow. `read` then defaults to `*`.
+        expires_at: {type: string, format: date-time}
         disabled: {type: boolean, readOnly: true, description: True for a token from a backup until it is enabled.}
         token: {type: string, readOnly: true}
     Error:

@@ -13,9 +13,10 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.server.TestCluster;
 import dev.lockstep.storage.InMemoryObjectStore;
 import java.security.SecureRandom;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +26,7 @@ class TokenStoreTest {
 
   private final InMemoryCatalog catalog = new InMemoryCatalog();
   private final InMemoryObjectStore objects = new InMemoryObjectStore();
+  private Instant now = Instant.parse("2027-01-07T12:00:00Z");
   private final TokenStore store = createStore();
   private final TokenStore otherNode = createStore();
   private final Principal admin = store.authenticate(ADMIN_TOKEN);
@@ -33,7 +35,7 @@ class TokenStoreTest {
     return new TokenStore(
         new AccessLog(catalog, objects, new FixedStoreIdentity("store"), () -> 0),
         ADMIN_TOKEN,
-        InstantSource.system(),
+        () -> now,
         new SecureRandom());
   }
 
@@ -55,6 +57,20 @@ class TokenStoreTest {
 
     assertFails(() -> otherNode.authenticate(issued.token()), ErrorCode.UNAUTHENTICATED);
     assertFails(() -> otherNode.checkNotRevoked(principal), ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void keepsClaimsAndRefusesATokenFromItsExpiryOn() {
+    Grants grants = FLEET_READER.withClaims(Map.of("tenant", "7")).withPrincipal("portal");
+    Instant expiresAt = now.plusSeconds(60);
+    String token = store.createToken(admin, "tenant", grants, expiresAt).token();
+    Principal principal = createStore().authenticate(token);
+    assertThat(principal.grants().claims()).isEqualTo(Map.of("tenant", "7"));
+
+    now = expiresAt;
+
+    assertFails(() -> otherNode.authenticate(token), ErrorCode.UNAUTHENTICATED);
+    assertFails(() -> store.checkNotRevoked(principal), ErrorCode.UNAUTHENTICATED);
   }
 
   @Test

@@ -116,6 +116,10 @@ final class CatalogTables {
             SqlLiterals.quote(rows.toString()));
   }
 
+  private List<Relation> listRelations(Dataset dataset) {
+    return resolver.listRelations(dataset, view -> !describeView(view).isEmpty());
+  }
+
   private List<Table> listTables(Dataset dataset) {
     return Lists.transform(resolver.listTables(dataset), AuthorizedTable::table);
   }
@@ -145,7 +149,7 @@ final class CatalogTables {
   }
 
   private void addRelations(ArrayNode rows, Dataset dataset) {
-    for (Relation relation : resolver.listRelations(dataset)) {
+    for (Relation relation : listRelations(dataset)) {
       checkRowCount(rows);
       rows.addArray()
           .add(assignOid(new TableName(dataset.name(), relation.name()).toSql()))
@@ -179,7 +183,7 @@ final class CatalogTables {
             .add(schema.primaryKey().indexOf(column.id()) + 1);
       }
     }
-    for (Relation relation : resolver.listRelations(dataset)) {
+    for (Relation relation : listRelations(dataset)) {
       if (relation instanceof Relation.View definition) {
         TableName view = new TableName(dataset.name(), relation.name());
         int position = 0;

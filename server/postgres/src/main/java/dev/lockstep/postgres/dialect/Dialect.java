@@ -108,16 +108,22 @@ public final class Dialect {
       List<Object> parameters,
       ZoneId zone,
       List<String> searchPath,
-      Grants grants,
+      boolean isAdmin,
+      Set<String> readableDatasets,
+      Set<String> writableDatasets,
       @Nullable Instant startTime) {
     static QueryKey of(Statement statement, QueryShape shape, Set<Integer> fixedIndexes) {
+      // Tenants share translations, since the executing node applies their policies.
+      Grants grants = statement.principal().grants();
       return new QueryKey(
           shape.text(),
           fixedIndexes,
           PreparedTranslation.createKey(shape.values(), fixedIndexes),
           statement.zone(),
           statement.searchPath(),
-          statement.principal().grants(),
+          grants.admin(),
+          grants.read(),
+          grants.write(),
           statement.startTime());
     }
   }

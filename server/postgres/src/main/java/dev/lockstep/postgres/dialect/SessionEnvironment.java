@@ -12,6 +12,7 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.postgres.type.TextDecoder;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
+import dev.lockstep.query.bind.RelationResolver;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.json.Json;
 import dev.lockstep.sql.ResultColumn;
@@ -73,7 +74,7 @@ record SessionEnvironment(
     Snapshot snapshot = context.get().snapshot();
     return name.size() == 1
         ? snapshot.findDataset(dataset).map(Dataset::name)
-        : snapshot.findRelation(statement.qualifyName(name)).map(Relation::name);
+        : new RelationResolver(context.get()).findStoredName(statement.qualifyName(name));
   }
 
   @Override

@@ -483,7 +483,9 @@ final class QueryRunner {
         opened = services.snapshots().openSnapshot(selector, List.of());
       }
       return configureContext(
-          QueryContext.of(opened.snapshot(), principal.grants().toAccessPolicy()), cancellation);
+          QueryContext.of(
+              opened.snapshot(), services.snapshots().createAccessPolicy(principal.grants())),
+          cancellation);
     }
 
     /** A retry reads the version that its translation has seen, so its schemas match. */

@@ -172,6 +172,7 @@ final class TransactionBlock {
   }
 
   void checkWritable() {
+    principal.grants().checkUnrestricted("a statement that writes");
     if (settings.isReadOnly()) {
       throw SqlState.READ_ONLY_SQL_TRANSACTION.createError(
           "cannot write in a read-only transaction");
@@ -195,7 +196,15 @@ final class TransactionBlock {
     selectVersion(selector);
     if (transaction == null) {
       Snapshot snapshot = services.snapshots().openLeased(version.openBase());
-      transaction = services.transactions().begin(snapshot, principal.getDatasetRights(), null);
+      transaction =
+          services
+              .transactions()
+              .begin(
+                  snapshot,
+                  principal
+                      .getDatasetRights()
+                      .withReadPolicy(services.snapshots().createAccessPolicy(principal.grants())),
+                  null);
       transaction.setNow(requireNonNull(startTime));
     }
     return transaction;

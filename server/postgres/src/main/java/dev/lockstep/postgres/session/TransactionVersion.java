@@ -81,6 +81,7 @@ final class TransactionVersion {
   Optional<VersionSelector> findReplayVersion(VersionSelector selector) {
     Optional<String> key = settings.findValue(Setting.IDEMPOTENCY_KEY);
     if (key.isEmpty()
+        || principal.grants().hasClaims()
         || !(services.getCommitter(principal).findOutcome(key.get())
             instanceof KeyState.Finished(Outcome.Committed(long version)))) {
       return Optional.empty();

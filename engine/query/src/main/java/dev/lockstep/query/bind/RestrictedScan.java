@@ -1,0 +1,105 @@
+package dev.lockstep.query.bind;
+
+import dev.lockstep.format.filter.ColumnBounds;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.scan.ParquetSplit;
+import dev.lockstep.scan.RollupRequest;
+import dev.lockstep.scan.RollupSplit;
+import dev.lockstep.scan.Scan;
+import dev.lockstep.scan.file.RecentCopies;
+import dev.lockstep.scan.vector.Batch;
+import dev.lockstep.scan.vector.BatchSource;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A scan whose filter includes {@code rowFilter}. It offers no shortcut that would bypass that. */
+record RestrictedScan(Scan filtered, Filter rowFilter) implements Scan {
+  /**
+   * Only a rollup that groups by the policy's columns has no group with both visible and hidden
+   * rows.
+   */
+  @Override
+  public Optional<RollupSplit> splitByRollup(RollupRequest rollup) {
+    if (!rollup.groupedColumnIds().containsAll(rowFilter.getColumnIds())) {
+      return Optional.empty();
+    }
+    RollupRequest restricted =
+        new RollupRequest(
+            rollup.rollupId(),
+            rollup.schema(),
+            rollup.groupedColumnIds(),
+            rollup.columns(),
+            Filter.and(List.of(rowFilter, rollup.filter())));
+    return filtered
+        .splitByRollup(restricted)
+        .map(
+            split ->
+                new RollupSplit(
+                    new RestrictedScan(split.groups(), rowFilter),
+                    new RestrictedScan(split.rows(), rowFilter),
+                    split.aggregatedFileCount(),
+                    split.rawFileCount()));
+  }
+
+  /** DuckDB would read whole row groups, and its errors could quote a hidden value. */
+  @Override
+  public List<ParquetSplit> extractParquetSplits(
+      Supplier<Path> paths, long maxBytes, RecentCopies recentCopies) {
+    return List.of();
+  }
+
+  /** Stored bounds cover hidden rows too. */
+  @Override
+  public ColumnBounds computeBounds(int columnId) {
+    return ColumnBounds.of(null, null, true);
+  }
+
+  @Override
+  public long estimateRowCount() {
+    return filtered.estimateRowCount();
+  }
+
+  @Override
+  public void narrow(Filter filter) {
+    filtered.narrow(filter);
+  }
+
+  @Override
+  public void expectFullRead() {
+    filtered.expectFullRead();
+  }
+
+  @Override
+  public BatchSource fork() {
+    return filtered.fork();
+  }
+
+  @Override
+  public BatchSource reopen(List<Column> columns) {
+    return filtered.reopen(columns);
+  }
+
+  @Override
+  public BatchSource repeatPass(List<Column> columns) {
+    return filtered.repeatPass(columns);
+  }
+
+  @Override
+  public long countRows() {
+    return filtered.countRows();
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    return filtered.readBatch();
+  }
+
+  @Override
+  public void close() {
+    filtered.close();
+  }
+}

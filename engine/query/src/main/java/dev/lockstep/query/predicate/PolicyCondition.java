@@ -1,0 +1,77 @@
+package dev.lockstep.query.predicate;
+
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * The condition of a row policy. It becomes a scan filter without DuckDB, and no row can fail it.
+ */
+public sealed interface PolicyCondition {
+  /** Throws {@code INVALID_SQL} for a condition that a policy cannot have. */
+  static PolicyCondition parse(String sql) {
+    return PolicyParser.parseCondition(sql);
+  }
+
+  /**
+   * Returns exactly the rows on which the condition is true. It is empty if the policy does not
+   * apply: a column is missing, or has a type that does not fit.
+   */
+  Optional<Filter> bind(Function<String, Optional<Column>> columns, Map<String, String> claims);
+
+  default boolean appliesTo(TableSchema schema) {
+    return bind(schema::findColumn, Map.of()).isPresent();
+  }
+
+  /** AND or OR. Without operands, it is TRUE or FALSE. */
+  record Junction(boolean isConjunction, List<PolicyCondition> operands)
+      implements PolicyCondition {
+    @Override
+    public Optional<Filter> bind(
+        Function<String, Optional<Column>> columns, Map<String, String> claims) {
+      List<Filter> filters = new ArrayList<>();
+      operands.forEach(operand -> operand.bind(columns, claims).ifPresent(filters::add));
+      return filters.size() < operands.size()
+          ? Optional.empty()
+          : Optional.of(isConjunction ? Filter.and(filters) : Filter.or(filters));
+    }
+  }
+
+  /** IS NULL, or IS NOT NULL. */
+  record NullTest(String columnName, boolean matchesNull) implements PolicyCondition {
+    @Override
+    public Optional<Filter> bind(
+        Function<String, Optional<Column>> columns, Map<String, String> claims) {
+      return columns
+          .apply(columnName)
+          .map(
+              column ->
+                  matchesNull ? new Filter.IsNull(column.id()) : Filter.isNotNull(column.id()));
+    }
+  }
+
+  /** Compares a column with a literal, or with the claim whose name is {@code text}. */
+  record Comparison(String columnName, Operator operator, String text, boolean isClaim)
+      implements PolicyCondition {
+    @Override
+    public Optional<Filter> bind(
+        Function<String, Optional<Column>> columns, Map<String, String> claims) {
+      Column column = columns.apply(columnName).orElse(null);
+      if (column == null || !PolicyValues.isSupported(column.type())) {
+        return Optional.empty();
+      }
+      Optional<Filter> filter =
+          Optional.ofNullable(isClaim ? claims.get(text) : text)
+              .flatMap(operand -> PolicyValues.convertText(operand, column.type()))
+              .map(
+                  value ->
+                      new Operand.EqualRange(column.id(), value, value, true).toFilter(operator));
+      return isClaim && filter.isEmpty() ? Optional.of(Filter.none()) : filter;
+    }
+  }
+}
