@@ -99,21 +99,29 @@ final class TableReferences {
     return true;
   }
 
-  /** Returns whether a {@link ShortName} may denote the whole row of {@code table}. */
-  boolean mayReadRow(JsonNode table) {
-    return shortNames.stream()
-        .anyMatch(use -> use.isAlone() && use.alias().equals(Ast.getText(table, "alias")));
+  /**
+   * Like {@link ColumnUsage#findColumnNames}, including what a {@link ShortName} may denote: the
+   * whole row of its table, or a column of another one.
+   */
+  @Nullable Set<String> findColumnNames(JsonNode table, ColumnUsage usage) {
+    Set<String> capturingNames = new HashSet<>();
+    for (TableRenamer.NameUse use : shortNames) {
+      if (!use.alias().equals(Ast.getText(table, "alias"))) {
+        capturingNames.add(Identifiers.normalize(use.name()));
+      } else if (use.isAlone()) {
+        return null;
+      }
+    }
+    Set<String> names = usage.findColumnNames(table);
+    return names == null || capturingNames.isEmpty() ? names : Sets.union(names, capturingNames);
   }
 
   /** Leaves each {@link ShortName} to the binder. Analyses of column names must precede this. */
   void addShortNameSlots() {
     for (int index = 0; index < shortNames.size(); index++) {
       TableRenamer.NameUse use = shortNames.get(index);
-      use.column()
-          .withArray("column_names")
-          .set(
-              0,
-              slots.addIdentifier(new ShortName(index, use.name(), use.alias(), !use.isAlone())));
+      use.replaceName(
+          slots.addIdentifier(new ShortName(index, use.name(), use.alias(), !use.isAlone())));
     }
   }
 

@@ -44,12 +44,20 @@ final class TableRenamer {
   }
 
   /**
-   * A {@code column} reference that starts with the {@code name} of an item that has a new {@code
-   * alias}.
+   * A {@code column} reference or method call that starts with the {@code name} of an item that has
+   * a new {@code alias}.
    */
   record NameUse(ObjectNode column, ObjectNode item, String name, String alias) {
     boolean isAlone() {
       return column.path("column_names").size() == 1;
+    }
+
+    void replaceName(String identifier) {
+      if (isQualifiedMethodCall(column)) {
+        column.put("catalog", identifier).withArray("/qualified_name/path").set(0, identifier);
+      } else {
+        column.withArray("column_names").set(0, identifier);
+      }
     }
   }
 
@@ -207,13 +215,15 @@ final class TableRenamer {
       updateField(node, "relation_name", scope);
     } else if (Ast.isStarOption(node)) {
       updateField(node, "table", scope);
-    } else if (Ast.hasClass(node, "FUNCTION")
-        && node.at("/qualified_name/path") instanceof ArrayNode path
-        && path.size() == 3) {
-      // A method call, as in t.name.lower().
+    } else if (isQualifiedMethodCall(node)) {
       updateField(node, "catalog", scope);
-      path.set(0, node.path("catalog"));
+      node.withArray("/qualified_name/path").set(0, node.path("catalog"));
     }
+  }
+
+  /** Returns whether {@code node} has the form {@code t.name.lower()}. */
+  private static boolean isQualifiedMethodCall(JsonNode node) {
+    return Ast.hasClass(node, "FUNCTION") && node.at("/qualified_name/path").size() == 3;
   }
 
   private void updateField(ObjectNode node, String field, Scope scope) {
@@ -232,7 +242,8 @@ final class TableRenamer {
 
   /** In its own SELECT, the column of a table takes precedence over the field of a column. */
   private void recordShortName(ObjectNode column, Scope scope) {
-    String name = column.path("column_names").path(0).asText();
+    String name =
+        column.at(isQualifiedMethodCall(column) ? "/catalog" : "/column_names/0").asText();
     List<ObjectNode> items = findRelations(name, scope);
     String alias = items.size() == 1 ? newAliases.get(items.getFirst()) : null;
     if (alias != null) {

@@ -63,9 +63,7 @@ final class TemplateCompiler {
                         table.dataset(),
                         table.name(),
                         table.describe(),
-                        references.mayReadRow(table.node())
-                            ? null
-                            : usage.findColumnNames(table.node()),
+                        references.findColumnNames(table.node(), usage),
                         pushdown.getCondition(table.node()),
                         references.getKeyQualifiers(),
                         Set.copyOf(table.requiredColumns()),
@@ -157,7 +155,9 @@ final class TemplateCompiler {
   }
 
   private static boolean usesName(JsonNode node, Set<String> names) {
-    return node.path("column_names")
+    // The path of a method call starts with its receiver, as in t.name.lower().
+    return node.at(
+            node.at("/qualified_name/path").size() > 1 ? "/qualified_name/path" : "/column_names")
         .valueStream()
         .anyMatch(part -> names.contains(Identifiers.normalize(part.asText())));
   }

@@ -71,6 +71,27 @@ final class ShadowedTableTest extends EngineTestBase {
   }
 
   @Test
+  void refusesAFieldOfAnInnerColumnBesideTheQualifiedTable() {
+    warehouse.createTable("a.u", "t JSON");
+    warehouse.insert("a.u", row("{\"id\": 44}"));
+
+    assertThat(query("SELECT (SELECT t.id::INTEGER FROM a.u) FROM a.t")).isEqualTo("44;44;44");
+    for (String field :
+        new String[] {"t.id::INTEGER FROM a.u", "t.id.abs() FROM (SELECT {id: 44} AS t)"}) {
+      String sql = "SELECT (SELECT %s), (SELECT a.t.id) FROM a.t".formatted(field);
+      assertThat(assertFails(ErrorCode.INVALID_SQL, () -> query(sql)))
+          .hasMessageContaining("the name t is ambiguous");
+    }
+  }
+
+  @Test
+  void hidesTheReservedAliasInTheNameOfAMethodCall() {
+    String subquery = "SELECT t.id.abs() FROM a.t WHERE 2 = (SELECT a.t.id)";
+
+    assertThat(query("SELECT \"t.id.abs()\" FROM (%s)".formatted(subquery))).isEqualTo("2");
+  }
+
+  @Test
   void hidesTheReservedAliasInErrors() {
     assertThat(
             assertFails(ErrorCode.INVALID_SQL, () -> query("SELECT (SELECT a.t.missing) FROM a.t")))
