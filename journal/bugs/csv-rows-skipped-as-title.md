@@ -19,7 +19,7 @@ Every line with one value counted as a title. The test for padding saw the names
 
 ## Failed attempts
 
-None.
+The first check ignored `null_value`, so `NA,` above a numeric column was still skipped.
 
 ## Cost
 

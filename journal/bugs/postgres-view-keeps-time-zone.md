@@ -19,7 +19,7 @@ The view also stores a [template](../postgres-view-templates.md). A view of an e
 
 ## Failed attempts
 
-None.
+The first fix still parsed `'2026-03-01'::text::timestamptz` at creation. PostgreSQL does that only for an untyped literal.
 
 ## Cost
 

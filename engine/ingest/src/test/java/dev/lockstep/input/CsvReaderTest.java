@@ -183,6 +183,14 @@ class CsvReaderTest {
   }
 
   @Test
+  void doesNotSkipARowWithTheNullValueAsATitle() {
+    byte[] content = "NA,\nid,name\n3,cy\n".getBytes(UTF_8);
+
+    assertThatThrownBy(() -> readRows(content, TestInput.SCHEMA, Map.of("null_value", "NA")))
+        .hasMessageContaining("skip_lines");
+  }
+
+  @Test
   void countsSkippedLinesInPositionsAndFingerprints() {
     Map<String, String> options = Map.of("skip_lines", "2");
 

@@ -40,6 +40,16 @@ class ViewTemplateTest extends EndpointTestBase {
   }
 
   @Test
+  void parsesATextConstantInTheZoneOfTheReader() throws SQLException {
+    execute(
+        "CREATE VIEW starts AS SELECT '2026-03-01'::text::timestamptz AS from_text, '2026-03-01'::timestamptz AS from_literal");
+    execute("SET TimeZone = 'Asia/Tokyo'");
+
+    assertThat(query("SELECT from_text::text, from_literal::text FROM starts"))
+        .containsExactly("2026-03-01 00:00:00+09|2026-03-01 09:00:00+09");
+  }
+
+  @Test
   void writesFromAViewInTheZoneOfTheWriter() throws SQLException {
     execute("SET TimeZone = 'Asia/Tokyo'");
     execute("CREATE TABLE copied AS SELECT day FROM days");

@@ -122,7 +122,10 @@ final class CsvReader extends ConvertingReader {
         if (field.isBlank() && isRequired(valueCount)) {
           return false;
         }
-        values[valueCount++] = field.isBlank() ? null : field;
+        boolean isNull =
+            field.isBlank()
+                || (field.strip().equals(options.nullValue()) && !isRequired(valueCount));
+        values[valueCount++] = isNull ? null : field;
       } else if (!field.isBlank()) {
         return false;
       }

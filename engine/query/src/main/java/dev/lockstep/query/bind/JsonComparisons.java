@@ -170,7 +170,7 @@ final class JsonComparisons {
             && !ACCEPTS_CONVERTED_NUMBER.matcher(getName(consumer)).matches())) {
       throw new LockstepException(
           ErrorCode.INVALID_SQL,
-          "a JSON value can be compared only with a DOUBLE or a constant of up to 15 digits; cast it, as in (doc ->> 'key')::FLOAT8");
+          "a JSON value can be compared only with a DOUBLE or a constant of up to 15 digits; cast it, as in (doc ->> 'key')::FLOAT8, or ::BIGINT for integers such as ids, which FLOAT8 rounds beyond 15 digits");
     }
   }
 

@@ -103,7 +103,7 @@ final class Casts {
     }
     if (value.isConstant()
         && (source.kind() == Kind.UNKNOWN
-            || source.kind() == Kind.TEXT
+            || (source.kind() == Kind.TEXT && !needsReaderZone(context, value, target))
             || (source.isJson() && target.kind() == Kind.JSONB))) {
       return context.parseLiteral(value.findConstant().orElseThrow(), target);
     }
@@ -136,6 +136,12 @@ final class Casts {
       case ARRAY -> ArrayOperators.castArray(context, value, target);
       default -> renderCast(Numerics.replaceKeys(context, value), target);
     };
+  }
+
+  /** A view parses an untyped literal at its creation, but a text constant at each read. */
+  private static boolean needsReaderZone(Context context, Expression text, SqlType target) {
+    return context.findViewDraft().isPresent()
+        && TimeZones.needsSessionZone(text.findConstant().orElseThrow(), target);
   }
 
   /** Returns DuckDB's own cast. */
