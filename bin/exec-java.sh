@@ -5,6 +5,24 @@
 java=$1 command=$2
 shift 2
 
+# Prints the node's duties setting from its flags, else its --config file, else the environment.
+get_duties() {
+  local flag_value='' file_value='' config_file='' previous='' argument
+  for argument; do
+    [[ $previous != --duties && $previous != --config ]] || argument=$previous=$argument
+    case $argument in
+      --duties=*) flag_value+=,${argument#*=} ;;
+      --config=*) config_file=${argument#*=} ;;
+    esac
+    previous=$argument
+  done
+  # A pipe can be read only once.
+  if [[ -f $config_file && -r $config_file ]]; then
+    file_value=$(sed -nE 's/^[[:space:]]*duties[[:space:]=:]+//p' "$config_file" | tail -n 1)
+  fi
+  echo "${flag_value:-${file_value:-${LOCKSTEP_DUTIES:-query}}}" | tr '[:upper:]' '[:lower:]'
+}
+
 # DuckDB loads native code; Arrow uses direct buffers and sun.misc.Unsafe.
 java_options=(
   --enable-native-access=ALL-UNNAMED
@@ -20,8 +38,10 @@ esac
 # Short pauses and few page faults; see journal/node-runtime.md.
 if [[ $command == node ]]; then
   java_options+=(-XX:MaxHeapFreeRatio=100)
-  # ZGC needs spare cores and heap. Options that name a collector start from G1.
-  if (($(nproc) >= 4)) && [[ ! $* =~ Use[A-Za-z0-9]+GC|-Xmx([1-3][gG]|[1-3]?[0-9]{1,3}[mM]) ]]; then
+  # ZGC needs spare cores and heap, and only queries gain from its short pauses. Options that name
+  # a collector start from G1.
+  if (($(nproc) >= 4)) && [[ $(get_duties "$@") == *query* ]] &&
+    [[ ! $* =~ Use[A-Za-z0-9]+GC|-Xmx([1-3][gG]|[1-3]?[0-9]{1,3}[mM]) ]]; then
     java_options+=(-XX:+UseZGC -XX:-ZUncommit)
   else
     java_options+=(-XX:+UseG1GC -XX:InitialRAMPercentage=25 -XX:MaxGCPauseMillis=20 -XX:MaxTenuringThreshold=1)

@@ -15,6 +15,19 @@ A node allocates several hundred MB a second, and its caches keep about a tenth 
 
 [The query tail](query-tail.md) has the later choice of ZGC, and a run of Shenandoah.
 
+## The collector by duty
+
+The manual told operators to select G1 for nodes without the query duty. The launcher now does so, on the evidence of earlier runs:
+
+| Node | ZGC | G1 |
+|---|--:|--:|
+| [A sequencer on separate machines](sequencer-load.md), commits/s | Collapse at 900 | 1,050 |
+| A dedicated sequencer process at `91955874`, commits/s; the collector's cores | 1,700; 4 | 2,000; 1.4 |
+
+A pause of 20 ms is small beside a commit's PUT, but ten times a query. The price is that queries which enter at such a node meet those pauses.
+The launcher has to read the `duties` setting itself, because the collector is fixed before any Java code runs. A first JVM that only chooses
+options would add about a second to each start. A wrong reading costs only speed.
+
 ## Page faults in pauses
 
 The belief that `InitialRAMPercentage=10` fixed the heap was wrong: it sets no minimum, and the first marking cycle shrank 8 GB to 70 MB. The GC log then showed young pauses of 60 to 470 ms with up to 3.2 s of system time and about 0.1 s of user time. Each pause promoted into pages that had never been touched, and on this virtual machine the first touch cost 1.5 to 8 s per GiB. The same stalls appeared in a CPU profile only as time in `ObjAllocator::initialize`.
