@@ -75,6 +75,25 @@ class StartupReplayTest {
     }
   }
 
+  @Test
+  void forwardsToAReadyReplicaDuringTheReplay(@TempDir Path directory) {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      TestClient first = cluster.startNode();
+      TestClient second = cluster.startNode();
+      TestCluster.waitForMembers(2, first, second);
+      first.commitSql("CREATE SCHEMA d", "CREATE TABLE d.t (id BIGINT)").expectOk();
+      Deadline deadline = Deadline.createAfter(() -> 0, WarmUp.READINESS_TIMEOUT);
+
+      cluster.getNode(1).getServices().queries().getWarmer().beginStart(deadline);
+      // A pause of node-0 can cause a hedge.
+      TestCluster.waitUntil(
+          () -> second.query("FROM d.t").expectOk().path("node").asText().equals("node-0"));
+
+      cluster.getNode(0).getServices().queries().getWarmer().beginStart(deadline);
+      second.query("FROM d.t").expectOk();
+    }
+  }
+
   private static List<String> listKeys(ObjectStore store) {
     return store.streamObjects(PREFIX).map(ObjectSummary::key).toList();
   }

@@ -76,6 +76,23 @@ class MembershipTest {
   }
 
   @Test
+  void putsNoNodeOnStandbyWhenHalfHaveWarmedUpAfterACommonRestart() {
+    addNodes(4);
+    List<Member> members = nodes.stream().map(Membership::getSelf).toList();
+    catalog.transact(
+        new Operation.Create(
+            Membership.VIEW_PATH,
+            new ClusterView(members, Map.of("sales", members), "").toBytes()));
+    nodes.forEach(Membership::requestStandby);
+    runTicks(6, Duration.ofSeconds(1));
+
+    nodes.subList(0, 2).forEach(Membership::endStandby);
+    runTicks(3, Duration.ofSeconds(1));
+
+    assertThat(members).noneMatch(nodes.getFirst().getView()::isStandby);
+  }
+
+  @Test
   void keepsAJoinAcrossACoordinatorChangeUntilItExpires() {
     addNodes(20);
     DatasetJoin join = new DatasetJoin("sales", "products");

@@ -292,12 +292,15 @@ public final class LocalExecutor {
     }
 
     private void finishStatement(QueryStats stats) {
-      slowQueryLog.recordStatement(
-          caller.principal(),
-          request.statements().get(statementIndex++).sql(),
-          getVersion(),
-          MonotonicClock.SYSTEM.getElapsedSince(statementStartNanos),
-          stats);
+      if (hasClient()) {
+        slowQueryLog.recordStatement(
+            caller.principal(),
+            request.statements().get(statementIndex).sql(),
+            getVersion(),
+            MonotonicClock.SYSTEM.getElapsedSince(statementStartNanos),
+            stats);
+      }
+      statementIndex++;
       statementStartNanos = MonotonicClock.SYSTEM.getNanos();
       if (!datasets.isEmpty()) {
         if (stats.fallbackReason() != null) {

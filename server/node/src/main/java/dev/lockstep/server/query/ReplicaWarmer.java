@@ -64,7 +64,7 @@ public final class ReplicaWarmer {
     rpcServer.registerMethod(
         READ_WORKING_SET,
         dataset ->
-            isStarting() || isWarming(dataset.getValue())
+            isWarming(dataset.getValue())
                 ? WorkingSet.getDefaultInstance()
                 : executor.getWorkingSets().getWorkingSet(dataset.getValue()));
     membership.addViewListener(this::startLoads);
@@ -98,7 +98,7 @@ public final class ReplicaWarmer {
   /** Returns whether another replica should answer for {@code dataset}. */
   boolean isWarming(String dataset) {
     CompletableFuture<Void> load = loadsByDataset.get(dataset);
-    return (load != null && !load.isDone()) || membership.isOnStandby();
+    return (load != null && !load.isDone()) || isStarting() || membership.isOnStandby();
   }
 
   private void startLoads(ClusterView view) {
