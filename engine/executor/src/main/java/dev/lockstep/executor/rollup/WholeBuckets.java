@@ -45,6 +45,9 @@ final class WholeBuckets {
     if (!split.residual().isEmpty() || !(split.filter() instanceof Filter.Range range)) {
       return List.of();
     }
+    if (range.lower() == null && range.upper() == null) {
+      return List.of(new Bound(conjunct, /* isMoved= */ false));
+    }
     try {
       return roundInward(time, range, stepMicros);
     } catch (ArithmeticException _) {

@@ -47,7 +47,7 @@ final class RollupCases {
               "SELECT t::DATE, count(*), avg(n), avg(speed), sum(price) FROM d.events WHERE t >= :start AND t < :end GROUP BY 1"),
           new Query(
               "hourly",
-              "SELECT count(*), sum(big), arg_max(kind, seq) FROM d.events WHERE t > :start AND tenant IN (1, 2)"),
+              "SELECT count(*), sum(big), arg_max(kind, seq) FROM d.events WHERE t > :start AND t IS NOT NULL AND tenant IN (1, 2)"),
           new Query(
               "hourly",
               "SELECT hour(t), count(id), count(tenant), max(t) FROM d.events WHERE t BETWEEN :start AND :end GROUP BY 1"),
