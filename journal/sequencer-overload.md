@@ -49,6 +49,23 @@ while it holds less than twice the unused part of that limit, as in the dynamic 
 a commit has waited 1 s, because a burst on an idle sequencer has no throughput to go by. The dataset comes with the request that opens the attempt: a refusal at the submit would waste the upload.
 Attempts that name no dataset, such as those of clients that stage their own files, share one quota.
 
+## Real processes
+
+Two sequencer processes, the catalog and the store ran on a 32-core machine at `91955874`, with the same writers in a process of their own. The load rose to 2,000, 3,000 and 5,000 commits/s, for 15 s each.
+The cells cover two alternating runs of each collector. In a third pair the host withheld over half of the CPU time, and goodput stayed between 565 and 896.
+
+| | ZGC (the default) | G1 |
+|---|--:|--:|
+| p99 at 1,000/s, after 5 s at that rate, ms | 222 to 278 | 197 to 200 |
+| Commits/s at 2,000 offered | 1,364 to 1,698 | 1,769 to 2,078 |
+| At 3,000 | 1,436 to 1,742 | 1,813 to 2,119 |
+| At 5,000 | 1,597 to 1,741 | 1,722 to 2,084 |
+| Busiest dataset at 5,000 | 116 to 128 | 139 to 155 |
+| Cores of the collector | 3.6 to 4.5 | 1.2 to 1.5 |
+
+All 600 datasets committed in every interval at 5,000/s. The limit is the serial section: its thread was 80 to 90% busy while 12 or more cores were idle.
+A group has one commit for each dataset and lasts as long as its slowest member.
+
 ## Options that lost
 
 - A limit of 600 open intents alone left 1,590 of 2,800 commits/s, on eight cores. It does not stop the cache from filling.
