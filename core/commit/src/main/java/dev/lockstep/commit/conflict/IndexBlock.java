@@ -6,8 +6,8 @@ import dev.lockstep.format.Messages;
 import dev.lockstep.format.pack.NodeCodec;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -41,18 +41,27 @@ record IndexBlock(IndexBlockRecord proto) {
 
   /** Returns the entries of {@code tableId}, oldest first. */
   List<IndexEntry> listEntries(long tableId) {
-    int index = Collections.binarySearch(proto.getTableIdsList(), tableId);
-    if (index < 0) {
-      return List.of();
-    }
-    while (index > 0 && proto.getTableIds(index - 1) == tableId) {
-      index--;
-    }
-    List<IndexEntry> entries = new ArrayList<>();
+    int index = countIdsBelow(proto::getTableIds, proto.getTableIdsCount(), tableId);
+    List<IndexEntry> entries = new ArrayList<>(1);
     for (; index < proto.getTableIdsCount() && proto.getTableIds(index) == tableId; index++) {
       entries.add(getEntry(index));
     }
     return entries;
+  }
+
+  /** Searches {@code idCount} sorted ids without boxing them. */
+  static int countIdsBelow(IntToLongFunction ids, int idCount, long tableId) {
+    int low = 0;
+    int high = idCount;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (ids.applyAsLong(middle) < tableId) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   private IndexEntry getEntry(int index) {

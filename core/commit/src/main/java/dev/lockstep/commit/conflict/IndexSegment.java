@@ -7,7 +7,6 @@ import dev.lockstep.format.pack.NodeCodec;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -105,8 +104,11 @@ final class IndexSegment {
     if (proto.hasOnlyBlock()) {
       return new IndexBlock(proto.getOnlyBlock()).listEntries(tableId);
     }
-    int index = Collections.binarySearch(proto.getBlockFirstTableIdsList(), tableId);
-    int blockIndex = index >= 0 ? index : -index - 2;
+    int index = IndexBlock.countIdsBelow(proto::getBlockFirstTableIds, blockRefs.size(), tableId);
+    int blockIndex =
+        index < blockRefs.size() && proto.getBlockFirstTableIds(index) == tableId
+            ? index
+            : index - 1;
     return blockIndex < 0
         ? List.of()
         : reader.read(blockRefs.get(blockIndex), IndexBlock.CODEC).listEntries(tableId);
