@@ -28,6 +28,23 @@ It describes only users' writes, so compaction can neither hide a conflict nor c
 - **A search descends only if the table has more than two changes for each child.** Otherwise loading the changes is cheaper. So a read that matches everything costs at most about twice the requests that it did.
 - **Top segments stay encoded, in their own part of the heap.** Only old bases read the older ones, so the node cache would evict them.
 
+## Measurements
+
+On a sequencer with an empty cache, one conflict after 1,200 commits cost 1,215 GETs before, and costs fewer than 60 now.
+
+The loads below are [those of the overload entry](sequencer-overload.md#method), in one run each on a shared machine. The index did not raise the throughput of commits with recent bases:
+at 1,500 commits/s, a commit took 2.9 ms of CPU time before, and 2.5 to 3.2 ms after. Its metadata grew from 25.5 to 26.4 KiB to 26.7 to 28.7 KiB.
+Lookups took 112 µs of a commit, digests 123 µs and merges 45 µs. The screen has since skipped the index if the write log has at most 32 later writes for each table; that gain was not measured alone.
+
+For old bases, a retention period of 2 minutes gave about as many generations as an hour does by default, but smaller ones. At 700 commits/s, all commits alternated twice between the two kinds of base, for 15 s each.
+
+| Base | CPU per commit, ms | GETs/s | p50, ms |
+|---|--:|--:|--:|
+| The writer's last commit | 2.8 to 3.2 | 0 | 91 to 95 |
+| 1.1 to 1.5 periods old | 3.9 to 5.1 | 0 to 75 | 113 to 153 |
+
+That is 1.5 times the CPU time on average, and the goal was 1.2. Such a check parses one entry for each table in every top segment.
+
 ## Wrong guesses
 
 - The first version started a merge with the segment of the pack under construction, which no other thread can read. The merge failed and was retried with the next such segment, so on a synchronous scheduler no merge ever succeeded. Answers stayed right; the tests that count requests failed.
