@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
+import java.util.function.Function;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.Filter;
@@ -48,16 +49,18 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
   Optional<CompactionPlan> findPlan(long agedVersion, Instant now) {
     PendingDeletes deletes = new PendingDeletes(table);
     List<FileEntry> agedFiles = List.of();
+    Function<PendingDeletes.Delete, List<FileEntry>> mergedFileFinder =
+        deletes.createAffectedFileFinder(
+            file -> !file.isBacklog() && isAvailable.test(file), MAX_FILES_PER_DELETE);
     for (PendingDeletes.Delete delete : deletes.getDeletes()) {
       // Testing many deletes against the backlog is quadratic, and the next round merges it anyway.
       boolean skipsBacklog =
           deletes.getDeletes().size() > MAX_DELETES_FOR_BACKLOG
               && !delete.filter().equals(Filter.all());
       List<FileEntry> affected =
-          deletes.listAffectedFiles(
-              delete,
-              file -> !(skipsBacklog && file.isBacklog()) && isAvailable.test(file),
-              MAX_FILES_PER_DELETE);
+          skipsBacklog
+              ? mergedFileFinder.apply(delete)
+              : deletes.listAffectedFiles(delete, isAvailable, MAX_FILES_PER_DELETE);
       List<FileEntry> emptied =
           affected.stream().filter(file -> deletes.removesWholeFile(delete, file)).toList();
       if (!emptied.isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
+import java.util.function.Function;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.Filter;
@@ -128,20 +129,25 @@ final class PendingDeletes {
   /** Returns the deletes that affect no file other than {@code inputs}. */
   List<FileEntry> listRetiredBy(List<FileEntry> inputs) {
     Predicate<FileEntry> remains = excludeEntries(inputs);
-    // One listing serves all deletes, unless many files remain.
-    List<FileEntry> remainingFiles =
+    Function<Delete, List<FileEntry>> finder = createAffectedFileFinder(remains, /* limit= */ 1);
+    return deletes.stream()
+        .filter(delete -> finder.apply(delete).isEmpty())
+        .map(Delete::entry)
+        .toList();
+  }
+
+  /** Like {@link #listAffectedFiles}. One listing serves all deletes, unless many files pass. */
+  Function<Delete, List<FileEntry>> createAffectedFileFinder(
+      Predicate<FileEntry> filter, int limit) {
+    int maxFileCount = MAX_LISTED_FILE_COUNT + deletes.size();
+    List<FileEntry> files =
         deletes.isEmpty()
             ? List.of()
             : table.listEntries(
-                _ -> true, file -> !file.isDelete() && remains.test(file), MAX_LISTED_FILE_COUNT);
-    return deletes.stream()
-        .filter(
-            delete ->
-                remainingFiles.size() < MAX_LISTED_FILE_COUNT
-                    ? !Iterables.any(remainingFiles, delete::mayAffect)
-                    : listAffectedFiles(delete, remains, 1).isEmpty())
-        .map(Delete::entry)
-        .toList();
+                _ -> true, file -> !file.isDelete() && filter.test(file), maxFileCount);
+    return files.size() < maxFileCount
+        ? delete -> files.stream().filter(delete::mayAffect).limit(limit).toList()
+        : delete -> listAffectedFiles(delete, filter, limit);
   }
 
   /** Returns whether {@code file}, which {@code delete} affects, can be dropped unread. */

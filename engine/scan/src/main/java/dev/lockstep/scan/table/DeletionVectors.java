@@ -87,7 +87,7 @@ public final class DeletionVectors {
     }
     List<ScanEntry> changes = listNewerChanges(entry, segment, memo);
     RowSet deleted =
-        filter == null || changes.isEmpty()
+        filter == null || changes.isEmpty() || filter.mustMatch(/* rows= */ _ -> null)
             ? null
             : testSelectedRows(entry, segment, memo, changes, filter);
     return deleted != null
@@ -311,7 +311,8 @@ public final class DeletionVectors {
 
   private List<ScanEntry> selectOverlapping(List<ScanEntry> changes, BoundsSource rows) {
     List<ScanEntry> overlapping = new ArrayList<>(changes);
-    overlapping.removeIf(change -> !mayDelete(change, rows));
+    BoundsSource bounds = rows.cacheLastColumn();
+    overlapping.removeIf(change -> !mayDelete(change, bounds));
     return overlapping;
   }
 
