@@ -1,5 +1,6 @@
 package dev.lockstep.parquet;
 
+import java.util.Arrays;
 import com.google.common.math.IntMath;
 import java.util.Optional;
 
@@ -13,7 +14,9 @@ final class Dictionary {
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   private final ColumnBuffer values;
-  private final int[] entryIndexes;
+
+  /** Starts short, because a column of mostly distinct values ends the attempt early. */
+  private int[] entryIndexes;
 
   /** For each entry, the index of its first occurrence in {@link #values}. */
   private final int[] firstIndexes;
@@ -28,7 +31,7 @@ final class Dictionary {
 
   private Dictionary(ColumnBuffer values, int maxSize, boolean keepsIndexes) {
     this.values = values;
-    this.entryIndexes = new int[keepsIndexes ? values.getValueCount() : 0];
+    this.entryIndexes = new int[keepsIndexes ? Math.min(values.getValueCount(), maxSize + maxSize / 4) : 0];
     this.firstIndexes = new int[maxSize];
     this.keys = new long[maxSize];
     this.slots = new int[IntMath.ceilingPowerOfTwo(SLOTS_PER_ENTRY * maxSize)];
@@ -61,6 +64,9 @@ final class Dictionary {
         slots[slot] = ++size;
       }
       if (entryIndexes.length > 0) {
+        if (index == entryIndexes.length) {
+          entryIndexes = Arrays.copyOf(entryIndexes, values.getValueCount());
+        }
         entryIndexes[index] = slots[slot] - 1;
       }
     }

@@ -126,10 +126,15 @@ public final class ParquetEncoder {
     addRowGroup(chunks, offset);
   }
 
-  private PageWriter startRowGroup(int groupRowCount) {
+  /** Allocates the output for about {@code addedRowCount} more rows at once. */
+  public void reserveRows(int addedRowCount) {
     long expectedBytes =
-        columns.size() * (TYPICAL_CHUNK_METADATA_BYTES + TYPICAL_VALUE_BYTES * groupRowCount);
+        columns.size() * (TYPICAL_CHUNK_METADATA_BYTES + TYPICAL_VALUE_BYTES * addedRowCount);
     output.reserve((int) Math.min(expectedBytes, MAX_RESERVED_BYTES));
+  }
+
+  private PageWriter startRowGroup(int groupRowCount) {
+    reserveRows(groupRowCount);
     return new PageWriter(output);
   }
 

@@ -25,13 +25,12 @@ public final class VectorDecoder {
   private final ValueConverter converter;
   private final long[] values;
   private final BitSet nulls = new BitSet(0);
-  private final int[] indexBuffer;
+  private int[] indexBuffer = {};
   private int rowCount;
 
   private VectorDecoder(ValueConverter converter, long[] values) {
     this.converter = converter;
     this.values = values;
-    this.indexBuffer = new int[Math.min(values.length, INDEX_BUFFER_SIZE)];
   }
 
   /**
@@ -119,6 +118,9 @@ public final class VectorDecoder {
   private void readIndexes(Page page, int skippedCount, int count) {
     HybridDecoder indexes = new HybridDecoder(page.values(), page.values().get());
     indexes.skipValues(skippedCount);
+    if (indexBuffer.length == 0) {
+      indexBuffer = new int[Math.min(values.length, INDEX_BUFFER_SIZE)];
+    }
     for (int start = 0; start < count; start += indexBuffer.length) {
       int length = Math.min(indexBuffer.length, count - start);
       indexes.readInts(indexBuffer, length);

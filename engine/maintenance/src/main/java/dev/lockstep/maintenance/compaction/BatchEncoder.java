@@ -86,6 +86,9 @@ final class BatchEncoder {
       sortByColumns(sorter, sortColumns);
       sorter.sortByColumn(ranges, ColumnType.of(TypeKind.BIGINT));
     }
+    if (rowCount > 0 && rangeRowCount == rowCount) {
+      return List.of(sorter.getRowIndexes());
+    }
     List<int[]> ranges = new ArrayList<>();
     for (int start = 0; start < rowCount; start += rangeRowCount) {
       ranges.add(
@@ -101,6 +104,7 @@ final class BatchEncoder {
   }
 
   void writeRows(int[] range, int maxRowGroupRowCount, ParquetEncoder encoder) {
+    encoder.reserveRows(range.length);
     List<Vector> objectVectors =
         vectors.stream().filter(vector -> vector.getLayout() == Layout.OBJECTS).toList();
     for (int end = 0; end < range.length; ) {

@@ -33,7 +33,10 @@ final class RowSorter {
         Math.min(MAX_DIGIT_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(rowCount | 15));
     this.bucketOffsets = new int[(1 << digitBits) + 1];
     this.keys = new long[rowCount];
-    this.rowIndexes = IntStream.range(0, rowCount).toArray();
+    this.rowIndexes = new int[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      rowIndexes[row] = row;
+    }
     this.nextRowIndexes = new int[rowCount];
   }
 

@@ -56,6 +56,11 @@ final class BatchBuilder {
     }
   }
 
+  /** Makes the first rows allocate the vectors for {@code expectedRowCount} rows. */
+  void expectRows(long expectedRowCount) {
+    capacity = Math.clamp(expectedRowCount, capacity, Batch.TARGET_ROW_COUNT);
+  }
+
   void clearRows() {
     rowCount = 0;
     byteCount = 0;

@@ -1,5 +1,7 @@
 package dev.lockstep.scan.table;
 
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.file.ColumnRef;
@@ -37,6 +39,14 @@ final class SegmentReader implements BatchSource {
         new BatchBuilder(
             context, request.columns(), request.entries() == null ? queue.getCacheableBytes() : 0);
     this.coalescesSegments = request.orderHint() == null;
+    List<FileEntry> entries = request.entries();
+    if (entries != null) {
+      builder.expectRows(
+          entries.stream()
+              .flatMap(entry -> entry.content().findFile().stream())
+              .mapToLong(DataFile::rowCount)
+              .sum());
+    }
   }
 
   @Override
