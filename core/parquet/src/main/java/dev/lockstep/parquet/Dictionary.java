@@ -1,7 +1,7 @@
 package dev.lockstep.parquet;
 
-import java.util.Arrays;
 import com.google.common.math.IntMath;
+import java.util.Arrays;
 import java.util.Optional;
 
 /** The distinct values of a buffer in order of first occurrence, and each value's entry index. */
@@ -31,7 +31,8 @@ final class Dictionary {
 
   private Dictionary(ColumnBuffer values, int maxSize, boolean keepsIndexes) {
     this.values = values;
-    this.entryIndexes = new int[keepsIndexes ? Math.min(values.getValueCount(), maxSize + maxSize / 4) : 0];
+    this.entryIndexes =
+        new int[keepsIndexes ? Math.min(values.getValueCount(), maxSize + maxSize / 4) : 0];
     this.firstIndexes = new int[maxSize];
     this.keys = new long[maxSize];
     this.slots = new int[IntMath.ceilingPowerOfTwo(SLOTS_PER_ENTRY * maxSize)];

@@ -5,6 +5,7 @@ import dev.lockstep.storage.DeleteFailure;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectPage;
 import dev.lockstep.storage.ObjectStore;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -23,12 +24,18 @@ public final class InterceptingStore extends ForwardingObjectStore {
 
   private final Map<Point, Runnable> actions = new ConcurrentHashMap<>();
 
+  private volatile Runnable uploadAction = () -> {};
+
   InterceptingStore(ObjectStore delegate) {
     super(delegate);
   }
 
   public void runOnce(Point point, Runnable action) {
     actions.put(point, action);
+  }
+
+  public void runBeforeEachUpload(Runnable action) {
+    uploadAction = action;
   }
 
   public boolean hasPendingAction() {
@@ -45,6 +52,12 @@ public final class InterceptingStore extends ForwardingObjectStore {
       reach(Point.BEFORE_DATA_PUT);
     }
     super.putIfAbsent(key, content);
+  }
+
+  @Override
+  public void putFileIfAbsent(String key, Path file) {
+    uploadAction.run();
+    super.putFileIfAbsent(key, file);
   }
 
   @Override

@@ -28,9 +28,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -89,7 +86,8 @@ public final class DatasetCompactor {
       MaintenanceMetrics metrics,
       long maxOutputBytes) {
     this.scheduler = context.scheduler();
-    this.minorPool = createPool("compaction-", /* coresPerThread= */ duties.isOnlyDuty() ? 1 : 2);
+    this.minorPool =
+        RewritePools.createMinorPool(/* coresPerThread= */ duties.isOnlyDuty() ? 1 : 2);
     this.weights = new FileWeights(maxOutputBytes);
     var cacheBuilder =
         Caffeine.newBuilder()
@@ -120,25 +118,6 @@ public final class DatasetCompactor {
             new MergeMemory(Runtime.getRuntime().maxMemory() / 8),
             sortOrders,
             claims);
-  }
-
-  /**
-   * Platform threads, because a virtual thread queues behind a saturated node's requests each time
-   * it wakes, and late compaction makes those requests more expensive. See
-   * journal/write-overload.md.
-   */
-  static Executor createPool(String threadNamePrefix, int coresPerThread) {
-    int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / coresPerThread);
-    var pool =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name(threadNamePrefix, 0).daemon().factory());
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
   }
 
   /**

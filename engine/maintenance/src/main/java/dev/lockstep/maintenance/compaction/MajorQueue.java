@@ -24,8 +24,7 @@ final class MajorQueue {
   private final DatasetCompactor compactor;
   private final MaintenanceDuties duties;
   private final MaintenanceMetrics metrics;
-  private final Executor pool =
-      DatasetCompactor.createPool("major-compaction-", /* coresPerThread= */ 8);
+  private final Executor pool = RewritePools.createMajorPool(/* coresPerThread= */ 8);
   private final Set<TableName> queuedTables = ConcurrentHashMap.newKeySet();
 
   /** Concurrent merges into one level would write overlapping key ranges. */

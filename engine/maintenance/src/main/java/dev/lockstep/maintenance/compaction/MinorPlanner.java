@@ -67,10 +67,12 @@ record MinorPlanner(
   }
 
   private Merge createMerge(List<FileEntry> inputs, PendingDeletes deletes) {
+    // A late round has aged inputs in every table, and a PUT for each would make it later still.
+    boolean hasNewInput = inputs.stream().anyMatch(file -> file.isBacklog() && !isAgedInPack(file));
     boolean isExpectedToStay =
         weights.sumWeights(inputs) >= weights.getLargeWeight()
             || table.getContentVersion() <= agedVersion
-            || inputs.stream().anyMatch(this::isAgedInPack)
+            || (!hasNewInput && inputs.stream().anyMatch(this::isAgedInPack))
             || willOutlivePack(inputs, deletes);
     var output = isExpectedToStay ? CompactionPlan.Output.STANDALONE : CompactionPlan.Output.PACKED;
     return new Merge(inputs, output, /* level= */ 0);

@@ -109,7 +109,10 @@ record PlanRunner(
     try (Attempt attempt = context.committer().openMaintenanceAttempt()) {
       Stager stager =
           new Stager(
-              context.store(), attempt.getStagingPrefix(), scratchDirectory, scheduler.getRandom());
+              RewritePools.wrapUploads(context.store()),
+              attempt.getStagingPrefix(),
+              scratchDirectory,
+              scheduler.getRandom());
       List<Rewrite> rewrites =
           plans.stream()
               .map(

@@ -13,7 +13,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** A stable radix sort of row indexes. Sort by the least significant column first. */
 final class RowSorter {

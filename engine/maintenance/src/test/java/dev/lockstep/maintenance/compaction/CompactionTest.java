@@ -1,8 +1,10 @@
 package dev.lockstep.maintenance.compaction;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.root.Snapshot;
@@ -18,7 +20,9 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -210,6 +214,52 @@ class CompactionTest {
     assertThat(warehouse.metrics.compactionBytesWritten.sum()).isLessThan(2 * tableBytes);
     assertThat(warehouse.getTable(rollup).countFiles()).isEqualTo(2);
     assertThat(warehouse.readRows(rollup)).hasSize(2_009);
+  }
+
+  @Test
+  void writesOnePackForLateRoundOfTablesThatAreStillWritten() {
+    List<TableName> tables = createTables(4);
+    long agedVersion = appendRowToEach(tables);
+    appendRowToEach(tables);
+    int objectCount = warehouse.listKeys("data/").size();
+
+    warehouse.compact(warehouse.getLatest(), agedVersion);
+
+    assertThat(warehouse.metrics.compactedEntryCount.sum()).isEqualTo(8);
+    assertThat(warehouse.listKeys("data/")).hasSize(objectCount + 1);
+  }
+
+  @Test
+  void rewritesFurtherTableWhileAllThreadsWaitForUploads() {
+    int tableCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2) + 1;
+    long agedVersion = appendRowToEach(createTables(tableCount));
+    CountDownLatch allUploading = new CountDownLatch(tableCount);
+    warehouse.store.runBeforeEachUpload(
+        () -> {
+          allUploading.countDown();
+          checkState(
+              Uninterruptibles.awaitUninterruptibly(allUploading, Duration.ofMinutes(1)),
+              "the uploads did not overlap");
+        });
+
+    warehouse.compact(warehouse.getLatest(), agedVersion);
+
+    assertThat(warehouse.metrics.compactedEntryCount.sum()).isEqualTo(tableCount);
+    assertThat(allUploading.getCount()).isZero();
+  }
+
+  private List<TableName> createTables(int tableCount) {
+    return IntStream.range(0, tableCount)
+        .mapToObj(index -> warehouse.createTable("events_" + index, false))
+        .toList();
+  }
+
+  private long appendRowToEach(List<TableName> tables) {
+    return warehouse.commit(
+        stager ->
+            tables.stream()
+                .map(table -> warehouse.stageRows(stager, table, List.of(createRow(1, 1L, "a"))))
+                .toList());
   }
 
   static String generatePayload(Random random, int byteCount) {

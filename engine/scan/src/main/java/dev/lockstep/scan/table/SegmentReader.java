@@ -1,7 +1,7 @@
 package dev.lockstep.scan.table;
 
-import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.file.ColumnRef;
