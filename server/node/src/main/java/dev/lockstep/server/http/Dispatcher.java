@@ -152,7 +152,7 @@ final class Dispatcher {
 
     private void refuseRequest(LockstepException error) {
       ErrorResponses.setError(response, error, group.errorFormatter());
-      finishCall(() -> {});
+      finishCall();
     }
 
     private void runHandler(Match match) {
@@ -175,7 +175,7 @@ final class Dispatcher {
           ErrorResponses.setError(response, e, group.errorFormatter());
         }
       } finally {
-        finishCall(admission.getQueryQueue().trackUnsentResponse());
+        finishCall();
       }
     }
 
@@ -192,11 +192,11 @@ final class Dispatcher {
       return principal;
     }
 
-    private void finishCall(Runnable sendListener) {
+    private void finishCall() {
       metrics.recordRequest(operation, response.getStatus(), System.nanoTime() - startNanos);
       LOG.debug("request finished: operation=\"{}\" status={}", operation, response.getStatus());
       // A draining node keeps its connections until their responses are sent.
-      response.finishResponse(sendListener, ticket::close);
+      response.finishResponse(admission.getQueryQueue().trackUnsentResponse(), ticket::close);
     }
   }
 }
