@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import jdk.management.VirtualThreadSchedulerMXBean;
@@ -28,9 +29,11 @@ class CarrierBacklogTest extends SingleNodeTest {
         requireNonNull(ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class))
             .getParallelism();
     AtomicBoolean isReleased = new AtomicBoolean();
+    AtomicInteger blockedCarrierCount = new AtomicInteger();
     // A native call keeps its carrier without using a core.
     Runnable blocker =
         () -> {
+          blockedCarrierCount.incrementAndGet();
           while (!isReleased.get()) {
             var _ = usleep.applyAsInt(10_000);
           }
@@ -40,7 +43,11 @@ class CarrierBacklogTest extends SingleNodeTest {
             .limit(carrierCount + QUEUED_COUNT)
             .toList();
     CompletableFuture<Integer> status =
-        CompletableFuture.supplyAsync(() -> client.query("SELECT 1").getStatus());
+        CompletableFuture.supplyAsync(
+            () -> {
+              TestCluster.waitUntil(() -> blockedCarrierCount.get() >= carrierCount);
+              return client.query("SELECT 1").getStatus();
+            });
 
     try {
       assertThat(status).succeedsWithin(Duration.ofSeconds(5)).isEqualTo(429);
