@@ -5,7 +5,6 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
-import io.netty.util.internal.ThreadExecutorMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +47,6 @@ public final class QueryQueue implements AutoCloseable {
 
   /** Not a record, because the queue needs identity. */
   private static final class Query {
-    final Executor loop = ThreadExecutorMap.currentExecutor();
     final Runnable handler;
     final Consumer<LockstepException> refusalHandler;
 
@@ -207,9 +205,7 @@ public final class QueryQueue implements AutoCloseable {
 
   private void startQuery(Query query) {
     admissionNanos.put(query, clock.getNanos());
-    Executor starter =
-        query.loop == null ? threads : task -> LoopThreads.startThread(task, query.loop);
-    starter.execute(
+    threads.execute(
         () -> {
           startPermits.release();
           dispatchQueries();
