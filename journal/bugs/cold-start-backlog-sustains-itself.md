@@ -28,3 +28,13 @@ The version check takes no lock: one caller writes the queued requests of all, a
 ## Tests
 
 `ConcurrentReadTest` requires that 1,000 waiting reads send one request, and that none is answered by a round that began before it.
+
+The reproduction is `bench --scale 0.3 --query-rate 6667` from a cold start, with every process on 8 cores and `-XX:ActiveProcessorCount=32`. Each build ran once, on a busy machine:
+
+| Build | Failed queries in the sixth 10 s | Median and p99 then |
+|---|--:|---|
+| `1439f83f` | 5,236 | 5,120 ms, and the timeout |
+| With this fix and the [event loop](../event-loop.md) | 0 | 1.2 and 9.4 ms |
+
+The fixed build still failed 38,000 requests in the first 40 s. In a second run, its queues were short and its cores 99% busy during that time.
+Two earlier runs of `1439f83f`, on a less busy machine, had recovered after about 40 s, so this one pair does not prove the gain.
