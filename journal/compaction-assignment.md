@@ -13,3 +13,8 @@ Only the last was built. A dataset gets one compactor for each quarter of a node
 Its tables are divided among them by rendezvous hashing. A node with no other duty now uses all its cores for minor rounds.
 
 Every compactor of a dataset receives all of its commits, which is why there are at most eight. One table is never divided.
+
+## Measurement
+
+One dataset was offered 500 commits/s of three or four tables, with all processes on three saturated cores. It took 340 to 530 a second, so the target is **not shown**.
+The backlog of its eight tables stayed below 3,200. Its 2,300 entries a second were just below the threshold, and one compactor removed them with under 0.4 cores.
