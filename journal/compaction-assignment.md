@@ -18,3 +18,4 @@ Every compactor of a dataset receives all of its commits, which is why there are
 
 One dataset was offered 500 commits/s of three or four tables, with all processes on three saturated cores. It took 340 to 530 a second, so the target is **not shown**.
 The backlog of its eight tables stayed below 3,200. Its 2,300 entries a second were just below the threshold, and one compactor removed them with under 0.4 cores.
+At 100 commits/s of 39 tables, two nodes that advertised one core each divided the dataset, and removed 44,000 and 31,000 entries in 15 s with one GET between them.
