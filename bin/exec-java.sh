@@ -46,10 +46,6 @@ if [[ $command == node ]]; then
   else
     java_options+=(-XX:+UseG1GC -XX:InitialRAMPercentage=25 -XX:MaxGCPauseMillis=20 -XX:MaxTenuringThreshold=1)
   fi
-  # The optimizing compiler would take half of a single core for minutes.
-  if (($(nproc) == 1)); then
-    java_options+=(-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m)
-  fi
   if [[ $OSTYPE == linux* ]]; then
     java_options+=(-XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=60000)
   fi

@@ -28,6 +28,32 @@ A pause of 20 ms is small beside a commit's PUT, but ten times a query. The pric
 The launcher has to read the `duties` setting itself, because the collector is fixed before any Java code runs. A first JVM that only chooses
 options would add about a second to each start. A wrong reading costs only speed.
 
+## C2 on one core
+
+One core used only C1, because C2 competed with the first queries. The [replay before readiness](warm-up.md#stored-working-sets) moves much of that work before them.
+The setup is the one described there, with 340 to 370 stored queries. From 40 s after `/ready`, six connections saturated the node for a minute.
+Each row is one run, and other work shared the cores, so only a ratio near two is reliable.
+
+| Options | Ready after, s | p99 of the first 10 s, ms | Of the next 30 s | Pages/s in the first and last 15 s of saturation |
+|---|--:|--:|--:|--:|
+| C1 | 20.2 | 45 | 31 | 429; 406 |
+| **C2** | 29.7 | 105 | 31 | 668; 935 |
+| C2, compact object headers | 33.0 | 58 | 27 | 664; 723 |
+| C2, [slices](time-slices.md) of 100 ms for compilers and concurrent G1 threads | 25.9 | 51 | 22 | 659; 951 |
+
+C2 doubles the capacity, and delays readiness by 5 to 10 s, which misses the target of 25 s. It also slows a new cluster, which has no working set:
+after 25 s of synthetic load, the first 10 s of full load had a p99 of 6.2 s and 1,107 refusals, against 4.3 s and 368 with C1.
+
+| Not adopted; 570 to 580 stored queries | Ready after, s | p99 of the first 10 s, ms | CPU time in the next 10 s, s |
+|---|--:|--:|--:|
+| C2 with the defaults, for comparison (545 queries) | 28.1 | 31 | 4.9 |
+| C2's thread at nice 10 | 28.3 | 36 | 5.9 |
+| C2's thresholds times ten | 28.6 | 23 | 3.0 |
+| ZGC, with C2 at nice 10 | 31.7 | 37 | 8.5 |
+
+The guess that a lower priority for C2 would shorten the start was wrong. Neither it nor higher thresholds helped the new cluster. Higher thresholds and
+long slices deserve repeated runs on a quiet machine; the thresholds' cost in capacity was not measured.
+
 ## Page faults in pauses
 
 The belief that `InitialRAMPercentage=10` fixed the heap was wrong: it sets no minimum, and the first marking cycle shrank 8 GB to 70 MB. The GC log then showed young pauses of 60 to 470 ms with up to 3.2 s of system time and about 0.1 s of user time. Each pause promoted into pages that had never been touched, and on this virtual machine the first touch cost 1.5 to 8 s per GiB. The same stalls appeared in a CPU profile only as time in `ObjAllocator::initialize`.

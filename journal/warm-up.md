@@ -92,6 +92,9 @@ datasets, with 540 to 600 stored queries. A proxy admitted the load when `/ready
 | C2, no synthetic load; two runs, the second with C2 at nice 10 | 29.7; 25.1 | 50; 45 | 26; 22 |
 | Only 25 stored queries, left by an overloaded node: C1; C2 | 17.8; 20.5 | 282; 2,581 | 29; 47 |
 
+Replaying only 64 queries per dataset did not shorten the start (29.7 s, p99 133), and 24 concurrent loads instead of 8 gave 26.7 s and 107 with raised
+C2 thresholds. Both runs were noisy.
+
 The synthetic load stays, because the replay passes through neither HTTP, forwarding nor commits, and a new cluster has nothing else. But it now runs
 beside the replay and ends with it. A node on standby used to run it for 25 s first.
 
