@@ -40,6 +40,7 @@ Each row is one run, and other work shared the cores, so only a ratio near two i
 | **C2** | 29.7 | 105 | 31 | 668; 935 |
 | C2, compact object headers | 33.0 | 58 | 27 | 664; 723 |
 | C2, [slices](time-slices.md) of 100 ms for compilers and concurrent G1 threads | 25.9 | 51 | 22 | 659; 951 |
+| C2, slices of 0.1 ms for event loops and carriers | 27.8 | 57 | 20 | 608; 884 |
 
 C2 doubles the capacity, and delays readiness by 5 to 10 s, which misses the target of 25 s. It also slows a new cluster, which has no working set:
 after 25 s of synthetic load, the first 10 s of full load had a p99 of 6.2 s and 1,107 refusals, against 4.3 s and 368 with C1.
