@@ -12,6 +12,7 @@ import dev.lockstep.executor.expression.TimeSteps;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.plan.AggregateCall;
 import dev.lockstep.executor.plan.PlanNode;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.function.UnaryOperator;
 /** Derives a {@link RollupDefinition} from the plan of a materialized view. */
 public final class RollupDefiner {
   private final Map<Expression, Long> stepsByDimension = new LinkedHashMap<>();
+  private final List<Expression> conjuncts = new ArrayList<>();
   private final Set<Measure> measures = new LinkedHashSet<>(List.of(Measure.ROW_COUNT));
 
   private RollupDefiner() {}
@@ -31,7 +33,12 @@ public final class RollupDefiner {
    */
   public static RollupDefinition defineRollup(PlanNode plan, List<List<Constant>> parameters) {
     UnaryOperator<Expression> binder = expression -> Constants.fold(expression, parameters);
-    PlanNode.Aggregate aggregate = findAggregate(plan);
+    RollupDefiner definer = new RollupDefiner();
+    definer.addAggregates(plan, binder);
+    return definer.createDefinition();
+  }
+
+  private void addAggregate(PlanNode.Aggregate aggregate, UnaryOperator<Expression> binder) {
     TableRows rows =
         TableRows.flattenPlan(aggregate.input(), binder)
             .orElseThrow(
@@ -40,23 +47,26 @@ public final class RollupDefiner {
                         "aggregation of anything but a table's filtered rows"));
     UnaryOperator<Expression> inliner =
         expression -> TableRows.inlineColumns(binder.apply(expression), rows.outputs());
-    RollupDefiner definer = new RollupDefiner();
-    aggregate.keys().forEach(key -> definer.addKey(inliner.apply(key)));
-    aggregate.calls().forEach(call -> definer.addCall(call.rewriteExpressions(inliner)));
-    return definer.createDefinition(rows.conjuncts());
+    aggregate.keys().forEach(key -> addKey(inliner.apply(key)));
+    aggregate.calls().forEach(call -> addCall(call.rewriteExpressions(inliner)));
+    conjuncts.addAll(rows.conjuncts());
   }
 
-  private static PlanNode.Aggregate findAggregate(PlanNode node) {
-    return switch (node) {
-      case PlanNode.Aggregate aggregate -> aggregate;
-      case PlanNode.Project _, PlanNode.Sort _ -> findAggregate(node.listInputs().getFirst());
+  private void addAggregates(PlanNode node, UnaryOperator<Expression> binder) {
+    switch (node) {
+      case PlanNode.Aggregate aggregate -> addAggregate(aggregate, binder);
+      case PlanNode.Project _, PlanNode.Sort _ ->
+          addAggregates(node.listInputs().getFirst(), binder);
+      // The planner splits the count and extremes of an unfiltered table into a cross product.
+      case PlanNode.Join join when join.keys().isEmpty() && join.conditions().isEmpty() ->
+          join.listInputs().forEach(input -> addAggregates(input, binder));
       case PlanNode.Filter _ -> throw new UnsupportedPlanException("HAVING");
       case PlanNode.Window _ -> throw new UnsupportedPlanException("window function");
       case PlanNode.Limit _, PlanNode.TopRows _ -> throw new UnsupportedPlanException("LIMIT");
       case PlanNode.TableScan _ ->
           throw new UnsupportedPlanException("query without GROUP BY or an aggregate");
       default -> throw new UnsupportedPlanException("join, set operation or subquery");
-    };
+    }
   }
 
   private void addKey(Expression key) {
@@ -87,7 +97,7 @@ public final class RollupDefiner {
     }
   }
 
-  private RollupDefinition createDefinition(List<Expression> conjuncts) {
+  private RollupDefinition createDefinition() {
     int lastId = 0;
     for (Expression expression : stepsByDimension.keySet()) {
       lastId =

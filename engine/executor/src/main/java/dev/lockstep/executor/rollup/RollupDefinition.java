@@ -128,6 +128,10 @@ public final class RollupDefinition {
         keys.add(new Call("double_bits", List.of(key), ValueType.BIGINT));
       }
     }
+    if (keys.isEmpty()) {
+      // Without a key, no rows would give one group, which a query could join or group.
+      keys.add(new Expression.Constant(0L, ValueType.BIGINT));
+    }
     List<Expression> inputs = new ArrayList<>();
     UnaryOperator<Expression> projector =
         expression -> {

@@ -136,6 +136,23 @@ final class MaterializedViewTest extends WarehouseTestBase {
   }
 
   @Test
+  void storesNoGroupForAFileWithoutMatchingRows() {
+    String source = " FROM fleet.trips WHERE meters % 2 = 5";
+    warehouse.execute("CREATE MATERIALIZED VIEW fleet.total AS SELECT sum(meters)" + source);
+    compactTrips();
+    assertThat(queryPartials("SELECT 'all', count(*)" + source + " GROUP BY 1")).isEmpty();
+    assertThat(queryPartials("SELECT max(1), count(*)" + source)).containsExactly("null|0");
+  }
+
+  @Test
+  void acceptsARowCountBesideAnExtremeWithoutKeys() {
+    warehouse.execute(
+        "CREATE MATERIALIZED VIEW fleet.total AS SELECT count(*), min(meters), max(meters) FROM trips");
+    compactTrips();
+    assertThat(queryPartials("FROM fleet.total")).containsExactly("4320|0|5759");
+  }
+
+  @Test
   void keepsTheSignOfZeroKeysAndFilesWithoutAGroup() {
     warehouse.execute(
         "CREATE MATERIALIZED VIEW fleet.speeds (speed, n) AS SELECT speed, count(*) FROM trips GROUP BY 1 WITH DATA",
