@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,9 @@ final class HistoryRunner {
       Supplier<List<List<Object>>> unlimitedRows) {}
 
   private record PendingRead(int stepIndex, long version, Expectation expectation) {}
+
+  /** The grammar's names of JSON columns, and its JSON casts and functions. */
+  private static final Pattern JSON_VALUE = Pattern.compile("\\b(j|doc|JSON|json_extract)\\b");
 
   private final ClusterDataset dataset;
   private final ReferenceDatabase reference;
@@ -168,7 +172,7 @@ final class HistoryRunner {
 
   private static Optional<Mismatch> compareOutcome(
       Expectation expectation, Outcome outcome, Multiset<Counter> counters) {
-    if (refusesJsonOrder(outcome)) {
+    if (refusesJsonOrder(outcome) && hasJsonValue(expectation)) {
       counters.add(Counter.JSON_ORDER_REFUSALS);
       return Optional.empty();
     }
@@ -198,7 +202,8 @@ final class HistoryRunner {
     boolean mayFail = write.referenceStatements().stream().anyMatch(reference::hasFailingRow);
     Outcome actual =
         dataset.commitOperations(write.operations().stream().map(this::addRestoreVersion).toList());
-    if (refusesJsonOrder(actual)) {
+    if (refusesJsonOrder(actual)
+        && write.referenceStatements().stream().anyMatch(HistoryRunner::namesJsonValue)) {
       counters.add(Counter.JSON_ORDER_REFUSALS);
       return Optional.empty();
     }
@@ -240,6 +245,17 @@ final class HistoryRunner {
     return outcome instanceof Outcome.Failure(String message, boolean isRefusal)
         && isRefusal
         && (message.contains("Conversion Error") || message.contains("Out of Range Error"));
+  }
+
+  /** A star can select a JSON column without naming it. */
+  private static boolean hasJsonValue(Expectation expectation) {
+    return namesJsonValue(expectation.query().getStatement())
+        || (expectation.outcome() instanceof Outcome.Rows rows
+            && rows.columns().stream().anyMatch(column -> column.type().equals("JSON")));
+  }
+
+  private static boolean namesJsonValue(Statement statement) {
+    return JSON_VALUE.matcher(statement.referenceSql()).find();
   }
 
   /** DuckDB orders JSON values as text, which the cluster refuses on purpose. */
