@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -156,6 +157,26 @@ class TenantTest extends EndpointTestBase {
   }
 
   @Test
+  void followsAPolicyColumnThroughReplacementsWhenItsNameWasReused() throws Exception {
+    execute("CREATE TABLE trips (tenant int, account int, n int)");
+    execute("INSERT INTO trips VALUES (7, 8, 99), (8, 7, 10), (8, 7, 20)");
+    long oldVersion = getLatestVersion();
+    String oldTotals = formatVersionComment() + TOTALS + "trips";
+    execute("ALTER TABLE trips DROP tenant; ALTER TABLE trips RENAME account TO tenant");
+    execute("CREATE POLICY own ON trips" + USING);
+    long renamedVersion = getLatestVersion();
+    assertThat(restoreTrips(oldVersion).body()).contains("drop the policy first");
+
+    executeInEngine("CREATE OR REPLACE TABLE trips AS SELECT n, 0 AS other, tenant FROM trips");
+    assertThat(query(tenant, oldTotals)).containsExactly(OWN_TOTALS);
+    assertThat(restoreTrips(oldVersion).body()).contains("drop the policy first");
+
+    assertThat(restoreTrips(renamedVersion).statusCode()).isEqualTo(200);
+    assertThat(query(tenant, oldTotals)).containsExactly(OWN_TOTALS);
+    assertThat(query(tenant, TOTALS + "trips")).containsExactly(OWN_TOTALS);
+  }
+
+  @Test
   void appliesADatasetPolicyToEachTableWithItsColumns() throws SQLException {
     execute("CREATE POLICY own ON ALL TABLES IN SCHEMA " + dataset + USING);
     execute("CREATE TABLE later AS SELECT * FROM events");
@@ -227,6 +248,7 @@ class TenantTest extends EndpointTestBase {
     for (Map<String, ?> fields :
         List.<Map<String, ?>>of(
             Map.of("name", "t", "claims", Map.of()),
+            Map.of("name", "t", "claims", Json.MAPPER.nullNode(), "read", List.of(dataset)),
             Map.of("name", "t", "claims", claims, "admin", true),
             Map.of("name", "t", "claims", claims, "write", List.of(dataset)),
             Map.of("name", "t", "expires_at", "2020-01-01T00:00:00Z"))) {
@@ -248,7 +270,18 @@ class TenantTest extends EndpointTestBase {
   }
 
   private String formatVersionComment() throws SQLException {
-    return "/* lockstep version=" + query("SELECT lockstep_version()").getFirst() + " */ ";
+    return "/* lockstep version=" + getLatestVersion() + " */ ";
+  }
+
+  private long getLatestVersion() throws SQLException {
+    return Long.parseLong(query("SELECT lockstep_version()").getFirst());
+  }
+
+  private HttpResponse<String> restoreTrips(long version) throws Exception {
+    Map<String, ?> restore =
+        Map.of("op", "restore", "table", dataset + ".trips", "version", version);
+    return sendRequest(
+        TestNodes.ADMIN_TOKEN, "POST", "/v1/commits", Map.of("operations", List.of(restore)));
   }
 
   private String createToken(Map<String, ?> fields) throws Exception {
@@ -269,6 +302,7 @@ class TenantTest extends EndpointTestBase {
     return http.send(
         HttpRequest.newBuilder(endpoint.node().getUrl().resolve(path))
             .header("Authorization", "Bearer " + bearer)
+            .header("Idempotency-Key", UUID.randomUUID().toString())
             .header("Content-Type", "application/json")
             .method(
                 method, HttpRequest.BodyPublishers.ofString(Json.MAPPER.writeValueAsString(body)))

@@ -89,7 +89,8 @@ public sealed interface Change {
   }
 
   /** Gives the policies of {@code target} to the table that replaces it later in this commit. */
-  record CopyPolicies(TableTarget target, long successorId) implements OnTable {
+  record CopyPolicies(TableTarget target, long successorId, TableSchema successorSchema)
+      implements OnTable {
     @Override
     public FeatureSet getRequiredFeatures() {
       return FeatureSet.of(Feature.ROW_POLICIES);

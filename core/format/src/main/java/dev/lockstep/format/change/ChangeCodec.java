@@ -50,8 +50,12 @@ final class ChangeCodec {
               .setReplace(replace);
       case Change.DropView(var name) -> proto.setDropView(name.toProto());
       case Change.EditPolicy edit -> proto.setEditPolicy(encodeEditPolicy(edit));
-      case Change.CopyPolicies(var target, long successorId) ->
-          proto.getCopyPoliciesBuilder().setTarget(target.toProto()).setSuccessorId(successorId);
+      case Change.CopyPolicies(var target, long successorId, var schema) ->
+          proto
+              .getCopyPoliciesBuilder()
+              .setTarget(target.toProto())
+              .setSuccessorId(successorId)
+              .setSuccessorSchema(schema.toProto());
       case Change.WriteRows(var target, var contents, var keyHashes) -> {
         var write = proto.getWriteRowsBuilder().setTarget(target.toProto());
         write.addAllContents(Lists.transform(contents, EntryContent::toProto));
@@ -145,7 +149,8 @@ final class ChangeCodec {
       case COPY_POLICIES ->
           new Change.CopyPolicies(
               TableTarget.fromProto(proto.getCopyPolicies().getTarget()),
-              proto.getCopyPolicies().getSuccessorId());
+              proto.getCopyPolicies().getSuccessorId(),
+              TableSchema.fromProto(proto.getCopyPolicies().getSuccessorSchema()));
       case WRITE_ROWS -> decodeWriteRows(proto.getWriteRows());
       case RESTORE_ENTRIES -> {
         var restore = proto.getRestoreEntries();

@@ -2,6 +2,7 @@ package dev.lockstep.format.edit;
 
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.root.Relation.Policies;
+import dev.lockstep.format.schema.TableSchema;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -22,13 +23,17 @@ record PolicyEditor(NamespaceEditor namespace) {
     if (condition != null && conditions.put(edit.name(), condition) != null) {
       throw new ChangeRefusedException(dataset, "already has the policy " + edit.name());
     }
-    putPolicies(dataset, new Policies(tableId, conditions, policies.predecessorIds()));
+    putPolicies(dataset, new Policies(tableId, conditions, policies.predecessors()));
   }
 
-  void copyPolicies(String dataset, long tableId, long successorId) {
+  void copyPolicies(Change.CopyPolicies copy, TableSchema schema) {
+    String dataset = copy.target().name().dataset();
+    long tableId = copy.target().tableId();
     putPolicies(
         dataset,
-        findPolicies(dataset, tableId).orElse(Policies.createEmpty(tableId)).copyTo(successorId));
+        findPolicies(dataset, tableId)
+            .orElse(Policies.createEmpty(tableId))
+            .copyTo(copy.successorId(), schema, copy.successorSchema()));
   }
 
   void movePolicies(String dataset, long tableId, String newDataset) {

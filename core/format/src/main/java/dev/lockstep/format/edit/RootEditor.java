@@ -106,8 +106,8 @@ final class RootEditor {
                 ? Relation.Policies.ALL_TABLES
                 : openCompatible(table).editor.getTableId());
       }
-      case Change.CopyPolicies(var target, long successorId) ->
-          policies.copyPolicies(open(target).name.dataset(), target.tableId(), successorId);
+      case Change.CopyPolicies copy ->
+          policies.copyPolicies(copy, open(copy.target()).editor.getSchema());
       case Change.WriteRows(var target, var contents, var keyHashes) ->
           addedEntries.addAll(
               markChanged(openCompatible(target)).addUserEntries(contents, keyHashes, packVersion));

@@ -4,10 +4,12 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.tree.Tree;
 import dev.lockstep.format.tree.TreeType;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A table or view in a dataset's tree, or the row policies that the tree holds after them. */
@@ -22,9 +24,10 @@ public sealed interface Relation {
    *
    * @param tableId {@link #ALL_TABLES} for the policies of the whole dataset
    * @param conditionsByName SQL conditions, by the normalized name of their policy
-   * @param predecessorIds the tables that this one has replaced, the latest first
+   * @param predecessors the tables that this one has replaced, the latest first
    */
-  record Policies(long tableId, Map<String, String> conditionsByName, List<Long> predecessorIds)
+  record Policies(
+      long tableId, Map<String, String> conditionsByName, List<Predecessor> predecessors)
       implements Relation {
     public static final long ALL_TABLES = 0;
 
@@ -35,7 +38,7 @@ public sealed interface Relation {
 
     public Policies {
       conditionsByName = ImmutableSortedMap.copyOf(conditionsByName);
-      predecessorIds = List.copyOf(predecessorIds);
+      predecessors = List.copyOf(predecessors);
     }
 
     public static Policies createEmpty(long tableId) {
@@ -47,13 +50,23 @@ public sealed interface Relation {
     }
 
     /** Returns the same policies for a table that replaces this one. */
-    public Policies copyTo(long successorId) {
+    public Policies copyTo(long successorId, TableSchema oldSchema, TableSchema newSchema) {
       return new Policies(
           successorId,
           conditionsByName,
-          Stream.concat(Stream.of(tableId), predecessorIds.stream())
+          streamLineage()
               .limit(MAX_PREDECESSOR_COUNT)
+              .map(predecessor -> predecessor.replaceSuccessor(oldSchema, newSchema))
               .toList());
+    }
+
+    /** Returns empty unless {@code id} is this table, or one that it has replaced. */
+    public Optional<Predecessor> findPredecessor(long id) {
+      return streamLineage().filter(predecessor -> predecessor.tableId() == id).findFirst();
+    }
+
+    private Stream<Predecessor> streamLineage() {
+      return Stream.concat(Stream.of(Predecessor.createIdentity(tableId)), predecessors.stream());
     }
 
     @Override

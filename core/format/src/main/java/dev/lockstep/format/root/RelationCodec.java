@@ -17,13 +17,13 @@ final class RelationCodec implements NodeCodec<Relation> {
     var proto = RootProtos.Relation.newBuilder().setName(relation.name());
     switch (relation) {
       case Relation.TableLink table -> children.add(table.manifest());
-      case Relation.Policies(long tableId, var conditionsByName, var predecessorIds) ->
+      case Relation.Policies(long tableId, var conditionsByName, var predecessors) ->
           proto
               .getPoliciesBuilder()
               .setTableId(tableId)
               .addAllNames(conditionsByName.keySet())
               .addAllConditions(conditionsByName.values())
-              .addAllPredecessorIds(predecessorIds);
+              .addAllPredecessors(predecessors.stream().map(Predecessor::toProto).toList());
       case Relation.View view ->
           proto
               .setViewSql(view.sql())
@@ -44,7 +44,7 @@ final class RelationCodec implements NodeCodec<Relation> {
           IntStream.range(0, policies.getNamesCount())
               .boxed()
               .collect(Collectors.toMap(policies::getNames, policies::getConditions)),
-          policies.getPredecessorIdsList());
+          policies.getPredecessorsList().stream().map(Predecessor::fromProto).toList());
     }
     return proto.hasViewSql()
         ? new Relation.View(

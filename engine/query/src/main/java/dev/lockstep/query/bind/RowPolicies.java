@@ -2,10 +2,10 @@ package dev.lockstep.query.bind;
 
 import com.google.common.base.Suppliers;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.root.Predecessor;
 import dev.lockstep.format.root.Relation.Policies;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
-import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.Tenant;
 import dev.lockstep.query.predicate.PolicyCondition;
@@ -33,16 +33,9 @@ final class RowPolicies {
     if (successor == null) {
       return Optional.empty();
     }
-    TableSchema schema = table.getSchema();
-    // An old version of the same table may have given a column's name to another column.
+    Predecessor predecessor = findPredecessor(successor, table).orElseThrow();
     Function<String, Optional<Column>> columns =
-        successor.getId() == table.getId() && successor.getSchema().id() != schema.id()
-            ? name ->
-                successor
-                    .getSchema()
-                    .findColumn(name)
-                    .flatMap(column -> schema.findColumn(column.id()))
-            : schema::findColumn;
+        name -> predecessor.findColumn(table.getSchema(), successor.getSchema(), name);
     List<Filter> filters = new ArrayList<>(1);
     for (long tableId : new long[] {successor.getId(), Policies.ALL_TABLES}) {
       for (String condition :
@@ -63,17 +56,18 @@ final class RowPolicies {
         .anyMatch(policies -> !policies.conditionsByName().isEmpty());
   }
 
+  private Optional<Predecessor> findPredecessor(Table successor, Table table) {
+    return latest
+        .get()
+        .getPolicies(table.getName().dataset(), successor.getId())
+        .findPredecessor(table.getId());
+  }
+
   /** Returns what {@code table} has become in its dataset, after any renames and replacements. */
   private Optional<Table> findSuccessor(Table table) {
     Snapshot snapshot = latest.get();
     String dataset = table.getName().dataset();
-    Predicate<Table> isSuccessor =
-        candidate ->
-            candidate.getId() == table.getId()
-                || snapshot
-                    .getPolicies(dataset, candidate.getId())
-                    .predecessorIds()
-                    .contains(table.getId());
+    Predicate<Table> isSuccessor = candidate -> findPredecessor(candidate, table).isPresent();
     return snapshot
         .findTable(table.getName())
         .filter(isSuccessor)

@@ -11,6 +11,7 @@ import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.StatementDescription;
 import dev.lockstep.transaction.dml.DmlExecutor;
@@ -121,7 +122,7 @@ public final class DdlExecutor {
     long tableId = generateTableId();
     replaced.ifPresent(
         predecessor -> {
-          policies.copyPolicies(predecessor, tableId);
+          policies.copyPolicies(predecessor, tableId, schema);
           dropTable(predecessor);
         });
     BoundTable table =
@@ -130,6 +131,12 @@ public final class DdlExecutor {
     workspace.addDefinitionChange(new Change.CreateTable(name, table.id(), table.schema()));
     replaced.ifPresent(materializedViews::transferViews);
     return table;
+  }
+
+  /** Like {@link #replaceTable}, for a table that will get the rows of {@code source}. */
+  public BoundTable restoreDefinition(Table source) {
+    findTable(source.getName(), true).ifPresent(table -> policies.checkRestore(table, source));
+    return replaceTable(source.getName(), source.getSchema());
   }
 
   private OptionalLong createTableAs(DdlStatement.CreateTableAs create) {

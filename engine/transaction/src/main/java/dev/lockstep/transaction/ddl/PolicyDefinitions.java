@@ -4,10 +4,13 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.root.Definition;
+import dev.lockstep.format.root.Predecessor;
 import dev.lockstep.format.root.Relation.Policies;
+import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.query.predicate.PolicyCondition;
 import dev.lockstep.transaction.sql.DdlStatement;
 import dev.lockstep.transaction.sql.DdlStatement.PolicyScope;
@@ -15,7 +18,9 @@ import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,10 +82,41 @@ record PolicyDefinitions(Workspace workspace) {
     }
   }
 
+  /** Refuses an old version of {@code table} in which a policy would test another column. */
+  void checkRestore(BoundTable table, Table source) {
+    Predecessor predecessor =
+        workspace
+            .getSnapshot()
+            .getPolicies(table.name().dataset(), table.id())
+            .findPredecessor(source.getId())
+            .orElse(null);
+    if (predecessor == null) {
+      return;
+    }
+    TableSchema schema = source.getSchema();
+    Function<String, Optional<Column>> keptColumns =
+        name ->
+            predecessor
+                .findColumn(schema, table.schema(), name)
+                .filter(column -> schema.findColumn(name).equals(Optional.of(column)));
+    for (Map.Entry<String, String> policy : listPolicies(table)) {
+      PolicyCondition condition = PolicyCondition.parse(policy.getValue());
+      if (condition.appliesTo(table.schema())
+          && condition.appliesTo(schema)
+          && condition.bind(keptColumns, Map.of()).isEmpty()) {
+        throw new LockstepException(
+            ErrorCode.INVALID_REQUEST,
+            "policy %s names a column of %s whose name another column had at that version; drop the policy first"
+                .formatted(policy.getKey(), table.name()));
+      }
+    }
+  }
+
   /** Gives the policies of {@code replaced}, which is not dropped yet, to its successor. */
-  void copyPolicies(BoundTable replaced, long successorId) {
+  void copyPolicies(BoundTable replaced, long successorId, TableSchema successorSchema) {
     if (!listPolicies(replaced).isEmpty()) {
-      workspace.addDefinitionChange(new Change.CopyPolicies(replaced.toTarget(), successorId));
+      workspace.addDefinitionChange(
+          new Change.CopyPolicies(replaced.toTarget(), successorId, successorSchema));
     }
   }
 

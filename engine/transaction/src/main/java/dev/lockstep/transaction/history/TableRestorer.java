@@ -60,7 +60,7 @@ public final class TableRestorer {
               .formatted(source.getName(), MAX_ENTRY_COUNT));
     }
     ddlExecutor.createDataset(source.getName().dataset(), /* ifNotExists= */ true);
-    BoundTable table = ddlExecutor.replaceTable(source.getName(), source.getSchema());
+    BoundTable table = ddlExecutor.restoreDefinition(source);
     workspace.addDefinitionChange(new Change.RestoreEntries(table.toTarget(), entries));
   }
 }

@@ -95,7 +95,9 @@ final class TokenApi {
     }
 
     TokenFields readFields(JsonReader reader) throws IOException {
+      // A token without claims ignores policies, so an unset variable must not create one.
       reader.readObject(
+          field -> !field.equals("claims"),
           field -> {
             switch (field) {
               case "name" -> name = reader.readString();

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,11 @@ public final class JsonReader {
 
   /** Reads an object. A null field counts as absent, and a repeated field is an error. */
   public void readObject(FieldParser fieldParser) throws IOException {
+    readObject(_ -> true, fieldParser);
+  }
+
+  /** Reads an object, and refuses a null field unless {@code isNullable} accepts its name. */
+  public void readObject(Predicate<String> isNullable, FieldParser fieldParser) throws IOException {
     expectToken(JsonToken.START_OBJECT, "an object");
     Set<String> names = new HashSet<>();
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
@@ -59,6 +65,8 @@ public final class JsonReader {
       Limits.MAX_LIST_LENGTH.checkValue(names.size());
       if (parser.nextToken() != JsonToken.VALUE_NULL) {
         fieldParser.parseField(name);
+      } else if (!isNullable.test(name)) {
+        throw createError("must not be null");
       }
     }
   }
