@@ -2,7 +2,7 @@
 
 **Problem.** About 160 objects a second become garbage beside 16 million live ones. No needed object may be
 deleted, whatever pauses and however clocks jump. The options below were compared by arithmetic; the soak in
-[the cluster benchmarks](../docs/cluster-benchmarks.md) measures the chosen one.
+[the cluster benchmarks](cluster-runs.md) measures the chosen one.
 
 **Finding garbage.**
 

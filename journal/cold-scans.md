@@ -6,7 +6,7 @@ The first run of `bin/measure-volume` showed what the small tests had not. One t
 needed, and 4.4 times through a cast. One thread decoded all of its 43 row groups. A statement with one function that Java lacks did not prune through a join.
 
 Unless stated, figures are from a shared 32-core machine with a load average of 100 to 230, with five queries each. Counts of bytes and
-requests are reliable there, and times are not. [The manual](../docs/volume-benchmarks.md) has the idle machine.
+requests are reliable there, and times are not. [Volume runs](volume-runs.md) has the idle machine.
 
 ## Changes
 

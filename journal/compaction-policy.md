@@ -60,4 +60,4 @@ In the repeated soak, outside a node failure, the backlog peaked at 14,200 again
 Write amplification was 3.8. Running rewrites beside the rounds was therefore not built then;
 [larger data changed that](compaction-convergence.md).
 
-Measured write amplification, files per query and backlog are in [the cluster benchmarks](../docs/cluster-benchmarks.md).
+Measured write amplification, files per query and backlog are in [the cluster benchmarks](cluster-runs.md).

@@ -1,7 +1,7 @@
 # Cold starts on separate machines
 
 **Problem.** Witnesses, the scheduler, replica warming, the new scan and the Java executor had run only on one machine.
-[Cluster benchmarks](../docs/cluster-benchmarks.md#latency) has the current results, and [ten-times-load.md](ten-times-load.md) the later runs. Every figure here is from one run.
+[Cluster benchmarks](cluster-runs.md#latency) has the current results, and [ten-times-load.md](ten-times-load.md) the later runs. Every figure here is from one run.
 Most runs changed several things at once, so no change's own gain is known unless stated. No answer was wrong; runs 1 to 4 were stopped before their final audit.
 
 ## Six 8-core nodes, `dashboards`

@@ -1,6 +1,6 @@
 # The missed latency targets
 
-[The benchmarks](../docs/benchmarks.md) miss several latency targets. This entry has the profile of each, the attempts, and a design that could
+[The benchmarks](single-machine-runs.md) miss several latency targets. This entry has the profile of each, the attempts, and a design that could
 reach it. Unless stated, a run has one node, one catalog member, the store and the generator on four cores of a machine with a load average of
 20 to 85. Its medians are usable, but its p99s mostly show that load. Stage times come from temporary timers. No answer was wrong.
 

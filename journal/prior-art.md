@@ -4,7 +4,7 @@
 each read one version of all of them. Is there a system, or a part of one, that already does this?
 
 This entry rests on a desk study of each project's source and documents, made before the design. Only
-Iceberg with Nessie was run; its figures are in [the benchmarks](../docs/benchmarks.md).
+Iceberg with Nessie was run; its figures are in [the benchmark entry](benchmark.md#the-peer).
 
 | System | Why it does not fit | What we took |
 |---|---|---|

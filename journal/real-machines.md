@@ -1,7 +1,7 @@
 # What real machines showed
 
 **Problem.** One machine hides slow networks, one-core nodes and long runs. Current figures are in
-[cluster benchmarks](../docs/cluster-benchmarks.md); this entry keeps the runs that failed.
+[cluster benchmarks](cluster-runs.md); this entry keeps the runs that failed.
 
 ## A 90-minute soak of the baseline collapsed at minute 45
 
@@ -50,7 +50,7 @@ That guess was wrong, or incomplete: [overload.md](overload.md) has the four cau
 
 ## Reservations formed a convoy on 25 machines
 
-Commit `a70c558`, with faults like those of the [current run](../docs/cluster-benchmarks.md#faults). After the sixth partition, commit
+Commit `a70c558`, with faults like those of the [current run](cluster-runs.md#faults). After the sixth partition, commit
 p50 stayed at 3.5 s for the remaining 15 minutes, and intents stayed pending for up to 58 s: 131 violations of P5. No other
 check failed. [conflict-detection.md](conflict-detection.md) has the cause and the fix. The rerun recovered from every
 partition, but still broke P5 after the total outages. With [leases that follow the client](failover.md#whose-life-a-lease-measures),

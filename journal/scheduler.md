@@ -68,7 +68,7 @@ the kernel shares the core. In a profile at three times capacity, refusals took 
 **CoDel's signal lagged.** At three times capacity, the tail of a queue waits three times the age of its head, and 2 s without refusals builds 4 s of backlog. The queue now predicts its delay from its
 departure rate, and counts as overloaded once it keeps growing. A burst that drains, or a fixed number of waiting clients, is not refused. This was not measured by itself.
 
-[Cluster benchmarks](../docs/cluster-benchmarks.md#overload-on-pinned-cores) has the results.
+[Cluster benchmarks](cluster-runs.md#overload-on-pinned-cores) has the results.
 
 ## Remaining
 

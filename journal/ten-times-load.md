@@ -1,6 +1,6 @@
 # Ten times the load on separate machines
 
-**Problem.** No run had exceeded 300 nodes or the reference load. [Cluster benchmarks](../docs/cluster-benchmarks.md#ten-times-the-load) has the
+**Problem.** No run had exceeded 300 nodes or the reference load. [Cluster benchmarks](cluster-runs.md#ten-times-the-load) has the
 results. Each figure is from one run, and most runs changed several things, so no change's own gain is known.
 
 ## The sequencer

@@ -1,4 +1,4 @@
-"""Times each interface on small and large inputs; see docs/interface-benchmarks.md."""
+"""Times each interface on small and large inputs; see docs/benchmarks.md."""
 
 import argparse
 import os

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Everything that a node needs to start. docs/configuration.md describes each setting.
  *
  * @param dataDirectory holds only caches and temporary files
- * @param adminToken accepted besides the tokens in the catalog, with every right
+ * @param adminToken accepted besides the issued tokens, with every right
  * @param retention the period of a new warehouse, and the minimum for an existing one
  * @param importPrefixes the {@code s3://bucket/prefix/} locations that imports may reference
  */

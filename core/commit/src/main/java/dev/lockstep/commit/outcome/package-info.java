@@ -1,4 +1,4 @@
-/** The final results of idempotency keys, stored as sorted runs with Bloom filters. */
+/** The final results of idempotency keys, stored as sorted runs with key filters. */
 @NullMarked
 package dev.lockstep.commit.outcome;
 

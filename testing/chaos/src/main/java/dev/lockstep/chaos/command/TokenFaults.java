@@ -21,7 +21,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** Fills the catalog with tokens, and checks that logins still work. */
+/** Issues the maximum number of tokens, and checks that logins still work. */
 final class TokenFaults {
   private static final int MAX_TOKEN_COUNT = 10_000;
   private static final int CLIENT_COUNT = 8;

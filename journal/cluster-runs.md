@@ -1,7 +1,7 @@
-# Cluster benchmarks
+# Runs on separate machines, and the soak
 
-Except for the soak, these runs put every process on its own virtual machine. [Benchmarks](benchmarks.md) has the method and the
-comparison with Iceberg and Nessie. Every answer was checked, except where stated, and none was wrong.
+Except for the soak, these runs put every process on its own virtual machine. [Benchmarks](../docs/benchmarks.md) has the method.
+The runs and their targets predate `1439f83f`. Every answer was checked, except where stated, and none was wrong.
 
 The store has the `s3` profile. The machines have 4 GiB per core. Their
 processors vary by up to a factor of two, and the network is a tunnel with round trips of at least 2 ms that uses their
@@ -63,7 +63,7 @@ retries on other nodes. A freeze lasts 10 s.
 | Round trip, p50 | Not measured | | 3.2 |
 
 **The 903 machines did not hold ten times the load.** The sequencer's limit there was about 1,000 commits a second, so the backlog of the
-cold start never drained, and it [collapsed](../journal/ten-times-load.md). The generators gave up on at least 45 commits, which the checker counts as violations. Later answers of their
+cold start never drained, and it [collapsed](ten-times-load.md). The generators gave up on at least 45 commits, which the checker counts as violations. Later answers of their
 datasets were not checked, and there was no final audit. The network had lost links to up to 23 machines at a time.
 
 These runs set `LOCKSTEP_JAVA_OPTS` on the large nodes, as in [Sizing](#sizing).
@@ -133,18 +133,18 @@ a node that had been killed and wiped at minute 62. The table has means of ten-m
 
 - A commit cost 1.93 PUTs and 25.5 KiB of metadata, maintenance included. Write amplification was 3.8.
 - The workload deletes a customer every 10 s, which rewrites that customer's files in every table of its dataset. That
-  work grew with the tables, and is [now bounded for each](../journal/compaction-output-growth.md).
+  work grew with the tables, and is [now bounded for each](compaction-output-growth.md).
 - **The p99 misses the target of 1.2x.** From the first to the last ten minutes, queries went from 14 / 62 to 27 / 166, and commits from
   92 / 180 to 117 / 296. Latency rose and fell throughout, probably with the VM's other load: in minutes 84 to 87 the median interval had a p99 of 72
   and 178. The same soak on separate machines, at `d8cf62a`, went from 68 to 66 for queries and from 193 to 404 for commits.
 - **Minutes 62 to 73 are not a steady state.** The kill overloaded the two other nodes for a minute: about 1,700 requests failed, and so did the third long
-  query. The generator then [stalled until its idle connections were closed from outside](../journal/real-machines.md#the-load-generator-did-not-recover-from-a-burst),
+  query. The generator then [stalled until its idle connections were closed from outside](real-machines.md#the-load-generator-did-not-recover-from-a-burst),
   which failed about 5,600 more. No request failed at any other time.
 
 ## Faults
 
 25 machines at commit `696c7bd`: five catalog members, five store members, thirteen 2-core nodes, of which three had the
-sequencer duty, and two [recorders](chaos.md), which together sent 40 commits a second for 19 minutes. Then every node was
+sequencer duty, and two [recorders](../docs/chaos.md), which together sent 40 commits a second for 19 minutes. Then every node was
 destroyed, and `chaos reread` read every key and table from three new ones.
 
 The checker judged 29,475 committed keys, 95,916 pages and 126,778 key lookups under 17 faults, and found **no violation**.
