@@ -55,3 +55,37 @@ A rare scan of all tenants pays for the whole deferred backlog. The bound on tha
 A one-core replica cannot follow 100 commits a second: it receives 9 MB/s, and saturates. Routing by table within a dataset would divide that work, but the
 busiest table would then need its own replica count in the cluster view. It was not built. Instead, the busiest datasets go to the largest nodes.
 What remains of following is mostly the decoding of manifests and index nodes.
+
+## Second round: survivors
+
+A node with all duties but queries (G1, 3 GiB) and a one-core query node (C1, G1, 1.8 GB) ran one dataset at 50 commits and 50 queries a second for 100 s.
+Each build ran once, on three busy cores. The first three changes were measured together; each row shows the part of the profile or histogram that it targets.
+
+| Change | Measure | Before | After |
+|---|---|--:|--:|
+| Compaction's scans evict what they decoded, unless the table is followed | The compactor's live objects; its pauses per commit | 10.6 million; 1.9 ms | 2.3 million; 1.0 ms |
+| Each file entry is decoded once, not with each rewrite of its leaf | The follower's listing of new entries, per commit | 0.30 ms | 0.14 ms |
+| Small files are in a ring buffer outside the heap | The follower's live heap; its pauses per commit | 326 MB; 0.61 ms | 159 MB; 0.58 ms |
+| Decoding buffers are reused from 256 rows on | Their allocation per commit, two nodes at 1x | 319 KB | 127 and 138 KB |
+
+Readers copy from the ring and then check that the record still exists, so no statement refers to memory that is overwritten.
+
+*Wrong guess:* that pushed files set the follower's pauses. It used 0.38 cores before and after. Decoded outputs of compaction are probably most of what
+still survives. Moving decoded columns off the heap, and pushing only watched tables, were not built.
+
+### Built, but not adopted
+
+One build combined the changes above with those below, and alternated three times with a build that had none of them, on 32 cores. The host starved
+two runs of the old build and one of the new. In the others, unchanged code was 12 to 23% slower in the new build's runs. The one-core node had C1 and G1.
+
+| Change | Measure | Old, one run | New, two runs |
+|---|---|--:|--:|
+| A follower pauses for 40 times a round's duration, at most 50 ms | Rounds per commit, one core at 100 commits/s, with entries decoded once | 2.5 ms | 1.5 and 1.6 ms |
+| Pooled platform threads for store requests | The S3 client per commit, at 1x | 2.6 ms | 3.1 and 3.0 ms |
+| Platform threads for followers and for bounded queues of pushes; large packed outputs are preloaded | Thread scheduling per commit, at 1x | 5.8 ms | 4.8 and 4.7 ms |
+| All | Two nodes at 1x: cores; query p99 | 4.2; 5.2 ms | 4.8 and 4.7; 6.3 and 5.9 ms |
+| All | One core at 100 commits and 100 queries a second: cores; query p99 | 0.80; 248 ms | 0.81 and 0.82; 4,518 and 648 ms |
+
+The slower host may explain the worse latency, but a regression is not excluded, so these changes need separate measurements.
+
+Commit requests on platform threads with a 20 ms time slice, switched every 10 s at 1x, gave no gain: the query p99 was 5.1 to 7.2 ms with them, and 5.1 to 6.7 ms without.
