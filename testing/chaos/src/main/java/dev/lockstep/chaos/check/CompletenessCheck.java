@@ -52,6 +52,7 @@ final class CompletenessCheck {
     Map<Table, Long> readVersions = new HashMap<>();
     for (Read read : timeline.listEvents(Read.class)) {
       read.results().stream()
+          .filter(result -> !result.readsView() && result.policy() == null)
           .map(ScanResult::scan)
           .filter(scan -> scan.filter().equals(Filter.ALL))
           .forEach(scan -> readVersions.merge(scan.table(), read.version(), Math::max));

@@ -4,6 +4,7 @@ import dev.lockstep.chaos.history.Event.Read;
 import dev.lockstep.chaos.history.Event.Submission;
 import dev.lockstep.chaos.history.ScanResult;
 import dev.lockstep.chaos.model.Database;
+import dev.lockstep.chaos.model.Filter;
 import dev.lockstep.chaos.model.Table;
 import dev.lockstep.chaos.model.TableChange;
 import dev.lockstep.chaos.model.TableState;
@@ -13,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -48,7 +50,7 @@ final class ContentCheck {
       Optional<ScanResult> expected =
           database.findTable(actual.scan().table()).map(table -> computeResult(table, actual));
       violations.checkPromise(
-          Promise.SNAPSHOT_CONTENTS,
+          selectPromise(actual),
           expected.equals(Optional.of(actual)),
           "version=%d %s %s returned %s, expected %s",
           read.version(),
@@ -59,11 +61,21 @@ final class ContentCheck {
     }
   }
 
+  private static Promise selectPromise(ScanResult result) {
+    if (result.policy() != null) {
+      return Promise.ROW_POLICY;
+    }
+    return result.readsView() ? Promise.VIEW_CONTENTS : Promise.SNAPSHOT_CONTENTS;
+  }
+
   private static ScanResult computeResult(TableState table, ScanResult actual) {
     return new ScanResult(
         actual.scan(),
         actual.columns().isEmpty() ? List.of() : table.getColumns(),
-        table.computeDigest(actual.scan().filter()),
-        actual.executor());
+        table.computeDigest(
+            actual.scan().filter(), Objects.requireNonNullElse(actual.policy(), Filter.ALL)),
+        actual.executor(),
+        actual.readsView(),
+        actual.policy());
   }
 }

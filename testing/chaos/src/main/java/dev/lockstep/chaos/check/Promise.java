@@ -6,6 +6,10 @@ public enum Promise {
   DURABILITY,
   /** P2, P3: every result equals the serial execution of all commits up to the page's version. */
   SNAPSHOT_CONTENTS,
+  /** A materialized view equals its query at the page's version. */
+  VIEW_CONTENTS,
+  /** A tenant reads exactly the rows that its policy allows at the page's version. */
+  ROW_POLICY,
   /** P3: an exact version, pin or tag reads the version that it names. */
   SELECTED_VERSION,
   /** P4: a timestamp selects the same version in every request. */

@@ -12,6 +12,9 @@ public record Row(long id, long bucket, long amount, @Nullable Long note) {
       "(id * 999983 + bucket * 524287 + amount * 131071 + coalesce(note + 1, 0) * 786433)"
           + " % 2147483647";
 
+  /** Equals {@link #HASH_SQL} in value only, so that queries of a table keep reading its rows. */
+  public static final String VIEW_HASH_SQL = HASH_SQL + " % 4294967296";
+
   public long computeHash() {
     long noteTerm = note == null ? 0 : note + 1;
     return (id * 999_983 + bucket * 524_287 + amount * 131_071 + noteTerm * 786_433)

@@ -9,7 +9,7 @@ public record Table(String dataset, Kind kind) {
     EVENTS,
     ACCOUNTS,
     COUNTERS,
-    /** Only grows, by one row per commit, so no later change can hide a lost or repeated one. */
+    /** Gains one row per commit, which never changes, so a lost or repeated commit shows. */
     LEDGER
   }
 

@@ -21,8 +21,11 @@ public final class TableState {
     return List.copyOf(columns);
   }
 
-  public Digest computeDigest(Filter filter) {
-    return filter.equals(Filter.ALL) ? digest : Digest.summarizeRows(selectRows(filter).stream());
+  /** Summarizes the rows that match both {@code filter} and {@code policy}. */
+  public Digest computeDigest(Filter filter, Filter policy) {
+    return filter.equals(Filter.ALL) && policy.equals(Filter.ALL)
+        ? digest
+        : Digest.summarizeRows(rows.stream().filter(policy::matches).filter(filter::matches));
   }
 
   List<Row> selectRows(Filter filter) {

@@ -3,6 +3,7 @@ package dev.lockstep.chaos.record;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.lockstep.chaos.history.Event.Audit;
 import dev.lockstep.chaos.history.Event.Read;
 import dev.lockstep.chaos.history.ScanResult;
 import dev.lockstep.chaos.history.Selector;
@@ -15,11 +16,13 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads pages through every interface, and records a digest of each statement's rows. */
 final class PageReader {
   private static final int PANEL_COUNT = 3;
+  private static final Pattern AGGREGATED_FILES = Pattern.compile("aggregated_file_count=[1-9]");
 
   /** Runs {@code statements} at one version. */
   private interface PageClient {
@@ -45,27 +48,65 @@ final class PageReader {
     this.python = python;
   }
 
-  /** Reads with any selector but a pin or tag. Some versions are old enough to have expired. */
-  void readRandomPage(RandomGenerator random) {
+  /** Returns any selector but a pin or tag. Some versions are old enough to have expired. */
+  private Selector generateSelector(RandomGenerator random) {
     long retentionMillis = session.getConfig().retention().toMillis();
     Duration age = Duration.ofMillis(random.nextLong(retentionMillis));
-    Selector selector =
-        switch (random.nextInt(20)) {
-          case 0, 1, 2 ->
-              new Selector(Selector.Kind.MIN_VERSION, session.getKnownVersion(Duration.ZERO), "");
-          case 3, 4 -> Selector.forVersion(session.getKnownVersion(Duration.ZERO));
-          case 5 -> Selector.forVersion(session.getKnownVersion(age));
-          case 6 -> Selector.forVersion(session.getKnownVersion(age.multipliedBy(5)));
-          case 7 ->
-              new Selector(
-                  Selector.Kind.TIMESTAMP,
-                  0,
-                  Instant.now()
-                      .minus(random.nextBoolean() ? age : Duration.ZERO)
-                      .truncatedTo(ChronoUnit.MILLIS)
-                      .toString());
-          default -> Selector.LATEST;
-        };
+    return switch (random.nextInt(20)) {
+      case 0, 1, 2 ->
+          new Selector(Selector.Kind.MIN_VERSION, session.getKnownVersion(Duration.ZERO), "");
+      case 3, 4 -> Selector.forVersion(session.getKnownVersion(Duration.ZERO));
+      case 5 -> Selector.forVersion(session.getKnownVersion(age));
+      case 6 -> Selector.forVersion(session.getKnownVersion(age.multipliedBy(5)));
+      case 7 ->
+          new Selector(
+              Selector.Kind.TIMESTAMP,
+              0,
+              Instant.now()
+                  .minus(random.nextBoolean() ? age : Duration.ZERO)
+                  .truncatedTo(ChronoUnit.MILLIS)
+                  .toString());
+      default -> Selector.LATEST;
+    };
+  }
+
+  void readTenantPage(Tenant tenant, RandomGenerator random) {
+    Selector selector = generateSelector(random);
+    PageClient client =
+        random.nextInt(4) == 0
+            ? tenant.postgres()::readPage
+            : (field, statements, _) ->
+                tenant
+                    .api()
+                    .sendRequest(
+                        session.pickNode(random),
+                        "POST",
+                        "/v1/query",
+                        null,
+                        Requests.encodePage(field, statements));
+    Form form = selector.kind() == Selector.Kind.LATEST ? Form.FIELD : Form.COMMENT;
+    List<Scan> scans = Workload.generatePage(workload.listTenantDatasets(), random);
+    readSelects(client, selector, form, generateSelects(scans, random), tenant.policy(), random);
+  }
+
+  /** A view that only ever reads its table's rows would pass every check of its contents. */
+  void auditPartialAggregates(RandomGenerator random) {
+    Select select = new Select(new Scan(workload.getLargeTable(), Filter.ALL), true, false, true);
+    Response response =
+        session.retryUntil(
+            random,
+            () -> readOverHttp(Selector.LATEST, List.of("EXPLAIN " + select.toSql()), random),
+            PageReader::usesPartialAggregates);
+    session.recordEvent(
+        new Audit("partial aggregates", usesPartialAggregates(response), response.toString()));
+  }
+
+  private static boolean usesPartialAggregates(Response plan) {
+    return AGGREGATED_FILES.matcher(plan.body().toString()).find();
+  }
+
+  void readRandomPage(RandomGenerator random) {
+    Selector selector = generateSelector(random);
     // The panels of a dashboard share a timestamp, and must read one version.
     int pageCount = selector.kind() == Selector.Kind.TIMESTAMP ? PANEL_COUNT : 1;
     for (int index = 0; index < pageCount; index++) {
@@ -114,11 +155,13 @@ final class PageReader {
   }
 
   void readAllTables(RandomGenerator random) {
-    List<Scan> scans =
-        workload.listTables().stream().map(table -> new Scan(table, Filter.ALL)).toList();
+    List<Select> selects =
+        workload.listTables().stream()
+            .map(table -> Select.generateTableSelect(new Scan(table, Filter.ALL), random))
+            .toList();
     session.retryUntil(
         random,
-        () -> readScans(this::readOverHttp, Selector.LATEST, Form.FIELD, scans, random),
+        () -> readSelects(this::readOverHttp, Selector.LATEST, Form.FIELD, selects, null, random),
         read -> !read.call().isRetryable());
   }
 
@@ -128,10 +171,23 @@ final class PageReader {
         random, "POST", "/v1/query", null, Requests.encodePage(selector, statements));
   }
 
-  @CanIgnoreReturnValue
-  private Read readScans(
+  private void readScans(
       PageClient client, Selector selector, Form form, List<Scan> scans, RandomGenerator random) {
-    List<Select> selects = scans.stream().map(scan -> Select.generateSelect(scan, random)).toList();
+    readSelects(client, selector, form, generateSelects(scans, random), null, random);
+  }
+
+  private static List<Select> generateSelects(List<Scan> scans, RandomGenerator random) {
+    return scans.stream().map(scan -> Select.generateSelect(scan, random)).toList();
+  }
+
+  @CanIgnoreReturnValue
+  private Read readSelects(
+      PageClient client,
+      Selector selector,
+      Form form,
+      List<Select> selects,
+      @Nullable Filter policy,
+      RandomGenerator random) {
     String comment =
         form == Form.COMMENT ? " /* lockstep " + Requests.formatSelector(selector) + " */" : "";
     Response response =
@@ -141,7 +197,8 @@ final class PageReader {
             random);
     List<ScanResult> results = new ArrayList<>();
     for (int i = 0; response.call().isSuccess() && i < selects.size(); i++) {
-      results.add(selects.get(i).decodeResult(response.body().required("results").required(i)));
+      results.add(
+          selects.get(i).decodeResult(response.body().required("results").required(i), policy));
     }
     Read read = new Read(response.call(), selector, form, response.getVersion(), results);
     session.recordEvent(read);

@@ -29,10 +29,12 @@ final class PostgresClient implements AutoCloseable {
   }
 
   private final Session session;
+  private final String token;
   private final Map<String, Queue<Connection>> idleConnections = new ConcurrentHashMap<>();
 
-  PostgresClient(Session session) {
+  PostgresClient(Session session, String token) {
     this.session = session;
+    this.token = token;
   }
 
   Response readPage(Selector selector, List<String> statements, RandomGenerator random) {
@@ -131,7 +133,7 @@ final class PostgresClient implements AutoCloseable {
                     ApiClient.CONNECT_TIMEOUT.toSeconds(),
                     ApiClient.REQUEST_TIMEOUT.toSeconds()),
             "lockstep",
-            session.getConfig().client().token());
+            token);
     connection.setAutoCommit(false);
     return connection;
   }

@@ -14,6 +14,7 @@ import dev.lockstep.chaos.history.History;
 import dev.lockstep.chaos.history.HistoryWriter;
 import dev.lockstep.chaos.history.Selector;
 import dev.lockstep.chaos.model.Commit;
+import dev.lockstep.chaos.model.Filter;
 import dev.lockstep.chaos.model.Operation.ReplaceColumn;
 import dev.lockstep.chaos.model.Operation.ReplaceTable;
 import dev.lockstep.client.ClientConfig;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -57,6 +59,7 @@ public final class Recorder implements AutoCloseable {
   private final @Nullable PythonClient pythonClient;
   private final @Nullable ImportFiles importFiles;
   private final PageReader reader;
+  private final List<Tenant> tenants = new ArrayList<>();
   private final SplittableRandom rootRandom;
   private final CountDownLatch stopped = new CountDownLatch(1);
   private final ExecutorService streams = Executors.newVirtualThreadPerTaskExecutor();
@@ -67,7 +70,7 @@ public final class Recorder implements AutoCloseable {
     this.workload = new Workload(config.runName());
     this.httpWriter = new HttpWriter(session, workload);
     this.javaClient = new JavaClient(session, httpWriter);
-    this.postgresClient = new PostgresClient(session);
+    this.postgresClient = new PostgresClient(session, config.client().token());
     this.pythonClient = config.python() == null ? null : new PythonClient(session, config.python());
     this.importFiles =
         config.importStore() == null ? null : new ImportFiles(session, config.importStore());
@@ -116,9 +119,15 @@ public final class Recorder implements AutoCloseable {
     if (!setup.call().isSuccess()) {
       throw new LockstepException(ErrorCode.UNAVAILABLE, "cannot create tables: " + setup.call());
     }
+    for (Filter policy : Workload.TENANT_POLICIES) {
+      tenants.add(Tenant.createTenant(session, workload.listTenantDatasets(), policy, rootRandom));
+    }
     VersionHolder holder = new VersionHolder(session, reader, stopped);
     startStream(config.commitsPerSecond(), this::runWriter);
     startStream(config.readsPerSecond(), reader::readRandomPage);
+    startStream(
+        config.readsPerSecond() / 4,
+        random -> reader.readTenantPage(Workload.pickElement(tenants, random), random));
     startStream(HOLDS_PER_SECOND * 0.8, holder::holdPin);
     startStream(HOLDS_PER_SECOND * 0.2, holder::holdTag);
     startStream(HOLDS_PER_SECOND * 0.3, holder::holdTransaction);
@@ -129,6 +138,7 @@ public final class Recorder implements AutoCloseable {
     stopped.countDown();
     session.selectLiveNodes(getSetupKey());
     streams.close();
+    reader.auditPartialAggregates(rootRandom);
   }
 
   /**
@@ -153,6 +163,7 @@ public final class Recorder implements AutoCloseable {
     streams.shutdownNow();
     javaClient.close();
     postgresClient.close();
+    tenants.forEach(Tenant::close);
     Optional.ofNullable(pythonClient).ifPresent(PythonClient::close);
     Optional.ofNullable(importFiles).ifPresent(ImportFiles::close);
     session.close();

@@ -88,7 +88,11 @@ final class Requests {
               "INSERT INTO %s SELECT %s FROM range(%d) r(i)"
                   .formatted(table, InsertRange.COLUMNS_SQL, rowCount));
       case CreateTable _ ->
-          List.of("CREATE SCHEMA IF NOT EXISTS " + table.dataset(), formatCreateTable(table));
+          List.of(
+              "CREATE SCHEMA IF NOT EXISTS " + table.dataset(),
+              formatCreateTable(table),
+              formatCreateView(table),
+              formatCreatePolicy(table));
       case Increment(_, Filter filter, long delta) ->
           List.of(
               "UPDATE %s SET amount = amount + %s WHERE %s"
@@ -99,8 +103,18 @@ final class Requests {
                   .formatted(table, COLUMN_LIST, formatSelect(COLUMN_LIST, source)));
       case AddColumn(_, String name) -> List.of(formatAddColumn(table, name));
       case ReplaceColumn _ ->
-          List.of("ALTER TABLE " + table + " DROP COLUMN note", formatAddColumn(table, "note"));
-      case ReplaceTable _ -> List.of("DROP TABLE " + table, formatCreateTable(table));
+          List.of(
+              formatDropView(table),
+              "ALTER TABLE " + table + " DROP COLUMN note",
+              formatAddColumn(table, "note"),
+              formatCreateView(table));
+      case ReplaceTable _ ->
+          List.of(
+              formatDropView(table),
+              "DROP TABLE " + table,
+              formatCreateTable(table),
+              formatCreateView(table),
+              formatCreatePolicy(table));
     };
   }
 
@@ -112,8 +126,29 @@ final class Requests {
   }
 
   static String formatSelect(String columns, Scan scan) {
-    String where = scan.filter().equals(Filter.ALL) ? "" : " WHERE " + scan.filter().toSql();
-    return "SELECT " + columns + " FROM " + scan.table() + where;
+    return "SELECT " + columns + " FROM " + scan.table() + formatWhere(scan.filter());
+  }
+
+  static String formatWhere(Filter filter) {
+    return filter.equals(Filter.ALL) ? "" : " WHERE " + filter.toSql();
+  }
+
+  static String formatViewName(Table table) {
+    return table + "_by_bucket";
+  }
+
+  private static String formatCreateView(Table table) {
+    return ("CREATE MATERIALIZED VIEW %s AS SELECT bucket, count(*) AS row_count,"
+            + " sum(%s) AS hash_sum FROM %s GROUP BY bucket")
+        .formatted(formatViewName(table), Row.VIEW_HASH_SQL, table);
+  }
+
+  private static String formatDropView(Table table) {
+    return "DROP MATERIALIZED VIEW " + formatViewName(table);
+  }
+
+  private static String formatCreatePolicy(Table table) {
+    return "CREATE POLICY tenant ON %s USING (%s)".formatted(table, Tenant.POLICY_SQL);
   }
 
   private static void addOperation(Operation operation, ArrayNode operations) {

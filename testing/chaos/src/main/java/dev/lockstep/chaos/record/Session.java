@@ -117,6 +117,10 @@ final class Session implements AutoCloseable {
     return !liveUrls.isEmpty();
   }
 
+  ApiClient createApiClient(String token) {
+    return new ApiClient(token, history);
+  }
+
   URI pickNode(RandomGenerator random) {
     return Workload.pickElement(nodeUrls, random);
   }

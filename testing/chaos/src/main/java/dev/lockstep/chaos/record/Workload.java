@@ -26,6 +26,13 @@ import java.util.stream.Stream;
 
 /** Generates commits and pages. Key ranges are small, so that concurrent commits often overlap. */
 final class Workload {
+  /** The ranges overlap, so that tenants share cached files and partial aggregates. */
+  static final List<Filter> TENANT_POLICIES =
+      List.of(
+          Filter.forValue(Filter.Column.BUCKET, 0),
+          new Filter(Filter.Column.BUCKET, 0, 11),
+          new Filter(Filter.Column.BUCKET, 8, 23));
+
   private static final int DATASET_COUNT = 4;
   private static final int KEY_COUNT = 200;
   private static final int BUCKET_COUNT = 24;
@@ -40,6 +47,15 @@ final class Workload {
     this.datasets = IntStream.range(0, DATASET_COUNT).mapToObj(i -> runName + "_" + i).toList();
   }
 
+  /** Omits the first dataset: a tenant cannot read the old versions of a dropped table. */
+  List<String> listTenantDatasets() {
+    return datasets.subList(1, DATASET_COUNT);
+  }
+
+  Table getLargeTable() {
+    return new Table(datasets.getLast(), Table.Kind.LEDGER);
+  }
+
   List<Table> listTables() {
     return datasets.stream().flatMap(Workload::streamTables).toList();
   }
@@ -52,8 +68,7 @@ final class Workload {
         LongStream.range(0, COUNTER_COUNT).mapToObj(id -> new Row(id, 0, 0, null)).toList();
     datasets.forEach(
         dataset -> operations.add(new Insert(new Table(dataset, Table.Kind.COUNTERS), counters)));
-    operations.add(
-        new InsertRange(new Table(datasets.getLast(), Table.Kind.LEDGER), LARGE_FILE_ROW_COUNT));
+    operations.add(new InsertRange(getLargeTable(), LARGE_FILE_ROW_COUNT));
     return Commit.forLatest(operations);
   }
 
@@ -62,6 +77,9 @@ final class Workload {
     int draw = random.nextInt(100);
     if (draw < 2) {
       return generateSchemaChange(random);
+    }
+    if (draw == 2) {
+      return generateLargeFileChange(random);
     }
     String dataset = pickElement(datasets, random);
     if (draw < 15) {
@@ -93,9 +111,13 @@ final class Workload {
 
   /** Returns every table of one dataset, and sometimes a table of another. */
   List<Scan> generatePage(RandomGenerator random) {
+    return generatePage(datasets, random);
+  }
+
+  static List<Scan> generatePage(List<String> datasets, RandomGenerator random) {
     List<Table> tables = new ArrayList<>(streamTables(pickElement(datasets, random)).toList());
     if (random.nextInt(4) == 0) {
-      tables.add(pickElement(listTables(), random));
+      tables.add(pickElement(streamTables(pickElement(datasets, random)).toList(), random));
     }
     return tables.stream()
         .map(
@@ -125,6 +147,23 @@ final class Workload {
             change,
             generateInsert(table, random),
             generateLedgerEntry(table.dataset(), random)));
+  }
+
+  /** Outdates the partial aggregates of the large file, but changes no commit's ledger entry. */
+  private Commit generateLargeFileChange(RandomGenerator random) {
+    Table table = getLargeTable();
+    long id = random.nextInt(LARGE_FILE_ROW_COUNT - BUCKET_COUNT);
+    Filter idRange = new Filter(Filter.Column.ID, id, id + random.nextInt(BUCKET_COUNT));
+    Operation change =
+        switch (random.nextInt(8)) {
+          case 0 ->
+              new Delete(
+                  table,
+                  Filter.forValue(Filter.Column.BUCKET, random.nextInt(1, BUCKET_COUNT / 2)));
+          case 1, 2, 3 -> new Increment(table, idRange, random.nextInt(1, 100));
+          default -> new Delete(table, idRange);
+        };
+    return Commit.forLatest(List.of(change, generateLedgerEntry(table.dataset(), random)));
   }
 
   private static void addOperations(
@@ -173,7 +212,7 @@ final class Workload {
   private static Operation generateLedgerEntry(String dataset, RandomGenerator random) {
     return new Insert(
         new Table(dataset, Table.Kind.LEDGER),
-        List.of(new Row(random.nextLong(VALUE_BOUND), 0, 0, null)));
+        List.of(new Row(random.nextLong(LARGE_FILE_ROW_COUNT, VALUE_BOUND), 0, 0, null)));
   }
 
   private static List<Row> generateRows(RandomGenerator random) {

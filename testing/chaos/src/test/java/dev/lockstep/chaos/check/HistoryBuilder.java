@@ -43,7 +43,23 @@ final class HistoryBuilder {
 
   static ScanResult createResult(Table table, Row... rows) {
     return new ScanResult(
-        new Scan(table, Filter.ALL), Row.COLUMNS, Digest.summarizeRows(Stream.of(rows)), null);
+        new Scan(table, Filter.ALL),
+        Row.COLUMNS,
+        Digest.summarizeRows(Stream.of(rows)),
+        null,
+        false,
+        null);
+  }
+
+  /** Returns the result of the view of {@code EVENTS}; {@code policy} is null for an admin. */
+  static ScanResult createViewResult(Filter policy, Row... rows) {
+    return new ScanResult(
+        new Scan(EVENTS, Filter.ALL),
+        List.of(),
+        Digest.summarizeRows(Stream.of(rows)),
+        null,
+        true,
+        policy);
   }
 
   void addEvent(Event event) {

@@ -4,6 +4,7 @@ import static dev.lockstep.chaos.check.HistoryBuilder.ACCOUNTS;
 import static dev.lockstep.chaos.check.HistoryBuilder.EVENTS;
 import static dev.lockstep.chaos.check.HistoryBuilder.RETENTION;
 import static dev.lockstep.chaos.check.HistoryBuilder.createResult;
+import static dev.lockstep.chaos.check.HistoryBuilder.createViewResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.chaos.history.Call;
@@ -42,6 +43,7 @@ final class HistoryCheckerTest {
   private static final Row MOVED_ACCOUNT = new Row(1, 4, 100, 7L);
   private static final Row EVENT = new Row(2, 3, 200, null);
   private static final Scan BUCKET_3 = new Scan(ACCOUNTS, Filter.forValue(Filter.Column.BUCKET, 3));
+  private static final Filter BUCKET_4 = Filter.forValue(Filter.Column.BUCKET, 4);
   private static final Commit APPEND =
       Commit.forLatest(List.of(new Insert(EVENTS, List.of(EVENT))));
 
@@ -77,6 +79,42 @@ final class HistoryCheckerTest {
   void detectsLostRows() {
     history.addRead(Selector.LATEST, 3, createResult(ACCOUNTS), createResult(EVENTS));
     assertViolations(Promise.SNAPSHOT_CONTENTS);
+  }
+
+  @Test
+  void acceptsViewAndTenantResultsThatEqualTheModel() {
+    history.addRead(
+        Selector.LATEST,
+        2,
+        createViewResult(null, EVENT),
+        createViewResult(BUCKET_3.filter(), EVENT),
+        createViewResult(BUCKET_4));
+    assertViolations();
+  }
+
+  @Test
+  void detectsStaleMaterializedView() {
+    history.addRead(Selector.LATEST, 2, createViewResult(null));
+    assertViolations(Promise.VIEW_CONTENTS);
+  }
+
+  @Test
+  void detectsRowOfAnotherTenant() {
+    history.addRead(Selector.LATEST, 2, createViewResult(BUCKET_4, EVENT));
+    assertViolations(Promise.ROW_POLICY);
+  }
+
+  @Test
+  void detectsMissingRowOfTenant() {
+    history.addRead(Selector.LATEST, 2, createViewResult(BUCKET_3.filter()));
+    assertViolations(Promise.ROW_POLICY);
+  }
+
+  @Test
+  void rejectsViewAsFinalReadOfItsTable() {
+    history.addCommit("second", 3, APPEND);
+    history.addRead(Selector.LATEST, 3, createViewResult(null, EVENT, EVENT));
+    assertViolations(Promise.COMPLETE_HISTORY);
   }
 
   @Test

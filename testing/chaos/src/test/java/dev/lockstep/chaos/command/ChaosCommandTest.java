@@ -28,7 +28,10 @@ final class ChaosCommandTest {
             "--read-rate=8");
 
     assertThat(result.exitCode()).as(result.output()).isZero();
-    assertThat(result.output()).contains("injecting every-role-kill", "keys committed");
+    assertThat(result.output())
+        .contains("injecting every-role-kill", "keys committed")
+        .containsPattern("VIEW_CONTENTS +ok")
+        .containsPattern("ROW_POLICY +ok");
 
     // The same history fails once the cluster appears to have forgotten its outcomes.
     Path doctored = directory.resolve("doctored.jsonl");
