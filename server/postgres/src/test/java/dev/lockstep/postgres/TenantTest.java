@@ -177,6 +177,39 @@ class TenantTest extends EndpointTestBase {
   }
 
   @Test
+  void refusesSchemaChangesBasedOnAVersionBeforeThePolicy() throws Exception {
+    execute("CREATE SCHEMA " + dataset + "_other");
+    long baseVersion = getLatestVersion();
+    String writer = createToken(Map.of("write", List.of("*")));
+    for (String scope : List.of("secret", "ALL TABLES IN SCHEMA " + dataset)) {
+      execute("CREATE POLICY late ON " + scope + USING);
+      for (List<String> statements :
+          List.of(
+              List.of(
+                  "ALTER TABLE @.secret RENAME tenant TO unused",
+                  "ALTER TABLE @.secret RENAME n TO tenant"),
+              List.of("CREATE OR REPLACE TABLE @.secret (n INT)"),
+              List.of(
+                  "ALTER TABLE @.secret RENAME TO @_other.t",
+                  "ALTER TABLE @_other.t DROP tenant"))) {
+        List<Map<String, String>> operations =
+            statements.stream()
+                .map(sql -> Map.of("op", "sql", "sql", sql.replace("@", dataset)))
+                .toList();
+        assertThat(
+                sendRequest(
+                        writer,
+                        "POST",
+                        "/v1/commits",
+                        Map.of("base_version", baseVersion, "operations", operations))
+                    .body())
+            .contains("CONFLICT", "row policy");
+      }
+      execute("DROP POLICY late ON " + scope);
+    }
+  }
+
+  @Test
   void appliesADatasetPolicyToEachTableWithItsColumns() throws SQLException {
     execute("CREATE POLICY own ON ALL TABLES IN SCHEMA " + dataset + USING);
     execute("CREATE TABLE later AS SELECT * FROM events");

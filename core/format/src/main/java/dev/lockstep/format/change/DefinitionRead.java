@@ -47,6 +47,7 @@ public record DefinitionRead(Definition definition, long digest) {
       case Definition.DatasetList _, Definition.DatasetName _, Definition.ViewSearch _ ->
           Optional.empty();
       case Definition.RelationList(String dataset) -> Optional.of(dataset);
+      case Definition.TablePolicies(String dataset, _) -> Optional.of(dataset);
       case Definition.RelationName(TableName name) -> Optional.of(name.dataset());
       case Definition.Schema(TableName name) -> Optional.of(name.dataset());
     };
@@ -65,6 +66,9 @@ public record DefinitionRead(Definition definition, long digest) {
                           snapshot.listRelations(found).stream(),
                           snapshot.listPolicies(found).stream()))
               .flatMap(DefinitionRead::listFields);
+      case Definition.TablePolicies(String dataset, long tableId) ->
+          Stream.of(tableId, Relation.Policies.ALL_TABLES)
+              .flatMap(id -> listFields(snapshot.getPolicies(dataset, id)));
       case Definition.RelationName(TableName name) ->
           snapshot.findRelation(name).stream().flatMap(DefinitionRead::listFields);
       case Definition.ViewSearch(List<String> words) ->
@@ -96,6 +100,8 @@ public record DefinitionRead(Definition definition, long digest) {
       case Definition.DatasetList _ -> proto.setDatasetList(true);
       case Definition.DatasetName(String dataset) -> proto.setDatasetName(dataset);
       case Definition.RelationList(String dataset) -> proto.setRelationList(dataset);
+      case Definition.TablePolicies(String dataset, long tableId) ->
+          proto.getTablePoliciesBuilder().setDataset(dataset).setTableId(tableId);
       case Definition.RelationName(TableName name) -> proto.setRelationName(name.toProto());
       case Definition.ViewSearch(List<String> words) ->
           proto.setDatasetList(true).addAllViewWords(words);
@@ -113,6 +119,9 @@ public record DefinitionRead(Definition definition, long digest) {
                   : new Definition.ViewSearch(proto.getViewWordsList());
           case DATASET_NAME -> new Definition.DatasetName(proto.getDatasetName());
           case RELATION_LIST -> new Definition.RelationList(proto.getRelationList());
+          case TABLE_POLICIES ->
+              new Definition.TablePolicies(
+                  proto.getTablePolicies().getDataset(), proto.getTablePolicies().getTableId());
           case RELATION_NAME ->
               new Definition.RelationName(TableName.fromProto(proto.getRelationName()));
           case SCHEMA -> new Definition.Schema(TableName.fromProto(proto.getSchema()));

@@ -29,6 +29,14 @@ public sealed interface Definition {
     }
   }
 
+  /** The {@link Relation.Policies} of one table, and those of its whole dataset. */
+  record TablePolicies(String dataset, long tableId) implements Definition {
+    @Override
+    public String toString() {
+      return "a row policy in dataset " + dataset;
+    }
+  }
+
   /** Whether a name is unused, a table or a view, and the SQL of the view. */
   record RelationName(TableName name) implements Definition {
     @Override

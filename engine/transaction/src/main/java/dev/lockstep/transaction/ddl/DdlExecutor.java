@@ -185,6 +185,7 @@ public final class DdlExecutor {
     if (!Identifiers.normalize(newName.dataset())
         .equals(Identifiers.normalize(table.name().dataset()))) {
       workspace.getRights().checkReadable(table.name().dataset());
+      policies.recordPolicyRead(table);
     }
     workspace.getReads().recordClientDefinitionRead(table);
     workspace.addDefinitionChange(new Change.RenameTable(table.toTarget(), newName));

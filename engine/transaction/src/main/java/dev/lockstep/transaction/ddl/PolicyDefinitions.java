@@ -120,7 +120,15 @@ record PolicyDefinitions(Workspace workspace) {
     }
   }
 
+  /** Makes the commit conflict with a change of the policies after its base version. */
+  void recordPolicyRead(BoundTable table) {
+    workspace
+        .getReads()
+        .recordDefinition(new Definition.TablePolicies(table.name().dataset(), table.id()));
+  }
+
   private List<Map.Entry<String, String>> listPolicies(BoundTable table) {
+    recordPolicyRead(table);
     String dataset = table.name().dataset();
     return Stream.of(getConditions(dataset, table), getConditions(dataset, null))
         .flatMap(conditions -> conditions.entrySet().stream())
