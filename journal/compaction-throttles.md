@@ -38,5 +38,8 @@ At 500 commits/s, an overwritten table gains 1,000 entries a second, and reached
 
 - *Rejected: a higher limit.* It would slow the queries of every table whose compaction has stopped.
 - *Rejected: the age of the oldest entry.* A delete on large files is backlog for days.
-- *Chosen:* the limit is the number of entries admitted recently, with a time constant of 10 s, between 2,048 and 8,192. That count cannot exceed the backlog
+- *Built in `22507687`, then removed:* the limit is the number of entries admitted recently, with a time constant of 10 s, between 2,048 and 8,192. That count cannot exceed the backlog
   unless compaction has been removing entries. So a burst is refused as before, and refusals lower the limit again.
+
+The fixed limit stays. The manual guarantees refusal above 2,048 entries, which bounds the files of a query, and no run showed a gain from the higher one.
+A hot table is therefore still refused while its compactor fails over; noticing that failure sooner would keep both properties.

@@ -329,7 +329,7 @@ final class NodeAssembly {
             (changeSet, validatedVersion, published) ->
                 Futures.await(recoveryChecker).findConflict(changeSet, validatedVersion, published),
             new UpsertThrottle(engine, SCHEDULER)
-                .andThen(new BacklogThrottle(CLOCK))
+                .andThen(new BacklogThrottle())
                 .andThen(ClusterDuties.createWriteCounter(membership)),
             feedPublisher,
             moveCheck::checkCatalogId,

@@ -66,7 +66,7 @@ public final class SyntheticSequencerLoad {
         CommitConfig.forSingleNode()
             .withHooks(
                 SequencerHooks.DEFAULT
-                    .withThrottle(new BacklogThrottle(SystemScheduler.INSTANCE))
+                    .withThrottle(new BacklogThrottle())
                     .withListener(
                         pack -> pack.listDatasetUpdates().forEach(DatasetUpdate::toBytes)));
     try (CommitService commits =

@@ -3,7 +3,6 @@ package dev.lockstep.maintenance.throttle;
 import dev.lockstep.commit.sequencer.WriteThrottle;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.TableTarget;
@@ -11,7 +10,6 @@ import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.Table;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -29,39 +27,13 @@ public final class BacklogThrottle implements WriteThrottle {
   /** About 750,000 integers. Every node that scans or compacts the table holds them in memory. */
   public static final long MAX_PREDICATE_BYTES = 16 << 20;
 
-  /** A table may exceed {@link #MAX_BACKLOG} with this much of its sustained ingest. */
-  private static final Duration MAX_BACKLOG_DURATION = Duration.ofSeconds(10);
-
-  /** Bounds the files that a query reads, at any rate of ingest. */
-  private static final int MAX_HOT_BACKLOG = 4 * MAX_BACKLOG;
-
-  /** A hot table nearly always has this backlog, and the writes of the others need no count. */
-  static final int MIN_COUNTED_BACKLOG = 64;
-
   static final EntryContent TRUNCATION = new EntryContent.PredicateDelete(RowPredicate.ALL_ROWS);
-
-  private final RecentWrites recentWrites;
-
-  public BacklogThrottle(MonotonicClock clock) {
-    this.recentWrites = new RecentWrites(clock, MAX_BACKLOG_DURATION);
-  }
 
   @Override
   public void checkWrite(Snapshot snapshot, ChangeSet changeSet) {
-    List<Change.WriteRows> countedWrites = new ArrayList<>();
     for (Change.WriteRows write : listThrottledWrites(changeSet)) {
-      Optional<Table> table = findTable(snapshot, write.target());
-      if (table.isPresent()) {
-        checkPredicateBytes(table.get(), write);
-        checkBacklog(table.get(), write);
-        if (table.get().getBacklog() >= MIN_COUNTED_BACKLOG) {
-          countedWrites.add(write);
-        }
-      }
+      findTable(snapshot, write.target()).ifPresent(table -> checkBacklog(table, write));
     }
-    // Refused writes must not raise the limit.
-    countedWrites.forEach(
-        write -> recentWrites.addEntries(write.target().tableId(), write.contents().size()));
   }
 
   /** Returns the writes that neither truncate their table nor follow its truncation. */
@@ -84,9 +56,9 @@ public final class BacklogThrottle implements WriteThrottle {
     return snapshot.findTable(target.name()).filter(table -> table.getId() == target.tableId());
   }
 
-  private static boolean isAdmissibleDelete(Table table, Change.WriteRows write, long limit) {
+  private static boolean isAdmissibleDelete(Table table, Change.WriteRows write) {
     return write.contents().stream().noneMatch(EntryContent.Rows.class::isInstance)
-        && table.findSummary().orElseThrow().deleteCount() <= limit;
+        && table.findSummary().orElseThrow().deleteCount() <= MAX_BACKLOG;
   }
 
   private static void checkPredicateBytes(Table table, Change.WriteRows write) {
@@ -103,17 +75,13 @@ public final class BacklogThrottle implements WriteThrottle {
     }
   }
 
-  private void checkBacklog(Table table, Change.WriteRows write) {
-    if (table.getBacklog() <= MAX_BACKLOG) {
-      return;
-    }
-    long limit =
-        Math.clamp(recentWrites.getEntryCount(table.getId()), MAX_BACKLOG, MAX_HOT_BACKLOG);
-    if (table.getBacklog() > limit && !isAdmissibleDelete(table, write, limit)) {
+  private static void checkBacklog(Table table, Change.WriteRows write) {
+    checkPredicateBytes(table, write);
+    if (table.getBacklog() > MAX_BACKLOG && !isAdmissibleDelete(table, write)) {
       throw new LockstepException(
           ErrorCode.OVERLOADED,
           "table %s has %d uncompacted files and deletes, above the limit of %d; retry later, commit less often or add maintenance nodes"
-              .formatted(table.getName(), table.getBacklog(), limit));
+              .formatted(table.getName(), table.getBacklog(), MAX_BACKLOG));
     }
   }
 }

@@ -49,7 +49,7 @@ class CompactionProgressTest {
   void startWarehouse(@TempDir Path directory) {
     warehouse = new MaintainedWarehouse(directory, MAX_OUTPUT_BYTES);
     table = warehouse.createTable("events", false);
-    throttle = warehouse.createUpsertThrottle().andThen(new BacklogThrottle(warehouse.scheduler));
+    throttle = warehouse.createUpsertThrottle().andThen(new BacklogThrottle());
   }
 
   @AfterEach

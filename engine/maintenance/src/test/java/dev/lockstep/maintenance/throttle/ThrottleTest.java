@@ -14,7 +14,6 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.maintenance.MaintainedWarehouse;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
@@ -36,13 +35,12 @@ class ThrottleTest {
   private MaintainedWarehouse warehouse;
   private TableName table;
   private WriteThrottle throttle;
-  private long nanos;
 
   @BeforeEach
   void startWarehouse(@TempDir Path directory) {
     warehouse = new MaintainedWarehouse(directory);
     table = warehouse.createTable("vehicles", true);
-    throttle = warehouse.createUpsertThrottle().andThen(new BacklogThrottle(() -> nanos));
+    throttle = warehouse.createUpsertThrottle().andThen(new BacklogThrottle());
   }
 
   @AfterEach
@@ -78,23 +76,6 @@ class ThrottleTest {
     for (int index = 0; index < 16; index++) {
       assertThat(tryUpsert(random.longs(ROWS_PER_UPSERT))).isTrue();
     }
-  }
-
-  @Test
-  void admitsAboutTenSecondsOfSustainedIngestAfterCompactionStops() {
-    int entriesPerSecond = 600;
-    appendFiles(BacklogThrottle.MIN_COUNTED_BACKLOG);
-    // Admitted writes that leave no backlog stand for compaction that keeps up.
-    for (int second = 0; second < 60; second++) {
-      nanos += Duration.ofSeconds(1).toNanos();
-      assertThat(isAdmitted(Collections.nCopies(entriesPerSecond, getOldestContent()))).isTrue();
-    }
-
-    appendFiles(9 * entriesPerSecond);
-    assertThat(isAdmitted(List.of(getOldestContent()))).isTrue();
-
-    appendFiles(2 * entriesPerSecond);
-    assertThat(isAdmitted(List.of(getOldestContent()))).isFalse();
   }
 
   @Test

@@ -1,0 +1,34 @@
+# A node that gets more requests than it can refuse answers late
+
+- Ids: overload-2, N14
+- Rank: 3
+- Status: narrowed
+- Finder: an independent tester (a model), testing overload
+
+## Symptom
+
+Three query nodes, each on one core that other processes also used, were offered 8,000 queries a second for 30 s, with at most 18,000 in flight.
+Counted from each request's start, refusals had a median of about 3 s, a p99 of 6 s and a maximum of 8.2 s. The generator lagged by at most
+0.9 s, so most of the delay was the nodes'. One such node without peers answered or refused 2,667 a second within 0.2 s. Each ran once.
+
+## Cause
+
+The [early refusal](overloaded-node-answers-late.md) ran on the connection's virtual thread, which waited in the queue that it is
+meant to shorten. Nothing bounded that queue except the number of connections.
+
+## Fix
+
+An [event loop](../event-loop.md) reads requests and refuses them without a thread. Above about 15,000 refusals a second on one core they are still late:
+at 22,000 offered, their p99 was 1.9 to 9.8 s.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+None.
+
+## Tests
+
+`CarrierBacklogTest.refusesAQueryWhoseConnectionWaitsForACarrier` occupies all carriers instead of sending a flood, and expects a refusal.
