@@ -42,7 +42,8 @@ import org.junit.jupiter.params.provider.ValueSource;
     strings = {
       "src/test/warehouses/format-1",
       "src/test/warehouses/format-2",
-      "src/test/warehouses/format-2-1439f83f"
+      "src/test/warehouses/format-2-1439f83f",
+      "src/test/warehouses/format-3"
     })
 final class StoredWarehouseTest {
   @Parameter private Path storedObjectDirectory;

@@ -3,6 +3,9 @@ package dev.lockstep.cli.role;
 import static dev.lockstep.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.cli.CommandResult;
 import dev.lockstep.cli.cluster.ClusterOptions;
 import dev.lockstep.cli.cluster.LocalCluster;
@@ -11,9 +14,11 @@ import dev.lockstep.cli.option.NodeConfigFile;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.storage.s3.S3ObjectStore;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -23,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Writes the objects that {@link StoredWarehouseTest} opens. Run it once for each new format
  * version, with {@code -Dtest=StoredWarehouseWriter -Dlockstep.outputDirectory=DIR}. Never replace
- * the objects of a released version.
+ * the objects of a released version. The secrets of its tokens go to {@code DIR.tokens.json}.
  */
 @EnabledIfSystemProperty(named = StoredWarehouseWriter.OUTPUT_PROPERTY, matches = ".+")
 final class StoredWarehouseWriter {
@@ -31,6 +36,7 @@ final class StoredWarehouseWriter {
 
   private static final ClusterOptions OPTIONS = ClusterOptions.DEFAULTS.withProcessCounts(1, 1, 1);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final ObjectMapper MAPPER = new ObjectMapper();
 
   @TempDir private Path directory;
 
@@ -42,6 +48,7 @@ final class StoredWarehouseWriter {
         S3ObjectStore.open(
             new NodeConfigFile(ConfigValues.of(cluster.getNodeConfig())).createStoreConfig())) {
       writeCompactedRows();
+      writeAggregatedRows();
       while (!hasOnlyMaintainedObjects(store)) {
         Thread.sleep(POLL_INTERVAL);
       }
@@ -54,8 +61,11 @@ final class StoredWarehouseWriter {
               .withRetention(Duration.ofHours(1))
               .withNodeOptions(Map.of("duties", "query,ingest,sequencer")));
       writePendingChanges();
+      writeBacklog();
+      String outputDirectory = Objects.requireNonNull(System.getProperty(OUTPUT_PROPERTY));
+      writeTokens(Path.of(outputDirectory + ".tokens.json"));
       cluster.stopProcess("node-0");
-      copyObjects(store, Path.of(Objects.requireNonNull(System.getProperty(OUTPUT_PROPERTY))));
+      copyObjects(store, Path.of(outputDirectory));
     } finally {
       cluster.stopAll();
     }
@@ -79,6 +89,45 @@ final class StoredWarehouseWriter {
           """
               .formatted(id, id, id % 5, id));
     }
+  }
+
+  private void writeAggregatedRows() {
+    commitSql(
+        "billing",
+        """
+        CREATE SCHEMA billing;
+        CREATE TABLE billing.trips (tenant BIGINT NOT NULL, meters BIGINT);
+        CREATE MATERIALIZED VIEW billing.totals AS
+          SELECT tenant, count(*) AS trip_count, sum(meters) AS meters
+          FROM billing.trips GROUP BY ALL;
+        CREATE POLICY own_trips ON billing.trips USING (tenant = lockstep_claim('tenant'))
+        """);
+    for (int index = 0; index < 2; index++) {
+      commitSql(
+          "trips-" + index, "INSERT INTO billing.trips SELECT range % 2, 10 FROM range(50000)");
+    }
+  }
+
+  /** Leaves uncompacted entries in several leaves of the file index, and in the manifest. */
+  private void writeBacklog() {
+    for (int meters = 1; meters <= 40; meters++) {
+      commitSql("backlog-" + meters, "INSERT INTO billing.trips VALUES (2, %d)".formatted(meters));
+    }
+  }
+
+  private void writeTokens(Path outputFile) throws IOException {
+    ObjectNode secretsByName = MAPPER.createObjectNode();
+    for (String name : List.of("tenant", "revoked")) {
+      JsonNode token =
+          MAPPER.readTree(
+              runSuccessfully(
+                  "token", "create", name, "--claim=tenant=1", "--read=billing", "--format=json"));
+      secretsByName.set(name, token.required("token"));
+      if (name.equals("revoked")) {
+        runSuccessfully("token", "revoke", token.required("id").asText());
+      }
+    }
+    Files.writeString(outputFile, secretsByName.toPrettyString() + "\n");
   }
 
   /** Returns whether a checkpoint exists, and compacted files have replaced all data packs. */
