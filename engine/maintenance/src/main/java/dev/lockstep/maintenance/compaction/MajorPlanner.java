@@ -6,6 +6,7 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.LayoutSummary;
+import dev.lockstep.format.table.MergeRule;
 import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.compaction.CompactionPlan.Output;
@@ -114,7 +115,7 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
             summary -> keys.mayMatch(summary.bounds()),
             entry ->
                 !entry.isDelete()
-                    && entry.sequence() > file.sequence()
+                    && MergeRule.supersedes(entry.sequence(), file.sequence())
                     && entry.content().mayMatch(keys),
             1)
         .isEmpty();

@@ -7,6 +7,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.MergeRule;
 import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.throttle.BacklogThrottle;
@@ -31,12 +32,13 @@ final class PendingDeletes {
   /** A delete, with a filter that all the rows that it removes satisfy. */
   record Delete(FileEntry entry, Filter filter) {
     boolean mayAffect(EntrySummary summary) {
-      return summary.minRowSequence() < entry.sequence() && filter.mayMatch(summary.bounds());
+      return MergeRule.supersedes(entry.sequence(), summary.minRowSequence())
+          && filter.mayMatch(summary.bounds());
     }
 
     boolean mayAffect(FileEntry file) {
       return !file.isDelete()
-          && file.sequence() < entry.sequence()
+          && MergeRule.supersedes(entry.sequence(), file.sequence())
           && filter.mayMatch(file.content().getBounds());
     }
 

@@ -1,6 +1,7 @@
 package dev.lockstep.scan.column;
 
 import com.google.common.math.IntMath;
+import dev.lockstep.format.table.MergeRule;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,7 +30,7 @@ public final class MergedKeyIndex {
       int bucket = findBucket(index, row);
       if (sourceNumbers[bucket] == 0) {
         keyCount++;
-      } else if (getSource(bucket).sequence >= sequence) {
+      } else if (!MergeRule.supersedes(sequence, getSource(bucket).sequence)) {
         continue;
       }
       sourceNumbers[bucket] = sources.size();
@@ -43,7 +44,8 @@ public final class MergedKeyIndex {
     for (int row = 0; row < target.getRowCount(); row++) {
       if (!replaced.contains(row)) {
         int bucket = findBucket(target, row);
-        if (sourceNumbers[bucket] != 0 && getSource(bucket).sequence > sequence) {
+        if (sourceNumbers[bucket] != 0
+            && MergeRule.supersedes(getSource(bucket).sequence, sequence)) {
           replaced.addRow(row);
         }
       }

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.table.MergeRule;
 import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.ScanContext;
@@ -184,7 +185,7 @@ public final class DeletionVectors {
         subtree -> subtree.summary().deleteCount() > 0,
         change -> {
           if (!change.hasFile()
-              && change.getEntry().sequence() > entry.getEntry().sequence()
+              && MergeRule.supersedes(change.getEntry().sequence(), entry.getEntry().sequence())
               && change.getPredicate().hasExactFilter()
               && change.getDeleteFilter().mustMatch(rows)) {
             isDeleted.set(true);
@@ -301,8 +302,7 @@ public final class DeletionVectors {
                     ? subtree.summary().deleteCount() > 0
                     : mayShareKey(primaryKey, rows, subtree)),
         change -> {
-          if (change.getEntry().sequence() > appliedSequence
-              && (!primaryKey.isEmpty() || change.getEntry().isDelete())) {
+          if (MergeRule.canRemoveRows(view.getSchema(), change.getEntry(), appliedSequence)) {
             changes.add(change);
           }
         });

@@ -8,6 +8,7 @@ import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.MergeRule;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -55,7 +56,7 @@ final class BoundsTree {
    * @param mayMatch if true for some bounds, must be true for all bounds that cover them
    */
   void removeOlderEntries(long sequence, Predicate<Bounds> mayMatch) {
-    if (minSequence < sequence && mayMatch.test(bounds)) {
+    if (MergeRule.supersedes(sequence, minSequence) && mayMatch.test(bounds)) {
       children.forEach(child -> child.removeOlderEntries(sequence, mayMatch));
       updateMinSequence();
     }

@@ -1,0 +1,25 @@
+package dev.lockstep.format.table;
+
+import dev.lockstep.format.schema.TableSchema;
+
+/**
+ * Decides which entries can remove rows of which others. Scans, compaction and exports add only
+ * their own tests of bounds and values.
+ */
+public final class MergeRule {
+  private MergeRule() {}
+
+  /**
+   * Returns whether a change at {@code changeSequence} applies to rows at {@code rowSequence}. The
+   * outputs of one compaction share a sequence, and do not affect each other.
+   */
+  public static boolean supersedes(long changeSequence, long rowSequence) {
+    return changeSequence > rowSequence;
+  }
+
+  /** Returns whether {@code change} removes the rows at {@code rowSequence} that it matches. */
+  public static boolean canRemoveRows(TableSchema schema, FileEntry change, long rowSequence) {
+    return supersedes(change.sequence(), rowSequence)
+        && (change.isDelete() || schema.hasPrimaryKey());
+  }
+}
