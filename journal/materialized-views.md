@@ -60,7 +60,7 @@ Ingest is 3,200 appends of 500 JSON rows per round, with compaction after every 
 - A view created over the PostgreSQL port with `avg` of a numeric was refused, because its stored SQL converts the quotient in a way that the Java executor lacked.
   Only the aggregation and what is below it now have to be supported.
 - The model test found that `avg` of BIGINTs near 9e18 can differ from DuckDB's in the last bit. Rounding the sum to 64 bits first, as a long double would, did not remove that.
-  Groups and rows share the division, `ExactAverage`. The test now averages smaller values, and still sums the large ones.
+  That guess was right, but [a second cause](bugs/average-last-bit.md) in the test's model hid its effect.
 
 ## Not measured or built
 

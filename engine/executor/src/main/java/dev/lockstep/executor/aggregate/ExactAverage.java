@@ -1,20 +1,26 @@
 package dev.lockstep.executor.aggregate;
 
+import com.google.common.math.BigIntegerMath;
 import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.executor.expression.ValueType.Kind;
 import java.math.BigDecimal;
-import java.math.MathContext;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 
 /** The ways in which DuckDB rounds the average of integers or decimals to a DOUBLE. */
 enum ExactAverage {
   /** Divides the unscaled sum by the scaled count. */
   DOUBLE_DIVISION,
-  /** Like {@link #DOUBLE_DIVISION}, but first rounds to the significand of an x86 long double. */
+  /** Rounds both operands and their quotient to an x86 long double, and that to a double. */
   LONG_DOUBLE_DIVISION;
 
   private static final int MAX_16_BIT_PRECISION = 4;
   private static final double MAX_EXACT_INTEGER = 0x1p53;
   private static final double LONG_DOUBLE_ULP_RATIO = 0x1p-11;
+  private static final int LONG_DOUBLE_SIGNIFICAND_BITS = 64;
+
+  /** Below this divisor, rounding the quotient's error to a double cannot produce a false tie. */
+  private static final double MAX_FAST_DIVISOR = 0x1p40;
 
   static ExactAverage forInput(ValueType input) {
     boolean has16Bits =
@@ -27,23 +33,40 @@ enum ExactAverage {
   double divide(Object sum, ValueType sumType, long count) {
     double dividend = ((Number) sum).doubleValue();
     double divisor = count * Math.pow(10, sumType.scale());
-    if (Math.abs(dividend) < MAX_EXACT_INTEGER && divisor < MAX_EXACT_INTEGER) {
-      double quotient = dividend / divisor;
-      return roundQuotient(quotient, Math.fma(-quotient, divisor, dividend) / divisor);
-    }
-    BigDecimal precise =
-        new BigDecimal(sum.toString())
-            .divide(BigDecimal.valueOf(count, -sumType.scale()), MathContext.DECIMAL128);
-    double quotient = precise.doubleValue();
-    return roundQuotient(quotient, precise.subtract(new BigDecimal(quotient)).doubleValue());
-  }
-
-  /** Rounds {@code quotient + error}, whose nearest double is {@code quotient}. */
-  private double roundQuotient(double quotient, double error) {
-    if (this == DOUBLE_DIVISION || error == 0) {
+    double quotient = dividend / divisor;
+    if (this == DOUBLE_DIVISION || dividend == 0) {
       return quotient;
     }
-    double ulp = Math.ulp(quotient) * LONG_DOUBLE_ULP_RATIO;
-    return quotient + Math.rint(error / ulp) * ulp;
+    if (Math.abs(dividend) < MAX_EXACT_INTEGER && divisor < MAX_FAST_DIVISOR) {
+      double error = Math.fma(-quotient, divisor, dividend) / divisor;
+      double ulp = Math.ulp(quotient) * LONG_DOUBLE_ULP_RATIO;
+      return quotient + Math.rint(error / ulp) * ulp;
+    }
+    BigInteger exactSum = sum instanceof Long value ? BigInteger.valueOf(value) : (BigInteger) sum;
+    // DuckDB holds the power of ten as a double.
+    BigInteger scaleFactor =
+        new BigDecimal(BigInteger.TEN.pow(sumType.scale()).doubleValue()).toBigIntegerExact();
+    return Math.copySign(
+        divideLongDoubles(
+            roundToLongDouble(exactSum.abs()),
+            roundToLongDouble(scaleFactor.multiply(BigInteger.valueOf(count)))),
+        dividend);
+  }
+
+  /** Both operands are positive. */
+  private static double divideLongDoubles(BigInteger dividend, BigInteger divisor) {
+    int shift = divisor.bitLength() + LONG_DOUBLE_SIGNIFICAND_BITS + 2;
+    BigInteger[] quotientAndRemainder = dividend.shiftLeft(shift).divideAndRemainder(divisor);
+    // The sticky bit distinguishes a tie from a greater value.
+    BigInteger stickyBit = BigInteger.valueOf(quotientAndRemainder[1].signum());
+    return Math.scalb(
+        roundToLongDouble(quotientAndRemainder[0].or(stickyBit)).doubleValue(), -shift);
+  }
+
+  private static BigInteger roundToLongDouble(BigInteger value) {
+    int excessBits = Math.max(0, value.bitLength() - LONG_DOUBLE_SIGNIFICAND_BITS);
+    return BigIntegerMath.divide(
+            value, BigInteger.ONE.shiftLeft(excessBits), RoundingMode.HALF_EVEN)
+        .shiftLeft(excessBits);
   }
 }

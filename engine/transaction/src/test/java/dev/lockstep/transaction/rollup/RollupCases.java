@@ -16,14 +16,15 @@ final class RollupCases {
       ImmutableMap.of(
           "hourly",
               """
-      SELECT tenant, date_trunc('hour', t) AS hour, count(*) AS c, sum(n) AS total, sum(big), avg(price), sum(speed),
+      SELECT tenant, date_trunc('hour', t) AS hour, count(*) AS c, sum(n) AS total, sum(big), avg(big), avg(price), sum(speed),
         min(kind), max(t), arg_max(kind, seq), arg_min(speed, seq) FILTER (WHERE n > 20), count(*) FILTER (WHERE n > 50)
       FROM d.events GROUP BY ALL""",
           "trips",
               """
       SELECT t::DATE AS day, upper(kind) AS label, sum(price * n) AS revenue, count(DISTINCT tenant) AS tenants
       FROM d.events WHERE n > 10 AND kind <> 'idle' GROUP BY ALL""",
-          "totals", "SELECT count(speed), max(price), avg(seq), bool_or(n > 90) FROM d.events");
+          "totals",
+              "SELECT count(speed), max(price), avg(seq), avg(big), bool_or(n > 90) FROM d.events");
 
   /**
    * The view that a query must use at some version, or "" if it must use none. {@code :start} and

@@ -113,6 +113,8 @@ final class RollupModelTest {
   }
 
   private void createTables() throws SQLException {
+    // As in the engine. This optimizer changes how an average is rounded.
+    executeInModel("SET disabled_optimizers = 'aggregate_function_rewriter'");
     executeInBoth("CREATE SCHEMA d");
     executeInBoth(
         "CREATE TABLE d.events (%s%s)"
