@@ -1,53 +1,26 @@
-# Any reader can block the erasure of all datasets
+# Any token's pin could block the erasure of all datasets
 
 - Ids: N22a
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the known issues
-- Known issue: Any token can renew a pin without limit, which keeps the deleted data of every dataset in the store until that token is revoked.
 
 ## Symptom
 
-While a token renews a pin, or keeps reading an old version, the files of dropped tables stay in the store, also those that it cannot read.
+While a token renewed a pin, the files of dropped tables stayed in the store, also those that it could not read.
 
 ## Cause
 
-A pin retains a version of the whole warehouse. It needs no right, has no owner and no maximum age.
+A pin retains a version of the whole warehouse. It needed no right, and had no maximum age.
 
 ## Fix
 
-An age limit for limited tokens is no fix. Each successful read keeps its version readable for another period (P8), so a reader that continues
-must never be refused, and neither may an open transaction. A limit would end ordinary jobs that read one version for hours.
-
-What remains is retention by dataset. By the attempt below, it needs:
-
-- A new format version, so that no node of 989b95bc shares the retention record. That ends rolling upgrades from it, and rollbacks.
-- Packs that hold one dataset, or a rewrite of a pinned version's metadata. Today a metadata pack has the nodes and the small files of all datasets.
-- Datasets on the ranges that transactions and intents hold, in the backup of the retained versions, and in `verify`, `restore` and `diff`.
-
-## Failed attempts
-
-Retention by dataset was built for pins and HTTP queries, run on real processes with a period of 6 s, and reverted. The retention record listed each
-use of a limited token with its datasets. A version that only such uses kept stayed retained but became partial, and gave `VERSION_EXPIRED` to any token
-with other datasets. Cleanup walked the tables of those datasets, and deleted the version's other data objects.
-
-The reproduction held: the dropped table's file left the store after 11 s. The reader still read its own dropped table, and an admin got `VERSION_EXPIRED`.
-Each of these cases ran once, and failed:
-
-| Case | Result |
-|---|---|
-| A node of 989b95bc writes the retention record, for any pin | It drops the unknown fields. The reader's version expired and its objects were deleted, although it renewed its pin every second. |
-| A node of 989b95bc joins after a version became partial | It accepted an admin's pin, and gave `DATA_CORRUPTED` for the query. New nodes then took the version for whole: it could be tagged, and `verify` reported a missing object. |
-| The dropped table has one row | The row stayed in the store, in a metadata pack that the partial version needs. |
-| The reader keeps a PostgreSQL transaction open instead of a pin | The file stayed. The transaction holds a range of versions, which the attempt did not cover. |
-
-A separate catalog entry would survive the old node's writes. But that node reads only the one set of retained versions: it expires and deletes a partial version
-outside that set, and serves one inside it as whole. Waiting until all nodes are new covers the first case and not the second.
+Such a token can [pin only a recently read version](../pins-of-limited-tokens.md). [Continued reads](unrelated-reader-blocks-erasure.md) still keep one.
 
 ## Cost
 
-None.
+Up to five more version sets in the retention record.
 
 ## Tests
 
-`SharedNamesTest.expiresAVersionThatOnlyAnUnrelatedTokenPins` is expected to fail.
+`LimitedPinTest` and `SharedNamesTest.expiresAVersionThatOnlyAnUnrelatedTokenPins`.

@@ -7,6 +7,8 @@ import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.common.ErrorCode;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -50,26 +52,48 @@ class SharedNamesTest extends SingleNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/unrelated-token-blocks-erasure.md",
-      withExceptions = AssertionError.class)
   void expiresAVersionThatOnlyAnUnrelatedTokenPins(@TempDir Path directory) {
     try (TestCluster maintained = new TestCluster(directory)) {
       TestClient admin = maintained.startNode(Duty.values());
-      admin.commitSql("CREATE SCHEMA private", "CREATE TABLE private.t AS SELECT 1 AS id");
       TestClient reader = createClient(admin, "read", "other");
-      String pin = "/v1/pins/" + reader.send("POST", "/v1/pins", "").getJson().path("pin").asText();
-      admin.commitSql("DROP TABLE private.t");
-      admin.send("PUT", "/v1/retention", "{\"period_ms\": 6000}");
+      String pin = "/v1/pins/" + pinAndDropPrivateTable(admin, reader);
+      Set<Integer> statuses = new LinkedHashSet<>();
 
-      int renewalCount = 0;
-      while (renewalCount < 100 && reader.send("PUT", pin, "").getStatus() == 200) {
-        renewalCount++;
+      TestCluster.waitUntil(
+          () -> {
+            statuses.add(reader.send("PUT", pin, "").getStatus());
+            return statuses.contains(410);
+          });
+
+      assertThat(statuses).containsExactly(200, 403, 410);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/unrelated-reader-blocks-erasure.md",
+      withExceptions = AssertionError.class)
+  void expiresATableWhileOnlyAnUnrelatedTokenReadsItsVersion(@TempDir Path directory) {
+    try (TestCluster maintained = new TestCluster(directory)) {
+      TestClient admin = maintained.startNode(Duty.values());
+      TestClient reader = createClient(admin, "read", "other");
+      String selector = "/* lockstep pin='%s' */".formatted(pinAndDropPrivateTable(admin, reader));
+
+      for (int index = 0; index < 60; index++) {
+        var _ = reader.query(selector + "SELECT 1");
         Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250));
       }
 
-      assertThat(renewalCount).as("renewals during four retention periods").isLessThan(100);
+      admin.query(selector + "FROM private.t").expectError(ErrorCode.VERSION_EXPIRED);
     }
+  }
+
+  private static String pinAndDropPrivateTable(TestClient admin, TestClient reader) {
+    admin.commitSql("CREATE SCHEMA private", "CREATE TABLE private.t AS SELECT 1 AS id").expectOk();
+    String pin = reader.send("POST", "/v1/pins", "").expectOk().path("pin").asText();
+    admin.commitSql("DROP TABLE private.t").expectOk();
+    admin.send("PUT", "/v1/retention", "{\"period_ms\": 2000}").expectOk();
+    return pin;
   }
 
   private static TestClient createClient(TestClient admin, String right, String datasetName) {

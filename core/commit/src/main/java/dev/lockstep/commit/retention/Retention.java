@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -173,12 +174,31 @@ public final class Retention {
    * Keeps {@code versions} readable for the retention period, or throws {@code VERSION_EXPIRED}.
    */
   void pin(VersionSet versions) {
-    Confirmed cached = confirmed;
-    if (cached == null
-        || scheduler.hasElapsed(cached.nanos, getPolicy(cached.record).getMaxConfirmationAge())
-        || !cached.record.isPinned(versions)) {
-      update(record -> record.pin(versions));
+    if (!isConfirmed(record -> record.isPinned(versions) && record.uses().isRecorded(versions))) {
+      update(record -> record.pin(versions).recordUse(versions));
     }
+  }
+
+  /**
+   * Like {@link #pin}, but does not count as a use. Pins nothing and returns false unless {@code
+   * version} has a tag or one of the {@link RecentUses}.
+   */
+  boolean pinIfRecentlyUsed(long version) {
+    VersionSet versions = VersionSet.of(version);
+    return isConfirmed(record -> record.isPinned(versions))
+        || update(
+                record -> {
+                  record.checkRetained(versions);
+                  return record.isRecentlyUsedOrTagged(version) ? record.pin(versions) : record;
+                })
+            .isPinned(versions);
+  }
+
+  private boolean isConfirmed(Predicate<RetentionRecord> condition) {
+    Confirmed cached = confirmed;
+    return cached != null
+        && !scheduler.hasElapsed(cached.nanos, getPolicy(cached.record).getMaxConfirmationAge())
+        && condition.test(cached.record);
   }
 
   public SortedMap<String, Long> listTags() {

@@ -7,6 +7,8 @@ import java.time.Duration;
 
 /** The retention period, and the intervals that follow from it. */
 public record RetentionPolicy(Duration period) {
+  static final int ROTATIONS_PER_PERIOD = 12;
+
   private static final Duration MIN_PERIOD = Duration.ofSeconds(1);
 
   /** Keeps every interval within the range of the monotonic clock. */
@@ -33,7 +35,8 @@ public record RetentionPolicy(Duration period) {
   /** Inverts {@link #getRotationInterval}, for an interval that was truncated to milliseconds. */
   static RetentionPolicy fromRotationInterval(Duration interval) {
     return new RetentionPolicy(
-        Duration.ofSeconds(Math.ceilDiv(interval.multipliedBy(12).toMillis(), 1000)));
+        Duration.ofSeconds(
+            Math.ceilDiv(interval.multipliedBy(ROTATIONS_PER_PERIOD).toMillis(), 1000)));
   }
 
   /**
@@ -46,7 +49,7 @@ public record RetentionPolicy(Duration period) {
 
   /** Returns how long one generation of the retention record stays open. */
   public Duration getRotationInterval() {
-    return period.dividedBy(12);
+    return period.dividedBy(ROTATIONS_PER_PERIOD);
   }
 
   /**

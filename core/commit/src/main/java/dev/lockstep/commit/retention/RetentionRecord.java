@@ -33,12 +33,10 @@ record RetentionRecord(
     List<Generation> generations,
     long rotationCount,
     RetentionSettings settings,
-    long restoredVersion) {
+    long restoredVersion,
+    RecentUses uses) {
   /** Covers a node's poll of the period, and the renewal of its leases, on a slow catalog. */
   private static final Duration POLICY_PROPAGATION_TIME = Duration.ofSeconds(10);
-
-  /** Further pins widen existing ranges, which only keeps more versions. */
-  private static final int MAX_RANGES_PER_GENERATION = 128;
 
   /** {@code duration} is at most the time for which the generation was, or has been, open. */
   record Generation(Duration duration, VersionSet versions) {}
@@ -55,7 +53,8 @@ record RetentionRecord(
         List.of(new Generation(Duration.ZERO, retained)),
         rotationCount,
         settings,
-        restoredVersion);
+        restoredVersion,
+        RecentUses.of(retained));
   }
 
   /** Restarts the period of every version, which gives other nodes time to notice the change. */
@@ -100,14 +99,23 @@ record RetentionRecord(
     return retained.containsAll(versions) && generations.getLast().versions.containsAll(versions);
   }
 
+  RetentionRecord recordUse(VersionSet versions) {
+    return new RetentionRecord(
+        retained, generations, rotationCount, settings, restoredVersion, uses.recordUse(versions));
+  }
+
+  boolean isRecentlyUsedOrTagged(long version) {
+    return uses.containsVersion(version) || settings.tags().containsValue(version);
+  }
+
   RetentionRecord pin(VersionSet versions) {
     checkRetained(versions);
     if (isPinned(versions)) {
       return this;
     }
-    VersionSet pinned = VersionSet.union(List.of(generations.getLast().versions, versions));
+
     return withOpenGeneration(
-        new Generation(getOpenDuration(), pinned.coarsen(MAX_RANGES_PER_GENERATION)));
+        new Generation(getOpenDuration(), generations.getLast().versions.addCoarsely(versions)));
   }
 
   Duration getOpenDuration() {
@@ -124,7 +132,7 @@ record RetentionRecord(
   private RetentionRecord withOpenGeneration(Generation open) {
     List<Generation> changed = new ArrayList<>(generations);
     changed.set(changed.size() - 1, open);
-    return new RetentionRecord(retained, changed, rotationCount, settings, restoredVersion);
+    return new RetentionRecord(retained, changed, rotationCount, settings, restoredVersion, uses);
   }
 
   RetentionRecord addTag(String name, long version) {
@@ -141,10 +149,11 @@ record RetentionRecord(
   }
 
   RetentionRecord withSettings(RetentionSettings newSettings) {
-    return new RetentionRecord(retained, generations, rotationCount, newSettings, restoredVersion);
+    return new RetentionRecord(
+        retained, generations, rotationCount, newSettings, restoredVersion, uses);
   }
 
-  private void checkRetained(VersionSet versions) {
+  void checkRetained(VersionSet versions) {
     if (!retained.containsAll(versions)) {
       throw createExpiredError(versions.getFirst());
     }
@@ -180,7 +189,10 @@ record RetentionRecord(
         List.copyOf(kept),
         rotationCount + 1,
         settings,
-        restoredVersion);
+        restoredVersion,
+        (rotationCount + 1) % RetentionPolicy.ROTATIONS_PER_PERIOD == 0
+            ? uses.openPeriod(VersionSet.from(firstVersion))
+            : uses);
   }
 
   ByteString toBytes() {
@@ -196,13 +208,16 @@ record RetentionRecord(
           .setDurationMillis(generation.duration.toMillis())
           .addAllVersions(generation.versions.toEndpoints());
     }
+    uses.periods()
+        .forEach(versions -> proto.addUsedVersionsBuilder().addAllVersions(versions.toEndpoints()));
     return proto.build().toByteString();
   }
 
   static RetentionRecord fromBytes(ByteString bytes) {
     var proto = Messages.parse(RetentionProtos.RetentionRecord.parser(), bytes);
+    VersionSet retained = VersionSet.fromEndpoints(proto.getRetainedVersionsList());
     return new RetentionRecord(
-        VersionSet.fromEndpoints(proto.getRetainedVersionsList()),
+        retained,
         Lists.transform(
             proto.getGenerationsList(),
             generation ->
@@ -211,6 +226,12 @@ record RetentionRecord(
                     VersionSet.fromEndpoints(generation.getVersionsList()))),
         proto.getRotationCount(),
         RetentionSettings.fromProto(proto.getSettings()),
-        proto.getRestoredVersion());
+        proto.getRestoredVersion(),
+        proto.getUsedVersionsCount() == 0
+            ? RecentUses.of(retained)
+            : new RecentUses(
+                Lists.transform(
+                    proto.getUsedVersionsList(),
+                    used -> VersionSet.fromEndpoints(used.getVersionsList()))));
   }
 }

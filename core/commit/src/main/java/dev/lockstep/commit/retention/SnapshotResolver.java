@@ -11,6 +11,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.ReadDigest;
 import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,13 +70,18 @@ public final class SnapshotResolver implements AutoCloseable {
     return switch (selector) {
       case VersionSelector.Latest _ -> openConfirmed(heads.readLatest());
       case VersionSelector.AtLeast(long version) -> openConfirmed(getRecentPointer(version));
-      case VersionSelector.Exact(long version) -> openVersion(version);
-      case VersionSelector.Pinned(String id) ->
-          openSnapshot(new VersionSelector.Exact(Pin.parse(id).version()));
-      case VersionSelector.Tagged(String tag) ->
-          openSnapshot(new VersionSelector.Exact(retention.readSettings().getTaggedVersion(tag)));
-      case VersionSelector.AsOf(Instant timestamp) ->
-          openVersion(timestamps.findVersionAt(timestamp));
+      default -> openVersion(findVersion(selector));
+    };
+  }
+
+  private long findVersion(VersionSelector selector) {
+    return switch (selector) {
+      case VersionSelector.Latest _ -> heads.readLatest().version();
+      case VersionSelector.AtLeast(long version) -> getRecentPointer(version).version();
+      case VersionSelector.Exact(long version) -> version;
+      case VersionSelector.Pinned(String id) -> Pin.parse(id).version();
+      case VersionSelector.Tagged(String tag) -> retention.readSettings().getTaggedVersion(tag);
+      case VersionSelector.AsOf(Instant timestamp) -> timestamps.findVersionAt(timestamp);
     };
   }
 
@@ -126,8 +133,25 @@ public final class SnapshotResolver implements AutoCloseable {
     }
   }
 
-  public Pin renewPin(String id) {
-    return createPin(new VersionSelector.Pinned(id));
+  /**
+   * Like {@link #createPin}, for a caller that may read only some datasets. A pin keeps them all,
+   * so a version with another dataset gives {@code PERMISSION_DENIED} without a recent use.
+   */
+  public Pin createLimitedPin(VersionSelector selector, Predicate<String> isReadable) {
+    long version = findVersion(selector);
+    RootPointer pointer = getRecentPointer(version);
+    boolean isPinned = retention.pinIfRecentlyUsed(version);
+    Snapshot snapshot = openAt(pointer, version);
+    if (!isPinned) {
+      if (!snapshot.listDatasets().stream().map(Dataset::name).allMatch(isReadable)) {
+        throw new LockstepException(
+            ErrorCode.PERMISSION_DENIED,
+            "version=%d has not been read for %d retention periods, and a pin would keep datasets that the token may not read; the last pin holds for its period"
+                .formatted(version, RecentUses.PERIOD_COUNT));
+      }
+      retention.pin(VersionSet.of(version));
+    }
+    return new Pin(version);
   }
 
   /**
@@ -179,11 +203,13 @@ public final class SnapshotResolver implements AutoCloseable {
     RootPointer pointer = getRecentPointer(version);
     VersionSet versions = VersionSet.of(version);
     retention.pin(versions);
-    Snapshot snapshot =
-        pointer.version() == version
-            ? Snapshot.open(reader, pointer)
-            : openIndexed(pointer, version);
-    return new SnapshotLease(snapshot, createLease(versions));
+    return new SnapshotLease(openAt(pointer, version), createLease(versions));
+  }
+
+  private Snapshot openAt(RootPointer pointer, long version) {
+    return pointer.version() == version
+        ? Snapshot.open(reader, pointer)
+        : openIndexed(pointer, version);
   }
 
   private Snapshot openIndexed(RootPointer pointer, long version) {

@@ -18,6 +18,7 @@ public record VersionSet(ImmutableRangeSet<Long> ranges) {
   private static final long UNBOUNDED = Long.MAX_VALUE;
 
   private static final int INDEX_PAGE_SIZE = 4_096;
+  private static final int MAX_COARSE_RANGE_COUNT = 128;
 
   public static VersionSet of(long version) {
     return between(version, version + 1);
@@ -92,6 +93,11 @@ public record VersionSet(ImmutableRangeSet<Long> ranges) {
         .subRangeSet(Range.closedOpen(0L, getLastRangeStart()))
         .asRanges()
         .asList();
+  }
+
+  /** Returns a superset of both sets that has a bounded size. */
+  VersionSet addCoarsely(VersionSet other) {
+    return containsAll(other) ? this : union(List.of(this, other)).coarsen(MAX_COARSE_RANGE_COUNT);
   }
 
   /** Returns a superset with at most {@code maxRangeCount} ranges, by filling the smallest gaps. */

@@ -107,14 +107,15 @@ class CleanupTest {
     Pin pin = warehouse.context.snapshots().createPin(new VersionSelector.Exact(oldVersion));
     for (int renewal = 0; renewal < 3; renewal++) {
       warehouse.passTime(RETENTION);
-      warehouse.context.snapshots().renewPin(pin.getId());
+      warehouse.context.snapshots().createPin(new VersionSelector.Pinned(pin.getId()));
     }
 
     assertThat(warehouse.readRowsCold(new VersionSelector.Pinned(pin.getId()), table))
         .containsExactlyInAnyOrder(KEPT_ROW, DELETED_ROW);
     assertExpired(oldVersion + 1);
     warehouse.passTime(RETENTION.multipliedBy(2));
-    assertThatThrownBy(() -> warehouse.context.snapshots().renewPin(pin.getId()))
+    assertThatThrownBy(
+            () -> warehouse.context.snapshots().createPin(new VersionSelector.Pinned(pin.getId())))
         .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_EXPIRED);
   }
 

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import dev.lockstep.commit.retention.Pin;
 import dev.lockstep.commit.retention.RetentionPolicy;
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.server.NodeServices;
+import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.http.Route;
 import dev.lockstep.server.json.Json;
@@ -70,12 +72,11 @@ final class RetentionApi {
   }
 
   private void createPin(Exchange exchange) throws IOException {
-    sendPin(
-        exchange, services.resolver().createPin(exchange.parseBody(SelectorFields::readSelector)));
+    pinVersion(exchange, exchange.parseBody(SelectorFields::readSelector));
   }
 
   private void renewPin(Exchange exchange) throws IOException {
-    sendPin(exchange, services.resolver().renewPin(exchange.getPathParameter("id")));
+    pinVersion(exchange, new VersionSelector.Pinned(exchange.getPathParameter("id")));
   }
 
   private void listTags(Exchange exchange) throws IOException {
@@ -100,7 +101,12 @@ final class RetentionApi {
     exchange.sendNoContent();
   }
 
-  private static void sendPin(Exchange exchange, Pin pin) throws IOException {
+  private void pinVersion(Exchange exchange, VersionSelector selector) throws IOException {
+    Grants grants = exchange.getPrincipal().grants();
+    Pin pin =
+        grants.canReadAll()
+            ? services.resolver().createPin(selector)
+            : services.resolver().createLimitedPin(selector, grants::canRead);
     exchange.sendJson(Json.createObject().put("pin", pin.getId()).put("version", pin.version()));
   }
 
