@@ -155,5 +155,13 @@ final class ImportLoader {
           "cannot import '%s': it is not under an import prefix that the operator has allowed"
               .formatted(uri));
     }
+    if (!workspace
+        .getRights()
+        .importPolicy()
+        .test(dependencies.store().getLocation().toAbsoluteKey(uri))) {
+      throw new LockstepException(
+          ErrorCode.PERMISSION_DENIED,
+          "the token may not import '%s'; create one with `--import PREFIX`".formatted(uri));
+    }
   }
 }

@@ -14,21 +14,30 @@ import java.util.regex.Pattern;
 /**
  * The datasets that a writer may read and change. Both are asked with normalized names.
  *
+ * @param importPolicy accepts the {@code s3://} URIs that the writer may import
  * @param principal whose idempotency keys the writer uses
  * @param isAdmin whether the writer may change policies
  */
 public record DatasetRights(
-    AccessPolicy readPolicy, Predicate<String> writePolicy, String principal, boolean isAdmin) {
+    AccessPolicy readPolicy,
+    Predicate<String> writePolicy,
+    Predicate<String> importPolicy,
+    String principal,
+    boolean isAdmin) {
   public static final DatasetRights ALL =
       new DatasetRights(
-          AccessPolicy.ALLOW_ALL, _ -> true, ScopedKey.SHARED_PRINCIPAL, /* isAdmin= */ true);
+          AccessPolicy.ALLOW_ALL,
+          _ -> true,
+          _ -> true,
+          ScopedKey.SHARED_PRINCIPAL,
+          /* isAdmin= */ true);
 
   private static final Pattern REFUSAL_SUBJECT =
       Pattern.compile("(?:table |view |dataset )?(['\"]?)(\\w+)\\1[. ]");
 
-  /** Creates the rights of a writer that uses the shared keys. */
+  /** Creates the rights of a writer that uses the shared keys and imports nothing. */
   public DatasetRights(AccessPolicy readPolicy, Predicate<String> writePolicy) {
-    this(readPolicy, writePolicy, ScopedKey.SHARED_PRINCIPAL, /* isAdmin= */ false);
+    this(readPolicy, writePolicy, _ -> false, ScopedKey.SHARED_PRINCIPAL, /* isAdmin= */ false);
   }
 
   public static DatasetRights ofReader(AccessPolicy readPolicy) {
@@ -36,7 +45,7 @@ public record DatasetRights(
   }
 
   public DatasetRights withReadPolicy(AccessPolicy policy) {
-    return new DatasetRights(policy, writePolicy, principal, isAdmin);
+    return new DatasetRights(policy, writePolicy, importPolicy, principal, isAdmin);
   }
 
   public void checkPolicyChange() {

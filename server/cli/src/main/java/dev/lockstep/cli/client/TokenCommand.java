@@ -36,6 +36,13 @@ public final class TokenCommand {
     @Option(names = "--write", paramLabel = "DATASET", description = "A writable dataset, or '*'.")
     private List<String> writeDatasets = new ArrayList<>();
 
+    @Option(
+        names = "--import",
+        paramLabel = "PREFIX",
+        description =
+            "An s3://bucket/prefix/ from which it may import, within the nodes' import-prefixes.")
+    private List<String> importPrefixes = new ArrayList<>();
+
     @Option(names = "--admin", description = "Grant every right.")
     private boolean isAdmin;
 
@@ -74,6 +81,7 @@ public final class TokenCommand {
         request.putPOJO("read", readDatasets);
       }
       writeDatasets.forEach(request.putArray("write")::add);
+      importPrefixes.forEach(request.putArray("import")::add);
       printObject(client.sendOnce("POST", PATH, request, "token list"));
     }
   }

@@ -8,6 +8,7 @@ import dev.lockstep.cli.cluster.Role;
 import dev.lockstep.client.ArrowResult;
 import dev.lockstep.client.Committed;
 import dev.lockstep.client.KeyStatus;
+import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Query;
 import dev.lockstep.client.QueryResult;
 import dev.lockstep.client.Refused;
@@ -145,17 +146,45 @@ class JavaClientTest extends JavaClientTestBase {
                     cluster.readClusterFile().getUrls(Role.STORE),
                     config.storeCredentials()))) {
       statement.execute("COPY (SELECT 7 AS Total, 1 AS ID) TO '%s'".formatted(file));
-      archive.putFileIfAbsent("a.parquet", file);
+      for (String key : List.of("own/a.parquet", "owner/a.parquet")) {
+        archive.putFileIfAbsent(key, file);
+      }
     }
 
-    client.runTransaction(
-        "parquet",
-        transaction -> {
-          transaction.append(table, InputFiles.open(file));
-          transaction.importFiles(table, List.of("s3://archive/a.parquet"));
-        });
+    String write = "\"write\": [\"*\"]";
+    try (LockstepClient writer = LockstepClient.create(createTokenConfig(write));
+        LockstepClient importer =
+            LockstepClient.create(
+                createTokenConfig(
+                    write + ", \"import\": [\"s3://archive/own\", \"s3://other/\"]"))) {
+      assertImportDenied(writer, table, "s3://archive/own/a.parquet");
+      for (String uri :
+          List.of(
+              "s3://archive/owner/a.parquet",
+              "s3://archive/own/../owner/a.parquet",
+              "s3://archive/",
+              "s3://other/a.parquet")) {
+        assertImportDenied(importer, table, uri);
+      }
+      client.runTransaction(
+          "parquet",
+          transaction -> {
+            transaction.append(table, InputFiles.open(file));
+            transaction.importFiles(table, List.of("s3://archive/owner/a.parquet"));
+          });
+      importer.runTransaction(
+          "import", transaction -> transaction.importFiles(table, List.of("s3://archive/own/")));
+    }
 
-    assertThat(readRows(table)).containsExactly(List.of(1L, 7L), List.of(1L, 7L));
+    assertThat(readRows(table)).hasSize(3).containsOnly(List.of(1L, 7L));
+  }
+
+  private static void assertImportDenied(LockstepClient writer, String table, String uri) {
+    assertThatThrownBy(
+            () ->
+                writer.runTransaction(
+                    uri, transaction -> transaction.importFiles(table, List.of(uri))))
+        .satisfies(hasCode(ErrorCode.PERMISSION_DENIED));
   }
 
   @Test

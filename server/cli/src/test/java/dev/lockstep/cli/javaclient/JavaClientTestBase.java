@@ -2,6 +2,7 @@ package dev.lockstep.cli.javaclient;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.lockstep.cli.cluster.ClusterOptions;
 import dev.lockstep.cli.cluster.LocalCluster;
 import dev.lockstep.client.ClientConfig;
@@ -12,6 +13,11 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.input.MemoryRows;
 import dev.lockstep.staging.RowSource;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -54,6 +60,27 @@ abstract class JavaClientTestBase {
         config
             .withUrls(List.of(proxy.getUrl()))
             .withTimeouts(config.requestTimeout(), retryTimeout));
+  }
+
+  /** Returns the configuration with a new token. {@code rights} are fields of its JSON request. */
+  static ClientConfig createTokenConfig(String rights) throws Exception {
+    HttpResponse<String> response =
+        postJson(config, "/v1/tokens", "unused", "{\"name\": \"test\", %s}".formatted(rights));
+    return ClientConfig.of(
+        config.urls(), new ObjectMapper().readTree(response.body()).required("token").asText());
+  }
+
+  static HttpResponse<String> postJson(ClientConfig sender, String path, String key, String body)
+      throws Exception {
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return http.send(
+          HttpRequest.newBuilder(sender.urls().getFirst().resolve(path))
+              .header("Authorization", "Bearer " + sender.token())
+              .header("Idempotency-Key", key)
+              .POST(BodyPublishers.ofString(body))
+              .build(),
+          BodyHandlers.ofString());
+    }
   }
 
   static String createTable(String columns) {

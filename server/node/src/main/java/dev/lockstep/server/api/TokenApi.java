@@ -65,6 +65,9 @@ final class TokenApi {
     if (!info.grants().principal().isEmpty()) {
       token.put("principal", info.grants().principal());
     }
+    if (!info.grants().importPrefixes().isEmpty()) {
+      token.putPOJO("import", info.grants().importPrefixes());
+    }
     if (info.grants().hasClaims()) {
       token.putPOJO("claims", info.grants().claims());
     }
@@ -82,12 +85,14 @@ final class TokenApi {
     private @Nullable Instant expiresAt;
     private @Nullable List<String> read;
     private List<String> write = List.of();
+    private List<String> importPrefixes = List.of();
 
     Grants toGrants() {
       // Policies deny by default, so a tenant needs no list of datasets.
       List<String> defaultRead = claims == null ? List.of() : List.of(Grants.ALL_DATASETS);
       Grants grants =
-          new Grants(admin, Set.copyOf(read == null ? defaultRead : read), Set.copyOf(write));
+          new Grants(admin, Set.copyOf(read == null ? defaultRead : read), Set.copyOf(write))
+              .withImportPrefixes(importPrefixes);
       if (claims != null) {
         grants = grants.withClaims(claims);
       }
@@ -107,6 +112,7 @@ final class TokenApi {
               case "admin" -> admin = reader.readBoolean();
               case "read" -> read = reader.readStrings();
               case "write" -> write = reader.readStrings();
+              case "import" -> importPrefixes = reader.readStrings();
               default -> throw reader.createUnknownFieldError();
             }
           });

@@ -2,6 +2,7 @@ package dev.lockstep.server.auth;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.ImmutableSortedSet;
 import dev.lockstep.commit.intent.ScopedKey;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -9,7 +10,9 @@ import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.Tenant;
 import dev.lockstep.server.proto.GrantsMessage;
+import dev.lockstep.storage.StoreLocation;
 import java.nio.charset.StandardCharsets;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
@@ -28,13 +31,15 @@ import java.util.stream.Collectors;
  * @param write writable datasets, or {@link #ALL_DATASETS}
  * @param principal whose idempotency keys the token uses; empty for the shared ones
  * @param claims if there are any, the token is a tenant's, and reads only what policies allow
+ * @param importPrefixes the directories from which it may import, if the node allows them too
  */
 public record Grants(
     boolean admin,
     Set<String> read,
     Set<String> write,
     String principal,
-    Map<String, String> claims) {
+    Map<String, String> claims,
+    Set<String> importPrefixes) {
   private static final int MAX_CLAIMS_LENGTH = 4_096;
   private static final Pattern PRINCIPAL_PATTERN = Pattern.compile("[a-z0-9_.-]{1,64}");
 
@@ -45,11 +50,12 @@ public record Grants(
     read = normalizeNames(read);
     write = normalizeNames(write);
     claims = ImmutableSortedMap.copyOf(claims);
+    importPrefixes = ImmutableSortedSet.copyOf(importPrefixes);
   }
 
   /** Creates grants for the shared idempotency keys. */
   public Grants(boolean admin, Set<String> read, Set<String> write) {
-    this(admin, read, write, ScopedKey.SHARED_PRINCIPAL, Map.of());
+    this(admin, read, write, ScopedKey.SHARED_PRINCIPAL, Map.of(), Set.of());
   }
 
   /**
@@ -62,7 +68,7 @@ public record Grants(
           ErrorCode.INVALID_REQUEST,
           "principal must have 1 to 64 ASCII letters, digits, '_', '.' or '-'");
     }
-    return new Grants(admin, read, write, normalized, claims);
+    return new Grants(admin, read, write, normalized, claims, importPrefixes);
   }
 
   /** Empty {@code newClaims} are refused, because the token would then ignore all policies. */
@@ -80,7 +86,24 @@ public record Grants(
           "claims must be valid Unicode, of at most MAX_CLAIMS_LENGTH=%d characters"
               .formatted(MAX_CLAIMS_LENGTH));
     }
-    return new Grants(admin, read, write, principal, newClaims);
+    return new Grants(admin, read, write, principal, newClaims, importPrefixes);
+  }
+
+  public Grants withImportPrefixes(Collection<String> prefixes) {
+    return new Grants(
+        admin,
+        read,
+        write,
+        principal,
+        claims,
+        prefixes.stream()
+            .map(prefix -> StoreLocation.parse(prefix).toString())
+            .collect(Collectors.toSet()));
+  }
+
+  /** Returns whether the token may import {@code uri}, which has the scheme {@code s3}. */
+  public boolean canImport(String uri) {
+    return admin || importPrefixes.stream().anyMatch(uri::startsWith);
   }
 
   public boolean hasClaims() {
@@ -100,7 +123,8 @@ public record Grants(
         Set.copyOf(message.getReadList()),
         Set.copyOf(message.getWriteList()),
         message.getPrincipal(),
-        message.getClaimsMap());
+        message.getClaimsMap(),
+        Set.copyOf(message.getImportPrefixesList()));
   }
 
   public GrantsMessage toMessage() {
@@ -110,6 +134,7 @@ public record Grants(
         .addAllWrite(write)
         .setPrincipal(principal)
         .putAllClaims(claims)
+        .addAllImportPrefixes(importPrefixes)
         .build();
   }
 

@@ -6,6 +6,10 @@ import dev.lockstep.transaction.workspace.DatasetRights;
 public record Principal(String tokenId, Grants grants) {
   public DatasetRights getDatasetRights() {
     return new DatasetRights(
-        grants.toAccessPolicy(), grants::canWrite, grants.principal(), grants.admin());
+        grants.toAccessPolicy(),
+        grants::canWrite,
+        grants::canImport,
+        grants.principal(),
+        grants.admin());
   }
 }

@@ -133,7 +133,7 @@ public final class TokenStore {
     if (change.getSerializedSize() > MAX_TOKEN_BYTES) {
       throw new LockstepException(
           ErrorCode.LIMIT_EXCEEDED,
-          "the token's dataset names exceed MAX_TOKEN_BYTES=%d".formatted(MAX_TOKEN_BYTES));
+          "the token's rights exceed MAX_TOKEN_BYTES=%d".formatted(MAX_TOKEN_BYTES));
     }
     log.applyChange(
         state -> {

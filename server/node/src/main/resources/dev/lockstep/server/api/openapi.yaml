@@ -773,6 +773,7 @@ components:
         admin: {type: boolean}
         read: {type: array, items: {type: string}, description: "Datasets, or `*`."}
         write: {type: array, items: {type: string}, description: "Datasets, or `*`."}
+        import: {type: array, items: {type: string}, description: "The `s3://bucket/prefix/` locations from which it may import."}
         created_at: {type: string, format: date-time, readOnly: true}
         principal:
           type: string
