@@ -38,7 +38,7 @@ import picocli.CommandLine.Option;
     name = "bench",
     sortOptions = false,
     abbreviateSynopsis = true,
-    subcommands = {BenchMergeCommand.class, BenchVolumeCommand.class},
+    subcommands = {BenchCommitsCommand.class, BenchMergeCommand.class, BenchVolumeCommand.class},
     description =
         "Run ingest and dashboards at fixed rates, check every answer, and report latencies and costs."
             + " Exits with 1 if an answer was wrong, and with 3 if a request failed.")
@@ -115,8 +115,7 @@ public final class BenchCommand implements CommandPlugin {
       paramLabel = "REGEX",
       description =
           "The node metrics to sum into the time series (default: Lockstep's own and JVM memory).")
-  private Pattern metricPattern =
-      Pattern.compile("(?!.*_(bucket|sum|max)\\b)(lockstep_|jvm_memory_used_bytes).*");
+  private Pattern metricPattern = Probes.DEFAULT_METRICS;
 
   @Option(
       names = "--long-query",

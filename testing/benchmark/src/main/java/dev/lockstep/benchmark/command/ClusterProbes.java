@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -30,6 +31,12 @@ public final class ClusterProbes {
    * processes.
    */
   public static List<Probe> createProbes(Path directory) {
+    return createProbes(directory, process -> process.role().getCommandName());
+  }
+
+  /** {@code cpuRoles} returns the label under which a process's CPU time is reported. */
+  static List<Probe> createProbes(
+      Path directory, Function<ClusterFile.ProcessInfo, String> cpuRoles) {
     ClusterFile cluster = ClusterFile.read(directory);
     List<Probe> probes =
         new ArrayList<>(
@@ -40,8 +47,7 @@ public final class ClusterProbes {
                 .map(
                     process ->
                         Probes.createProcessProbe(
-                            process.role().getCommandName(),
-                            () -> findProcess(directory, process.name()))))
+                            cpuRoles.apply(process), () -> findProcess(directory, process.name()))))
         .forEach(probes::add);
     return probes;
   }

@@ -18,6 +18,7 @@ final class ClusterSchedule implements ReportOptions.Hooks, AutoCloseable {
     /** Kills a node other than the sequencer. */
     KILL_NODE,
     KILL_SEQUENCER,
+    FREEZE_SEQUENCER,
     KILL_CATALOG_LEADER,
     FREEZE_CATALOG_LEADER,
     /** Restarts the killed processes, and resumes the frozen ones. */
@@ -97,6 +98,7 @@ final class ClusterSchedule implements ReportOptions.Hooks, AutoCloseable {
       case NONE -> List.of();
       case KILL_NODE -> killProcess(findOtherNode(sequencerName.get()));
       case KILL_SEQUENCER -> killProcess(sequencerName.get());
+      case FREEZE_SEQUENCER -> freezeProcess(sequencerName.get());
       case KILL_CATALOG_LEADER -> killProcess(findCatalogLeader());
       case FREEZE_CATALOG_LEADER -> freezeProcess(findCatalogLeader());
       case RECOVER -> recoverProcesses();

@@ -9,7 +9,7 @@ import dev.lockstep.benchmark.report.BenchResult;
 import dev.lockstep.benchmark.report.Measurements;
 import dev.lockstep.benchmark.report.Sample;
 import dev.lockstep.benchmark.run.BenchRun;
-import dev.lockstep.benchmark.run.QuerySteps;
+import dev.lockstep.benchmark.run.RateSteps;
 import dev.lockstep.benchmark.run.RetentionChecks;
 import dev.lockstep.benchmark.run.RunSettings;
 import dev.lockstep.benchmark.targets.LockstepTarget;
@@ -66,7 +66,8 @@ public final class DemoCommand implements CommandPlugin {
               /* historyDayCount= */ 3),
           /* commitInterval= */ Duration.ofSeconds(2),
           /* queriesPerSecond= */ 10,
-          QuerySteps.NONE,
+          RateSteps.NONE,
+          RateSteps.NONE,
           /* preloadedWindow= */ Duration.ZERO,
           /* hasRamp= */ false,
           /* warmUp= */ Duration.ZERO,

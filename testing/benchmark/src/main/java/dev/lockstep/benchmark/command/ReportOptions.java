@@ -89,7 +89,7 @@ public final class ReportOptions {
 
           @Override
           public void onSample(Sample sample, Findings findings) {
-            progress.println(formatProgress(sample, findings));
+            progress.println(formatProgress(settings, sample, findings));
             appendCsv(sample);
             if (sample.elapsedSeconds() >= 0) {
               hooks.runBeforeInterval().ifPresent(progress::println);
@@ -131,10 +131,12 @@ public final class ReportOptions {
     }
   }
 
-  private static String formatProgress(Sample sample, Findings findings) {
+  private static String formatProgress(RunSettings settings, Sample sample, Findings findings) {
     Measurements measurements = sample.measurements();
     String latencies =
-        Stream.of(Measurements.QUERY, Measurements.COMMIT)
+        (settings.queriesPerSecond() > 0
+                ? Stream.of(Measurements.QUERY, Measurements.COMMIT)
+                : Stream.of(Measurements.COMMIT))
             .map(
                 series ->
                     "%s %6.1f/s p50 %7.2f p99 %7.2f gap %5.0f ms"
@@ -145,6 +147,13 @@ public final class ReportOptions {
                             measurements.getPercentileMs(series, 99),
                             measurements.getPercentileMs(series + Measurements.GAP, 100)))
             .collect(Collectors.joining(" | "));
+    if (settings.queriesPerSecond() == 0) {
+      latencies +=
+          " | hottest dataset %6.1f/s"
+              .formatted(
+                  measurements.getRequestCount(Measurements.COMMIT + Measurements.HOTTEST_DATASET)
+                      / sample.lengthSeconds());
+    }
     long refusalCount = measurements.getRequestCount(Measurements.REFUSAL);
     if (refusalCount > 0) {
       latencies +=

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSortedMap;
-import dev.lockstep.benchmark.run.QuerySteps;
+import dev.lockstep.benchmark.run.RateSteps;
 import dev.lockstep.benchmark.run.RunSettings;
 import dev.lockstep.benchmark.workload.FleetWorkload;
 import dev.lockstep.benchmark.workload.MeteringWorkload;
@@ -130,6 +130,15 @@ public final class RunOptions {
           "Multiplies the query rate from these times after the warm-up, such as 20s=3,80s=1."
               + " While a factor is above 1, a query that is refused as overloaded is not retried, and counts as a refusal.")
   private Map<Duration, Double> querySteps = new HashMap<>();
+
+  @Option(
+      names = "--commit-steps",
+      paramLabel = "DURATION=FACTOR",
+      split = ",",
+      showDefaultValue = Help.Visibility.NEVER,
+      description =
+          "Multiplies the commit rate likewise. While a factor is above 1, a writer skips a batch if its next one is already due.")
+  private Map<Duration, Double> commitSteps = new HashMap<>();
 
   @Option(names = "--rows-per-commit", paramLabel = "N", description = "The mean number of rows.")
   private int rowsPerCommit = 1_000;
@@ -273,7 +282,8 @@ public final class RunOptions {
         workloadSettings,
         Duration.ofNanos(Math.round(commitInterval.toNanos() / load)),
         queryRate * scale * load,
-        new QuerySteps(ImmutableSortedMap.copyOf(querySteps)),
+        new RateSteps(ImmutableSortedMap.copyOf(querySteps)),
+        new RateSteps(ImmutableSortedMap.copyOf(commitSteps)),
         preloadedWindow,
         hasRamp,
         warmUp,

@@ -93,6 +93,7 @@ public record BenchResult(
     figures.put("acknowledged_commits_per_s", commitCount / durationSeconds);
     figures.put("failed_requests", measurements.getCount(Measurements.FAILURES));
     figures.put("failed_warm_up_requests", measurements.getCount(Measurements.WARM_UP_FAILURES));
+    figures.put("skipped_batches", getReportedCount(Measurements.SKIPPED_BATCHES));
     figures.put("client_retries", getReportedCount(Probe.CLIENT_RETRIES));
     figures.put(
         "true_conflicts_percent",
@@ -140,6 +141,13 @@ public record BenchResult(
                 figures.put(
                     series.replace(Probe.STORE_REQUESTS, "store_requests_per_s"),
                     count / durationSeconds);
+              } else if (series.startsWith(Measurements.DATASET_BATCHES)) {
+                String commitSeries =
+                    series.replace(Measurements.DATASET_BATCHES, Measurements.DATASET_COMMITS);
+                figures.merge(
+                    "worst_dataset_goodput_percent",
+                    100 * measurements.getCount(commitSeries) / count,
+                    Math::min);
               } else if (series.startsWith(Probe.CPU_SECONDS)) {
                 figures.put(series.replace(Probe.CPU_SECONDS, "cores"), count / durationSeconds);
               } else if (series.startsWith(Measurements.EXECUTOR + "{")

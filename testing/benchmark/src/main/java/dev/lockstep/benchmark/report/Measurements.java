@@ -32,6 +32,13 @@ public final class Measurements {
   /** Commits acknowledged in the measured time, whenever they were scheduled. */
   public static final String ACKNOWLEDGED_COMMITS = "acknowledged_commits";
 
+  /** Batches that a late writer did not send while a step raised the commit rate. */
+  public static final String SKIPPED_BATCHES = "skipped_batches";
+
+  // The batches that were due, and those that were committed, with the dataset as a label.
+  public static final String DATASET_BATCHES = "dataset_batches";
+  public static final String DATASET_COMMITS = "dataset_commits";
+
   public static final String STATEMENTS = "statements";
   public static final String FILES = "files";
 

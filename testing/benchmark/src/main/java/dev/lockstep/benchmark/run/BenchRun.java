@@ -42,7 +42,7 @@ public final class BenchRun {
     default void onViolation(String message) {}
   }
 
-  private static final int CONCURRENT_AUDIT_COUNT = 8;
+  private static final int CONCURRENT_AUDIT_COUNT = 32;
   private static final int TABLES_PER_AUDIT = 8;
   private static final int MAX_CLIENT_WARM_UP_REQUESTS = 20_000;
 

@@ -97,7 +97,7 @@ final class Dashboards implements AutoCloseable {
     RandomGenerator random = settings.workload().createRandom(STUB_STREAM);
     runPoissonProcess(
         Math.min(MAX_STUB_QUERIES_PER_SECOND, settings.queriesPerSecond()),
-        QuerySteps.NONE,
+        RateSteps.NONE,
         random,
         offset -> {
           Query query =
@@ -132,7 +132,7 @@ final class Dashboards implements AutoCloseable {
 
   private void runPoissonProcess(
       double eventsPerSecond,
-      QuerySteps steps,
+      RateSteps steps,
       RandomGenerator random,
       LongConsumer offsetConsumer) {
     double eventsPerNano = eventsPerSecond / 1e9;

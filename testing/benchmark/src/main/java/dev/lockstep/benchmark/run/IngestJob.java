@@ -2,6 +2,7 @@ package dev.lockstep.benchmark.run;
 
 import dev.lockstep.benchmark.report.Measurements;
 import dev.lockstep.benchmark.targets.CommitOutcome;
+import dev.lockstep.benchmark.targets.Probe;
 import dev.lockstep.benchmark.workload.Batch;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,11 +49,19 @@ final class IngestJob implements Runnable {
   public void run() {
     SplittableRandom random = settings.workload().createRandom(driver.getDataset().index(), writer);
     long intervalNanos = settings.commitInterval().toNanos();
-    long firstOffset = clock.getStartOffset() + random.nextLong(intervalNanos);
+    long firstOffset = advanceOffset(clock.getStartOffset(), random.nextLong(intervalNanos));
     clock.waitUntil(clock.getStartOffset());
     readVersion = driver.getChecker().getObservedVersion();
-    for (long offset = firstOffset; offset < clock.getEndOffset(); offset += intervalNanos) {
+    for (long offset = firstOffset;
+        offset < clock.getEndOffset();
+        offset = advanceOffset(offset, intervalNanos)) {
       if (clock.isSkippedByRamp(offset, random)) {
+        continue;
+      }
+      recorder.addCount(offset, formatDatasetSeries(Measurements.DATASET_BATCHES), 1);
+      if (settings.commitSteps().getFactor(offset) > 1
+          && advanceOffset(offset, intervalNanos) < clock.getOffset()) {
+        recorder.addCount(offset, Measurements.SKIPPED_BATCHES, 1);
         continue;
       }
       SplittableRandom batchRandom = random.split();
@@ -61,6 +70,14 @@ final class IngestJob implements Runnable {
       clock.waitUntil(offset);
       commitBatch(batch, offset, batchRandom);
     }
+  }
+
+  private long advanceOffset(long offset, long gapNanos) {
+    return (long) settings.commitSteps().advanceOffset((double) offset, (double) gapNanos);
+  }
+
+  private String formatDatasetSeries(String name) {
+    return Probe.formatSeries(name, driver.getDataset().name());
   }
 
   private void commitBatch(Batch batch, long scheduledOffset, SplittableRandom random) {
@@ -76,8 +93,9 @@ final class IngestJob implements Runnable {
           if (clock.getOffset() < clock.getEndOffset()) {
             recorder.addCount(clock.getOffset(), Measurements.ACKNOWLEDGED_COMMITS, 1);
           }
+          recorder.addCount(scheduledOffset, formatDatasetSeries(Measurements.DATASET_COMMITS), 1);
           readVersion = version;
-          if (random.nextDouble() < FRESHNESS_SAMPLE_FRACTION) {
+          if (settings.queriesPerSecond() > 0 && random.nextDouble() < FRESHNESS_SAMPLE_FRACTION) {
             dashboards.startFreshnessQuery(
                 driver, batch.scope().tenants().getFirst(), scheduledOffset, node);
           }

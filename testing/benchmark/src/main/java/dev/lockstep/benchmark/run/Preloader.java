@@ -17,6 +17,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -48,18 +49,13 @@ final class Preloader {
           runAll(drivers.stream().flatMap(driver -> planHistory(settings, driver, day)), executor);
         }
         runAll(
-            drivers.stream().map(driver -> () -> loadInitialBatches(settings, driver)), executor);
+            planForWriters(drivers, (driver, writer) -> loadInitialBatch(settings, driver, writer)),
+            executor);
         for (List<Long> commitTimes : planWindow(run)) {
           runAll(
-              drivers.stream()
-                  .flatMap(
-                      driver ->
-                          IntStream.range(0, driver.getDataset().writerCount())
-                              .mapToObj(
-                                  writer ->
-                                      () ->
-                                          loadCombinedBatch(
-                                              settings, driver, writer, commitTimes))),
+              planForWriters(
+                  drivers,
+                  (driver, writer) -> loadCombinedBatch(settings, driver, writer, commitTimes)),
               executor);
         }
         target.finishPreload();
@@ -102,16 +98,24 @@ final class Preloader {
                 });
   }
 
-  private static void loadInitialBatches(WorkloadSettings settings, DatasetDriver driver) {
-    Dataset dataset = driver.getDataset();
-    for (int writer = 0; writer < dataset.writerCount(); writer++) {
-      Batch batch =
-          driver
-              .getBatchGenerator()
-              .drawInitialBatch(
-                  writer, settings.createRandom(INITIAL_BATCH_STREAM, dataset.index(), writer));
-      checkCommitted(driver.sendBatch(batch, OptionalLong.empty()));
-    }
+  private static Stream<Runnable> planForWriters(
+      List<DatasetDriver> drivers, ObjIntConsumer<DatasetDriver> task) {
+    return drivers.stream()
+        .flatMap(
+            driver ->
+                IntStream.range(0, driver.getDataset().writerCount())
+                    .mapToObj(writer -> () -> task.accept(driver, writer)));
+  }
+
+  private static void loadInitialBatch(
+      WorkloadSettings settings, DatasetDriver driver, int writer) {
+    Batch batch =
+        driver
+            .getBatchGenerator()
+            .drawInitialBatch(
+                writer,
+                settings.createRandom(INITIAL_BATCH_STREAM, driver.getDataset().index(), writer));
+    checkCommitted(driver.sendBatch(batch, OptionalLong.empty()));
   }
 
   /**

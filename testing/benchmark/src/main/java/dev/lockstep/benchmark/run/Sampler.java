@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
@@ -28,6 +29,7 @@ final class Sampler implements Runnable {
   private final List<Probe> probes;
   private final Consumer<Sample> sampleConsumer;
   private final Map<Probe, Map<String, Double>> previousValues = new ConcurrentHashMap<>();
+  private long scrapeOffset;
 
   Sampler(
       RunSettings settings,
@@ -47,40 +49,49 @@ final class Sampler implements Runnable {
     long offset = clock.getStartOffset();
     clock.waitUntil(offset);
     Futures.mapConcurrently(probes, this::readProbe, Futures.VIRTUAL_THREADS);
-    long scrapeOffset = offset;
+    scrapeOffset = offset;
+    // A probe of a frozen process blocks for seconds, which must not delay the end of an interval.
+    CompletableFuture<?> reports = CompletableFuture.completedFuture(true);
+    while (offset < clock.getEndOffset() && !reports.isCompletedExceptionally()) {
+      long startOffset = offset;
+      // No interval spans the end of the warm-up.
+      long endOffset =
+          Math.min(
+              offset + settings.sampleInterval().toNanos(), offset < 0 ? 0 : clock.getEndOffset());
+      clock.waitUntil(endOffset);
+      Measurements measurements = recorder.takeInterval();
+      reports =
+          reports.thenRunAsync(
+              () -> reportSample(startOffset, endOffset, measurements), Futures.VIRTUAL_THREADS);
+      offset = endOffset;
+    }
+    var _ = Futures.await(reports.thenApply(_ -> true));
+  }
+
+  private void reportSample(long startOffset, long endOffset, Measurements measurements) {
     long scrapeIntervalNanos =
         Math.min(
             MAX_SCRAPE_INTERVAL.toNanos(), SCRAPE_INTERVAL_PER_PROBE.toNanos() * probes.size());
-    while (offset < clock.getEndOffset()) {
-      long startOffset = offset;
-      // No interval spans the end of the warm-up.
-      offset =
-          Math.min(
-              offset + settings.sampleInterval().toNanos(), offset < 0 ? 0 : clock.getEndOffset());
-      clock.waitUntil(offset);
-      Measurements measurements = recorder.takeInterval();
-      SortedMap<String, Double> values = new TreeMap<>();
-      if (offset - scrapeOffset >= scrapeIntervalNanos
-          || offset == 0
-          || offset == clock.getEndOffset()) {
-        Futures.mapConcurrently(probes, this::readProbe, Futures.VIRTUAL_THREADS)
-            .forEach(
-                probeValues ->
-                    probeValues.forEach(
-                        (series, value) -> values.merge(series, value, Double::sum)));
-        values.forEach(
-            (series, value) -> {
-              if (Sample.isCounter(series)) {
-                recorder.addCount(startOffset, series, value);
-              }
-            });
-        double share = (double) (offset - startOffset) / (offset - scrapeOffset);
-        values.replaceAll((series, value) -> Sample.isCounter(series) ? value * share : value);
-        scrapeOffset = offset;
+    SortedMap<String, Double> values = new TreeMap<>();
+    if (endOffset - scrapeOffset >= scrapeIntervalNanos
+        || endOffset == 0
+        || endOffset == clock.getEndOffset()) {
+      for (Map<String, Double> probeValues :
+          Futures.mapConcurrently(probes, this::readProbe, Futures.VIRTUAL_THREADS)) {
+        probeValues.forEach((series, value) -> values.merge(series, value, Double::sum));
       }
-      sampleConsumer.accept(
-          new Sample(offset / 1e9, (offset - startOffset) / 1e9, measurements, values));
+      values.forEach(
+          (series, value) -> {
+            if (Sample.isCounter(series)) {
+              recorder.addCount(startOffset, series, value);
+            }
+          });
+      double share = (double) (endOffset - startOffset) / (endOffset - scrapeOffset);
+      values.replaceAll((series, value) -> Sample.isCounter(series) ? value * share : value);
+      scrapeOffset = endOffset;
     }
+    sampleConsumer.accept(
+        new Sample(endOffset / 1e9, (endOffset - startOffset) / 1e9, measurements, values));
   }
 
   /**

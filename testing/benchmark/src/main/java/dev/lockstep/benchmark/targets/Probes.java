@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Probes for processes, store servers and nodes. */
 public final class Probes {
+  /** Lockstep's own metrics without histograms, and the JVM's memory. */
+  public static final Pattern DEFAULT_METRICS =
+      Pattern.compile("(?!.*_(bucket|sum|max)\\b)(lockstep_|jvm_memory_used_bytes).*");
+
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT).build();

@@ -85,6 +85,22 @@ class BenchCommandTest {
     assertThat(measurements.getCount("lockstep_deleted_objects_total")).isPositive();
   }
 
+  @Test
+  void readsTablesBackAfterSequencerIsKilled(@TempDir Path directory) {
+    int exitCode =
+        execute(
+            "bench commits --datasets 2 --tables 16 --writers 8 --warm-up 1s --duration 4s --faults 1s=kill_sequencer"
+                + " --ingest-nodes 1 --maintenance-nodes 0 --node-option disable=warm_up --dir",
+            directory.toString());
+
+    assertThat(exitCode).as(output.toString()).isZero();
+    assertThat(output.toString())
+        .containsPattern("KILL_SEQUENCER \\[node-[01]]")
+        .containsPattern("commit +16 ")
+        .containsPattern("worst_dataset_goodput_percent +100.00")
+        .contains("cores{ingest}", "PASSED");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -92,6 +108,7 @@ class BenchCommandTest {
           """
       bench | give either --dir or --url
       bench --limit --faults kill_node | --faults needs --dir
+      bench commits --dir unused --faults 1500ms=recover | must be multiples of --sample-interval
       bench --limit --shard 1 | is not of the form I/N
       bench --limit --shard 1/2 | needs --start-at
       bench --limit --writers 10 | each dataset needs a writer

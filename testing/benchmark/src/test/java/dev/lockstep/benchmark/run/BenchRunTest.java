@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.benchmark.TestSettings;
 import dev.lockstep.benchmark.data.Commit;
 import dev.lockstep.benchmark.data.Dataset;
@@ -117,15 +118,40 @@ class BenchRunTest {
             throw new LockstepException(ErrorCode.OVERLOADED, "overloaded");
           }
         };
-    QuerySteps steps =
-        new QuerySteps(
+    RateSteps steps =
+        new RateSteps(
             ImmutableSortedMap.of(Duration.ofMillis(250), 8.0, Duration.ofMillis(750), 1.0));
 
-    BenchResult result = runBench(FLEET, target, 0, 1, Duration.ZERO, steps);
+    BenchResult result = runBench(FLEET, target, 0, 1, Duration.ZERO, steps, RateSteps.NONE);
 
     assertThat(result.getExitCode()).isZero();
     assertThat(result.measurements().getRequestCount(Measurements.REFUSAL)).isBetween(500L, 700L);
     assertThat(result.measurements().getRequestCount(Measurements.QUERY)).isBetween(45L, 105L);
+  }
+
+  @Test
+  void skipsLateBatchesDuringACommitStep() {
+    Target target =
+        new ForwardingTarget() {
+          @Override
+          public CommitOutcome commit(Commit commit) {
+            if (isPreloaded && commit.dataset().index() == 1) {
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+            }
+            return super.commit(commit);
+          }
+        };
+    RateSteps steps = new RateSteps(ImmutableSortedMap.of(Duration.ZERO, 2.0));
+
+    BenchResult result = runBench(FLEET, target, 0, 1, Duration.ZERO, RateSteps.NONE, steps);
+
+    Measurements measurements = result.measurements();
+    assertThat(result.getExitCode()).isZero();
+    assertThat(
+            measurements.getCount(Measurements.SKIPPED_BATCHES)
+                + measurements.getRequestCount(Measurements.COMMIT))
+        .isEqualTo(FLEET.writerCount() * 20);
+    assertThat(result.computeFigures().get("worst_dataset_goodput_percent")).isLessThan(50);
   }
 
   @Test
@@ -246,7 +272,8 @@ class BenchRunTest {
 
   private static BenchResult runBench(
       WorkloadSettings workload, Target target, int shardIndex, int shardCount, Duration warmUp) {
-    return runBench(workload, target, shardIndex, shardCount, warmUp, QuerySteps.NONE);
+    return runBench(
+        workload, target, shardIndex, shardCount, warmUp, RateSteps.NONE, RateSteps.NONE);
   }
 
   private static BenchResult runBench(
@@ -255,13 +282,15 @@ class BenchRunTest {
       int shardIndex,
       int shardCount,
       Duration warmUp,
-      QuerySteps steps) {
+      RateSteps querySteps,
+      RateSteps commitSteps) {
     RunSettings settings =
         new RunSettings(
             workload,
             Duration.ofMillis(100),
             150,
-            steps,
+            querySteps,
+            commitSteps,
             Duration.ofSeconds(3),
             false,
             warmUp,

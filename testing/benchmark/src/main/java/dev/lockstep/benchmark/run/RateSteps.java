@@ -6,14 +6,14 @@ import com.google.common.collect.ImmutableSortedMap;
 import java.time.Duration;
 import java.util.Map;
 
-/** Factors of the query rate. Each applies from its time after the warm-up until the next one's. */
-public record QuerySteps(ImmutableSortedMap<Duration, Double> factorsByStartTime) {
-  public static final QuerySteps NONE = new QuerySteps(ImmutableSortedMap.of());
+/** Factors of a request rate. Each applies from its time after the warm-up until the next one's. */
+public record RateSteps(ImmutableSortedMap<Duration, Double> factorsByStartTime) {
+  public static final RateSteps NONE = new RateSteps(ImmutableSortedMap.of());
 
-  public QuerySteps {
+  public RateSteps {
     checkArgument(
         factorsByStartTime.values().stream().allMatch(factor -> factor > 0 && factor <= 1000),
-        "the factors of the query steps %s must be above 0 and at most 1000",
+        "the factors of the rate steps %s must be above 0 and at most 1000",
         factorsByStartTime.values());
   }
 

@@ -1,0 +1,104 @@
+package dev.lockstep.benchmark.command;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.lockstep.benchmark.run.RetentionChecks;
+import dev.lockstep.benchmark.run.RunSettings;
+import dev.lockstep.benchmark.targets.LockstepTarget;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Stack;
+import java.util.concurrent.Callable;
+import java.util.stream.LongStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IParameterPreprocessor;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+
+/** {@code lockstep bench commits}. */
+@Command(
+    name = "commits",
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    preprocessor = BenchCommitsCommand.Defaults.class,
+    description =
+        "Start a cluster with one duty per node, send it small commits to 20,000 tables, and read the tables back."
+            + " The rate per second is half of --writers.")
+final class BenchCommitsCommand implements Callable<Integer> {
+  /** Ten times the tables and commits of the reference workload, with few rows and no queries. */
+  static final class Defaults implements IParameterPreprocessor {
+    private static final Map<String, String> VALUES_BY_OPTION =
+        Map.of(
+            "--datasets", "600",
+            "--tables", "20000",
+            "--writers", "2000",
+            "--rows-per-commit", "10",
+            "--tenants-per-writer", "2",
+            "--tenants-per-commit", "1",
+            "--query-rate", "0",
+            "--history-rows", "0",
+            "--preload-window", "0s",
+            "--sample-interval", "1s");
+
+    @Override
+    public boolean preprocess(
+        Stack<String> arguments, CommandSpec command, ArgSpec unused, Map<String, Object> info) {
+      // The root command replaces a provider that the annotation names.
+      command.defaultValueProvider(
+          option -> VALUES_BY_OPTION.get(((OptionSpec) option).longestName()));
+      return false;
+    }
+  }
+
+  @Mixin private final DedicatedCluster.Options clusterOptions = new DedicatedCluster.Options();
+
+  @Option(
+      names = "--faults",
+      paramLabel = "DURATION=FAULT",
+      split = ",",
+      description =
+          "Faults at these times after the warm-up, such as 10s=kill_sequencer,20s=recover,50s=freeze_sequencer.")
+  private Map<Duration, ClusterSchedule.Fault> faultsByTime = new HashMap<>();
+
+  @Mixin private final RunOptions run = new RunOptions();
+  @Mixin private final ReportOptions report = new ReportOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    RunSettings settings = run.createSettings();
+    List<ClusterSchedule.Fault> faults = listFaultsByInterval(settings);
+    try (DedicatedCluster cluster = DedicatedCluster.start(clusterOptions);
+        LockstepTarget target = cluster.createTarget();
+        ClusterSchedule schedule =
+            new ClusterSchedule(
+                cluster.getProcesses(),
+                target::fetchSequencerName,
+                /* restartsNodes= */ false,
+                faults)) {
+      return report.runBench(
+          settings, target, cluster.createProbes(), RetentionChecks.NONE, schedule);
+    }
+  }
+
+  private List<ClusterSchedule.Fault> listFaultsByInterval(RunSettings settings) {
+    checkArgument(
+        faultsByTime.isEmpty() || settings.warmUp().isPositive(), "--faults needs a --warm-up");
+    List<Duration> startTimes =
+        LongStream.range(0, settings.duration().dividedBy(settings.sampleInterval()))
+            .mapToObj(settings.sampleInterval()::multipliedBy)
+            .toList();
+    checkArgument(
+        startTimes.containsAll(faultsByTime.keySet()),
+        "the times of --faults=%s must be multiples of --sample-interval, and below --duration",
+        faultsByTime);
+    return startTimes.stream()
+        .map(time -> faultsByTime.getOrDefault(time, ClusterSchedule.Fault.NONE))
+        .toList();
+  }
+}
