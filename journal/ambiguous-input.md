@@ -43,6 +43,12 @@ A partly consumed iterator gives other rows instead of none:
 |---|---|
 | Refuse fewer rows | Misses `next(batches)`, whose batches have one size, and refuses a rollup after a concurrent delete. |
 | Refuse any other rows | Refuses every counter, which is what reruns are for. |
-| **Refuse other rows if no read precedes them** | Chosen: a concurrent commit cannot explain them. A function that reads the clock needs `allowChangedWrites`. |
+| Refuse other rows if no read precedes them | The first choice. It [missed an iterator after a query](bugs/partly-consumed-iterator-after-read.md), which we wrongly called invisible to a client. |
+| Also refuse them if the queries' results are equal | Needs no extra run, but misses the usual case: the conflict came from a query whose result changed. |
+| Run the function twice at the new version | Misses a drained queue, which gives equal rows in both runs. |
+| **Run it once more at the earlier version, and require the earlier writes** | Chosen: it tests the property itself, that the writes are a function of the version. It runs only if a conflict changed a write, and covers SQL text and predicates too. |
 
-That comparison covers the runs of one call. A second call may bring corrected rows under the unused key, so it is exempt. [The remaining case](bugs/partly-consumed-iterator-after-read.md) is invisible to a client.
+The costs: a function that reads the clock, or writes the rows of an unordered query in another order, needs `allowChangedWrites`, as it already fails to replay.
+A counter's rerun has two runs instead of one between its read and its commit.
+
+That comparison covers the runs of one call. A second call may bring corrected rows under the unused key, so it is exempt.

@@ -254,6 +254,25 @@ def test_refuses_rerun_that_takes_the_next_batch(client: lockstep.Client) -> Non
     assert read_rows(client, table) == [(9,)]
 
 
+@pytest.mark.parametrize(("item_count", "uses_sql"), [(2, False), (5, False), (5, True)])
+def test_refuses_rerun_that_takes_the_next_item_after_read(
+    client: lockstep.Client, item_count: int, uses_sql: bool
+) -> None:
+    table = create_table(client, "id BIGINT")
+    ids = iter(range(item_count))
+
+    def write_next_id(snapshot: lockstep.Snapshot) -> list[lockstep.Operation]:
+        snapshot.query(f"FROM {table}")
+        if uses_sql:
+            return [lockstep.Sql(f"INSERT INTO {table} VALUES ({next(ids)})")]
+        return [Overwrite(table, "true", pa.table({"id": [next(ids)]}))]
+
+    with pytest.raises(ValueError, match="allow_changed_writes"):
+        run_with_conflict(client, table, write_next_id)
+
+    assert read_rows(client, table) == [(9,)]
+
+
 @pytest.mark.parametrize("has_query", [False, True])
 def test_commits_other_rows_after_read_or_opt_in(client: lockstep.Client, has_query: bool) -> None:
     table = create_table(client, "id BIGINT")
@@ -261,10 +280,11 @@ def test_commits_other_rows_after_read_or_opt_in(client: lockstep.Client, has_qu
 
     def write_run_number(snapshot: lockstep.Snapshot) -> list[lockstep.Operation]:
         if has_query:
-            snapshot.query(f"FROM {table}")
+            run_number = snapshot.query(f"FROM {table}").num_rows + 1
         else:
             snapshot.allow_changed_writes()
-        return [Overwrite(table, "true", pa.table({"id": [next(run_numbers)]}))]
+            run_number = next(run_numbers)
+        return [Overwrite(table, "true", pa.table({"id": [run_number]}))]
 
     run_with_conflict(client, table, write_run_number)
 

@@ -19,10 +19,9 @@ import pyarrow as pa
 
 from lockstep.errors import ConflictError, LockstepError, OutcomeUnknownError
 from lockstep.history import (
+    EarlierRun,
     WriteHistory,
     WriteId,
-    copy_streams,
-    find_changed_write,
     identify_writes,
 )
 from lockstep.nodes import guess_dataset
@@ -99,7 +98,7 @@ class Snapshot:
         self.allows_empty_writes = True
 
     def allow_changed_writes(self) -> None:
-        """In ``run_transaction``, lets a rerun write other rows although it has read nothing."""
+        """In ``run_transaction``, lets a rerun's writes depend on more than what it reads."""
         self.allows_changed_writes = True
 
 
@@ -202,7 +201,7 @@ class Client:
         """
         run_index = 0
         conflict_count = 0
-        earlier_streams: dict[WriteId, bytes] = {}
+        earlier: EarlierRun | None = None
         start_time = time.monotonic()
         while True:
             run_key = f"{key}#{run_index}"
@@ -216,12 +215,14 @@ class Client:
             commit = _encode_request(run_key, operations, snapshot.reads, fields)
             writes = identify_writes(commit.writes)
             if outcome.state != "committed":
-                self._check_run(key, snapshot, writes, earlier_streams)
+                self._check_omitted_writes(key, snapshot, writes)
+                if earlier:
+                    self._check_changed_writes(key, snapshot, writes, earlier, build_operations)
                 is_late = time.monotonic() - start_time > _REFUSAL_RECHECK_AGE_S
                 if is_late and not self._are_runs_refused(key, run_index):
                     # A repeat of the job would stop at the expired key, and miss this run's commit.
                     run_index = 0
-                    earlier_streams = {} if snapshot.reads else copy_streams(writes)
+                    earlier = EarlierRun(snapshot.version, bool(snapshot.reads), writes)
                     continue
             try:
                 result = self._send_commit(run_key, commit)
@@ -236,30 +237,50 @@ class Client:
                 conflict_count += 1
                 if conflict_count >= max_runs:
                     raise
-            earlier_streams = {} if snapshot.reads else copy_streams(writes)
+            earlier = EarlierRun(snapshot.version, bool(snapshot.reads), writes)
             time.sleep(compute_backoff(conflict_count - 1))
 
     def _are_runs_refused(self, key: str, run_count: int) -> bool:
         states = (self.find_outcome(f"{key}#{index}").state for index in range(run_count))
         return all(state == "refused" for state in states)
 
-    def _check_run(
-        self,
-        key: str,
-        snapshot: Snapshot,
-        writes: dict[WriteId, EncodedWrite],
-        earlier_streams: dict[WriteId, bytes],
+    def _check_omitted_writes(
+        self, key: str, snapshot: Snapshot, writes: dict[WriteId, EncodedWrite]
     ) -> None:
         lost = self._transaction_history.record_run(key, writes)
         if lost and not snapshot.allows_empty_writes:
             problem = f"{min(lost)[0]} has no rows or is omitted"
             raise _create_consumed_error(key, problem, "call snapshot.allow_empty_writes()")
-        # A concurrent commit cannot change the rows of a function that reads nothing.
-        if snapshot.reads or snapshot.allows_changed_writes:
+
+    def _check_changed_writes(
+        self,
+        key: str,
+        snapshot: Snapshot,
+        writes: dict[WriteId, EncodedWrite],
+        earlier: EarlierRun,
+        build_operations: Callable[[Snapshot], Sequence[Operation]],
+    ) -> None:
+        """Raises if a write differs from ``earlier`` for another reason than the version read.
+
+        A counter and an outer iterator both give other rows, but only the counter gives the earlier
+        rows again at the earlier version.
+        """
+        if snapshot.allows_changed_writes or not (changed := earlier.list_changed_writes(writes)):
             return
-        if description := find_changed_write(earlier_streams, writes):
-            problem = f"{description} has other rows"
-            raise _create_consumed_error(key, problem, "call snapshot.allow_changed_writes()")
+        problem = f"{changed[0][0]} has other rows or text"
+        refusal = _create_consumed_error(key, problem, "call snapshot.allow_changed_writes()")
+        if not (snapshot.reads or earlier.has_read):
+            raise refusal
+        try:
+            operations = build_operations(self._open_snapshot_before(earlier.version + 1))
+        except LockstepError:
+            raise
+        except Exception as error:  # For example, the end of an iterator.
+            raise refusal from error
+        control = identify_writes(encode_commit({}, operations).writes)
+        for write_id in changed:
+            if write_id not in control or not earlier.has_content(write_id, control[write_id]):
+                raise refusal
 
     def _open_snapshot_before(self, version: int | None) -> Snapshot:
         """Returns the predecessor of ``version`` if it is retained, or else the latest version."""

@@ -31,22 +31,41 @@ def identify_writes(writes: Sequence[EncodedWrite]) -> dict[WriteId, EncodedWrit
     return writes_by_id
 
 
-def copy_streams(writes: dict[WriteId, EncodedWrite]) -> dict[WriteId, bytes]:
-    """Returns the Arrow stream of each write that has rows."""
-    return {key: b"".join(write.chunks) for key, write in writes.items() if write.row_count}
+class EarlierRun:
+    """A copy of the writes of a run that did not commit."""
+
+    def __init__(self, version: int, has_read: bool, writes: dict[WriteId, EncodedWrite]) -> None:
+        self.version = version
+        self.has_read = has_read
+        self._contents = {
+            write_id: (_get_text(write), b"".join(write.chunks))
+            for write_id, write in writes.items()
+            if write.row_count != 0
+        }
+
+    def list_changed_writes(self, writes: dict[WriteId, EncodedWrite]) -> list[WriteId]:
+        """Returns the writes that are not empty in either run, and differ."""
+        return [
+            write_id
+            for write_id, write in writes.items()
+            if write_id in self._contents
+            and write.row_count != 0
+            and not self.has_content(write_id, write)
+        ]
+
+    def has_content(self, write_id: WriteId, write: EncodedWrite) -> bool:
+        text, earlier = self._contents[write_id]
+        current = b"".join(write.chunks)
+        # Equal rows can differ in their batches, and a table with a NaN equals no table.
+        return text == _get_text(write) and (
+            current == earlier or _read_table(current).equals(_read_table(earlier))
+        )
 
 
-def find_changed_write(
-    earlier_streams: dict[WriteId, bytes], writes: dict[WriteId, EncodedWrite]
-) -> str | None:
-    """Describes a write that has rows, but others than in ``earlier_streams``."""
-    for write_id, earlier in earlier_streams.items():
-        if write_id in writes and writes[write_id].row_count:
-            current = b"".join(writes[write_id].chunks)
-            # Equal rows can differ in their batches, and a table with a NaN equals no table.
-            if current != earlier and not _read_table(current).equals(_read_table(earlier)):
-                return write_id[0]
-    return None
+def _get_text(write: EncodedWrite) -> tuple[object, ...]:
+    """Returns the operation without its rows."""
+    fields = vars(write.operation)
+    return type(write.operation), *(fields[name] for name in fields if name != "data")
 
 
 def _read_table(stream: bytes) -> pa.Table:

@@ -138,7 +138,7 @@ public final class LockstepClient implements AutoCloseable {
     while (true) {
       switch (beginTransaction(key + "#" + keyIndex)) {
         case Committed committed -> {
-          verifyReplay(key + "#" + keyIndex, committed.version(), body);
+          runWithoutCommit(committed.version() - 1, body).checkCommittedAs(key + "#" + keyIndex);
           history.removeKey(key);
           return committed;
         }
@@ -146,7 +146,8 @@ public final class LockstepClient implements AutoCloseable {
         case Transaction transaction -> {
           try (transaction) {
             runBody(key, body, transaction);
-            WriteHistory.checkSameRows(key, previousWrites, transaction);
+            WriteHistory.checkChangedWrites(
+key, previousWrites, transaction, version -> runWithoutCommit(version, body).getWrites());
             if (clock.hasElapsed(startNanos, REFUSAL_RECHECK_AGE)
                 && !areRunsRefused(key, keyIndex)) {
               // A repeat of the job would stop at the expired key, and miss this run's commit.
@@ -184,13 +185,13 @@ public final class LockstepClient implements AutoCloseable {
     history.checkRun(key, transaction);
   }
 
-  private void verifyReplay(String runKey, long version, Consumer<Transaction> body) {
-    // A transaction that never commits lets the body stage rows and read its own changes.
+  /** Returns the discarded transaction, in which the body could stage rows and read them. */
+  private Transaction runWithoutCommit(long baseVersion, Consumer<Transaction> body) {
     try (Transaction transaction =
         (Transaction)
-            beginTransaction("replay-" + UUID.randomUUID(), findRetainedVersion(version - 1))) {
+            beginTransaction("replay-" + UUID.randomUUID(), findRetainedVersion(baseVersion))) {
       body.accept(transaction);
-      transaction.checkCommittedAs(runKey);
+      return transaction;
     }
   }
 

@@ -160,8 +160,8 @@ public final class Transaction implements BeginResult, AutoCloseable {
   }
 
   /**
-   * Lets a rerun of {@link LockstepClient#runTransaction} write other rows although it has read
-   * nothing. Without this call, its input counts as partly consumed.
+   * Lets a rerun of {@link LockstepClient#runTransaction} write other rows or SQL for another
+   * reason than what it reads, such as the clock. Without this call, its input counts as partly consumed.
    */
   public void allowChangedWrites() {
     allowsChangedWrites = true;
@@ -347,10 +347,10 @@ public final class Transaction implements BeginResult, AutoCloseable {
     ArrayNode fields = content.addArray();
     CONTENT_FIELDS.forEach(name -> fields.add(operation.get(name)));
     parts.forEach(part -> fields.add(part.getContentDigest()));
-    recordWrite(operation, parts);
+    recordWrite(operation, parts, fields);
   }
 
-  private void recordWrite(ObjectNode operation, List<StagedRows> parts) {
+  private void recordWrite(ObjectNode operation, List<StagedRows> parts, JsonNode fields) {
     String description =
         switch (operation.required("op").asText()) {
           case "sql" -> "a SQL statement";
@@ -361,7 +361,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
     writes.put(
         new WriteHistory.WriteId(description, writeDescriptions.add(description, 1)),
         new WriteHistory.Write(
-            isEmpty, parts.stream().map(StagedRows::getContentDigest).toList(), hasRead));
+            isEmpty, fields, baseVersion, hasRead));
   }
 
   private String computeContentDigest() {

@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -9,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.Function;
 
 /**
  * The writes that were not empty, for each transaction key that has not committed. A new source
@@ -25,10 +26,14 @@ final class WriteHistory {
   /**
    * The content of an operation.
    *
-   * @param rowDigests empty for an operation that takes no rows
+   * @param content its text fields and the digests of its rows
    * @param followsRead whether its run had read, so that a concurrent commit can change the rows
    */
-  record Write(boolean isEmpty, List<String> rowDigests, boolean followsRead) {}
+  record Write(boolean isEmpty, JsonNode content, long baseVersion, boolean followsRead) {
+    boolean hasContentOf(Write other) {
+      return content.equals(other.content);
+    }
+  }
 
   private final SequencedMap<String, Set<WriteId>> nonEmptyWrites = new LinkedHashMap<>();
 
@@ -54,18 +59,45 @@ final class WriteHistory {
     }
   }
 
-  /** Throws if a write that depends on no read has other rows than in {@code previousWrites}. */
-  static void checkSameRows(String key, Map<WriteId, Write> previousWrites, Transaction run) {
+  /**
+   * Throws if a write of {@code run} differs from {@code previousWrites} for another reason than its
+   * base version. A counter and an outer iterator both give other rows, but only the counter gives
+   * the earlier rows again at the earlier version.
+   *
+   * @param controlRunner returns the writes of an uncommitted run at a version
+   */
+  static void checkChangedWrites(
+      String key,
+      Map<WriteId, Write> previousWrites,
+      Transaction run,
+      Function<Long, Map<WriteId, Write>> controlRunner) {
     if (run.allowsChangedWrites()) {
       return;
     }
+    Map<Long, Map<WriteId, Write>> controlRuns = new HashMap<>();
     previousWrites.forEach(
         (id, previous) -> {
           Write write = run.getWrites().get(id);
-          if (write != null
-              && Stream.of(previous, write).noneMatch(each -> each.isEmpty() || each.followsRead())
-              && !write.rowDigests().equals(previous.rowDigests())) {
-            throw createConsumedError(key, id, "has other rows", "allowChangedWrites");
+          if (write == null || write.isEmpty() || previous.isEmpty() || previous.hasContentOf(write)) {
+            return;
+          }
+          LockstepException refusal =
+              createConsumedError(key, id, "has other rows or text", "allowChangedWrites");
+          if (!previous.followsRead() && !write.followsRead()) {
+            throw refusal;
+          }
+          Write control;
+          try {
+            control = controlRuns.computeIfAbsent(previous.baseVersion(), controlRunner).get(id);
+          } catch (LockstepException e) {
+            throw e;
+          } catch (RuntimeException e) {
+            // For example, the end of an iterator.
+            refusal.addSuppressed(e);
+            throw refusal;
+          }
+          if (control == null || !previous.hasContentOf(control)) {
+            throw refusal;
           }
         });
   }

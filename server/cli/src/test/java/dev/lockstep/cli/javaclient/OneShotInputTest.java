@@ -25,7 +25,8 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.stream.LongStream;
 
 /** Retries with rows that can be iterated only once. */
 class OneShotInputTest extends JavaClientTestBase {
@@ -164,20 +165,25 @@ class OneShotInputTest extends JavaClientTestBase {
     assertThat(readRows(table)).containsExactly(List.of(9L));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/partly-consumed-iterator-after-read.md",
-      withExceptions = AssertionError.class)
-  void neverTakesTheNextRowsOfAnIteratorAfterARead() {
+  @ParameterizedTest
+  @CsvSource({"2, false", "5, false", "5, true"})
+  void neverTakesTheNextRowsOfAnIteratorAfterARead(long itemCount, boolean usesSql) {
     String table = createTable("id BIGINT");
-    Iterator<Long> ids = List.of(1L, 2L).iterator();
+    Iterator<Long> ids = LongStream.rangeClosed(1, itemCount).iterator();
     Consumer<Transaction> body =
         transaction -> {
           transaction.query(Query.of("FROM " + table));
-          transaction.overwrite(table, "true", createOneShotRows(ids.next()));
+          if (usesSql) {
+            transaction.executeSql("INSERT INTO %s VALUES (%d)".formatted(table, ids.next()));
+          } else {
+            transaction.overwrite(table, "true", createOneShotRows(ids.next()));
+          }
         };
 
-    assertThatThrownBy(() -> runWithConflict(table, body)).isInstanceOf(LockstepException.class);
+    assertThatThrownBy(() -> runWithConflict(table, body))
+        .satisfies(hasCode(ErrorCode.INVALID_DATA))
+        .hasMessageContaining("allowChangedWrites");
+    assertThat(readRows(table)).containsExactly(List.of(9L));
   }
 
   @Test
@@ -213,12 +219,14 @@ class OneShotInputTest extends JavaClientTestBase {
     runWithConflict(
         table,
         transaction -> {
+          int id;
           if (hasQuery) {
-            transaction.query(Query.of("FROM " + table));
+            id = transaction.query(Query.of("FROM " + table)).getRows().size() + 1;
           } else {
             transaction.allowChangedWrites();
+            id = runCount.incrementAndGet();
           }
-          transaction.overwrite(table, "true", createOneShotRows(runCount.incrementAndGet()));
+          transaction.overwrite(table, "true", createOneShotRows(id));
         });
 
     assertThat(readRows(table)).containsExactly(List.of(2L));
