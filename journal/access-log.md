@@ -53,5 +53,15 @@ Nodes that write at once lose PUTs to each other. If that rate ever matters, for
 
 Durable tokens are also in every copy of the prefix. Opening an old copy would have revived the tokens revoked since, where it used to lose all.
 So the log records the store's addresses, and a catalog without a pointer disables the tokens of a log that it finds elsewhere.
-Modification times would also recognize a copy that was written back to the original's address, but `ObjectStore` deliberately has none,
-and a disk snapshot keeps them. That case remains: it is a rollback of both the store and the catalog.
+
+That missed a copy that is written back to the original's address, which is the usual end of a lost bucket:
+
+| Option | Result |
+|---|---|
+| Disable tokens after every catalog restore | Safe, but a lost catalog would lock out every client. |
+| Record the modification time of the first entry | Misses a sync over the original, which leaves unchanged objects alone. |
+| Keep the last sequence number outside the prefix | Nodes may have no rights there, and the prefix may be the whole bucket. |
+| **Record the time of a sentinel object, which each revocation replaces** | Chosen. A copy from before a revocation must write its sentinel again. Times are only compared for equality. A revocation costs three more requests. |
+
+A snapshot of the store's own disks keeps the times. With the catalog lost too, that is a rollback of every disk, which no design can detect.
+A node that dies between a revocation's entry and its delete leaves the old sentinel, so a sync over the original of a copy from just that period is not recognized.

@@ -131,7 +131,7 @@ def test_transaction_reruns_after_conflict_and_replays(client: lockstep.Client) 
     first = client.run_transaction("double", double_total)
     after_restart = client.run_transaction("double", double_total)
 
-    assert versions[2:] == [first.version - 1]
+    assert versions[2:] == [versions[0], first.version - 1]
     assert after_restart == lockstep.CommitResult(first.version, replayed=True)
     assert read_rows(client, table) == [(1, 22)]
 

@@ -147,7 +147,10 @@ public final class LockstepClient implements AutoCloseable {
           try (transaction) {
             runBody(key, body, transaction);
             WriteHistory.checkChangedWrites(
-key, previousWrites, transaction, version -> runWithoutCommit(version, body).getWrites());
+                key,
+                previousWrites,
+                transaction,
+                version -> runWithoutCommit(version, body).getWrites());
             if (clock.hasElapsed(startNanos, REFUSAL_RECHECK_AGE)
                 && !areRunsRefused(key, keyIndex)) {
               // A repeat of the job would stop at the expired key, and miss this run's commit.

@@ -161,7 +161,8 @@ public final class Transaction implements BeginResult, AutoCloseable {
 
   /**
    * Lets a rerun of {@link LockstepClient#runTransaction} write other rows or SQL for another
-   * reason than what it reads, such as the clock. Without this call, its input counts as partly consumed.
+   * reason than what it reads, such as the clock. Without this call, its input counts as partly
+   * consumed.
    */
   public void allowChangedWrites() {
     allowsChangedWrites = true;
@@ -360,8 +361,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
     boolean isEmpty = !parts.isEmpty() && parts.stream().allMatch(part -> part.getRowCount() == 0);
     writes.put(
         new WriteHistory.WriteId(description, writeDescriptions.add(description, 1)),
-        new WriteHistory.Write(
-            isEmpty, fields, baseVersion, hasRead));
+        new WriteHistory.Write(isEmpty, fields, baseVersion, hasRead));
   }
 
   private String computeContentDigest() {

@@ -4,9 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -60,9 +60,9 @@ final class WriteHistory {
   }
 
   /**
-   * Throws if a write of {@code run} differs from {@code previousWrites} for another reason than its
-   * base version. A counter and an outer iterator both give other rows, but only the counter gives
-   * the earlier rows again at the earlier version.
+   * Throws if a write of {@code run} differs from {@code previousWrites} for another reason than
+   * its base version. A counter and an outer iterator both give other rows, but only the counter
+   * gives the earlier rows again at the earlier version.
    *
    * @param controlRunner returns the writes of an uncommitted run at a version
    */
@@ -78,7 +78,10 @@ final class WriteHistory {
     previousWrites.forEach(
         (id, previous) -> {
           Write write = run.getWrites().get(id);
-          if (write == null || write.isEmpty() || previous.isEmpty() || previous.hasContentOf(write)) {
+          if (write == null
+              || write.isEmpty()
+              || previous.isEmpty()
+              || previous.hasContentOf(write)) {
             return;
           }
           LockstepException refusal =

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link ObjectStore} on the heap, for tests and simulation. */
@@ -20,8 +21,18 @@ public final class InMemoryObjectStore implements ObjectStore {
   private static final Comparator<String> UTF8_ORDER =
       Comparator.comparing(key -> key.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
 
+  private final class StoredObject {
+    private final byte[] content;
+    private final long writeIndex = writeCount.incrementAndGet();
+
+    StoredObject(byte[] content) {
+      this.content = content.clone();
+    }
+  }
+
+  private final AtomicLong writeCount = new AtomicLong();
   private final StoreLocation location = StoreLocation.parse("s3://memory/lockstep");
-  private final ConcurrentNavigableMap<String, byte[]> objectsByAbsoluteKey =
+  private final ConcurrentNavigableMap<String, StoredObject> objectsByAbsoluteKey =
       new ConcurrentSkipListMap<>(UTF8_ORDER);
   private final int pageSize;
 
@@ -35,7 +46,7 @@ public final class InMemoryObjectStore implements ObjectStore {
 
   /** Creates or replaces any object, to set up foreign files or to inject corruption. */
   public void overwriteObject(String key, byte[] content) {
-    objectsByAbsoluteKey.put(location.toAbsoluteKey(key), content.clone());
+    objectsByAbsoluteKey.put(location.toAbsoluteKey(key), new StoredObject(content));
   }
 
   @Override
@@ -46,9 +57,9 @@ public final class InMemoryObjectStore implements ObjectStore {
   @Override
   public void putIfAbsent(String key, byte[] content) {
     location.resolveOwnedKey(key);
-    byte[] existing =
-        objectsByAbsoluteKey.putIfAbsent(location.toAbsoluteKey(key), content.clone());
-    if (existing != null && !Arrays.equals(existing, content)) {
+    StoredObject existing =
+        objectsByAbsoluteKey.putIfAbsent(location.toAbsoluteKey(key), new StoredObject(content));
+    if (existing != null && !Arrays.equals(existing.content, content)) {
       throw new ObjectAlreadyExistsException(key);
     }
   }
@@ -97,8 +108,8 @@ public final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public OptionalLong findSize(String key) {
-    byte[] content = objectsByAbsoluteKey.get(location.toAbsoluteKey(key));
-    return content == null ? OptionalLong.empty() : OptionalLong.of(content.length);
+    StoredObject object = objectsByAbsoluteKey.get(location.toAbsoluteKey(key));
+    return object == null ? OptionalLong.empty() : OptionalLong.of(object.content.length);
   }
 
   @Override
@@ -117,7 +128,8 @@ public final class InMemoryObjectStore implements ObjectStore {
                 entry ->
                     new ObjectSummary(
                         prefix + entry.getKey().substring(absolutePrefix.length()),
-                        entry.getValue().length))
+                        entry.getValue().content.length,
+                        Long.toString(entry.getValue().writeIndex)))
             .toList();
     boolean truncated = objects.size() > pageSize;
     return new ObjectPage(truncated ? objects.subList(0, pageSize) : objects, truncated);
@@ -146,10 +158,10 @@ public final class InMemoryObjectStore implements ObjectStore {
   public void close() {}
 
   private byte[] getContent(String key) {
-    byte[] content = objectsByAbsoluteKey.get(location.toAbsoluteKey(key));
-    if (content == null) {
+    StoredObject object = objectsByAbsoluteKey.get(location.toAbsoluteKey(key));
+    if (object == null) {
       throw new ObjectNotFoundException(key);
     }
-    return content;
+    return object.content;
   }
 }

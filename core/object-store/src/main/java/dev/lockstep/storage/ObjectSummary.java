@@ -1,4 +1,9 @@
 package dev.lockstep.storage;
 
-/** A listed object. It has no modification time, because no decision may depend on a wall clock. */
-public record ObjectSummary(String key, long size) {}
+/**
+ * A listed object.
+ *
+ * @param writeStamp changes if the object is written again. It is opaque, because no decision may
+ *     depend on the order of wall-clock times
+ */
+public record ObjectSummary(String key, long size, String writeStamp) {}

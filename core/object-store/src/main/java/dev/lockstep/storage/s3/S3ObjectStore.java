@@ -180,7 +180,9 @@ public final class S3ObjectStore implements ObjectStore {
             .map(
                 object ->
                     new ObjectSummary(
-                        prefix + object.key().substring(address.key().length()), object.size()))
+                        prefix + object.key().substring(address.key().length()),
+                        object.size(),
+                        String.valueOf(object.lastModified())))
             .toList();
     return new ObjectPage(objects, response.isTruncated());
   }

@@ -10,11 +10,13 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.server.proto.AccessChange;
 import dev.lockstep.server.proto.AccessEntry;
+import dev.lockstep.server.proto.CopySentinel;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -54,6 +56,7 @@ public final class AccessLog implements AutoCloseable {
 
   private final Catalog catalog;
   private final AccessObjects objects;
+  private final CopySentinels sentinels;
   private final StoreIdentity storeIdentity;
   private final MonotonicClock clock;
   private final AtomicReference<AccessState> state = new AtomicReference<>(AccessState.EMPTY);
@@ -74,6 +77,7 @@ public final class AccessLog implements AutoCloseable {
       Catalog catalog, ObjectStore store, StoreIdentity storeIdentity, MonotonicClock clock) {
     this.catalog = catalog;
     this.objects = new AccessObjects(store);
+    this.sentinels = new CopySentinels(store);
     this.storeIdentity = storeIdentity;
     this.clock = clock;
     this.confirmedNanos = clock.getNanos() - MAX_STATE_AGE.toNanos();
@@ -182,14 +186,15 @@ public final class AccessLog implements AutoCloseable {
 
   /**
    * A catalog with a pointer has seen every acknowledged revocation. Without one, a log at a new
-   * address is a backup, which may lack some.
+   * address or with a rewritten sentinel is a backup, which may lack some.
    */
   private List<AccessChange> listOpeningChanges(AccessState current, boolean hasPointer) {
     List<AccessChange> changes = new ArrayList<>();
     Set<String> addresses = new TreeSet<>(storeIdentity.listAddresses());
+    boolean isRewritten = !current.sentinel().map(sentinels::isOriginal).orElse(true);
     if (current.sequence() == 0) {
       changes.addAll(CatalogTokens.readTokens(catalog));
-    } else if (!Collections.disjoint(addresses, current.storeAddresses())) {
+    } else if (!isRewritten && !Collections.disjoint(addresses, current.storeAddresses())) {
       addresses.addAll(current.storeAddresses());
     } else if (!hasPointer) {
       current
@@ -201,7 +206,9 @@ public final class AccessLog implements AutoCloseable {
           current.storeAddresses(),
           changes.size());
     }
-    if (current.sequence() == 0 || !addresses.equals(current.storeAddresses())) {
+    if (isRewritten
+        || current.sentinel().isEmpty()
+        || !addresses.equals(current.storeAddresses())) {
       changes.add(AccessState.createAddressChange(addresses));
     }
     return changes;
@@ -257,9 +264,18 @@ public final class AccessLog implements AutoCloseable {
         announceState(base);
         return;
       }
-      AccessEntry entry =
-          AccessEntry.newBuilder().setSequence(base.sequence() + 1).addAllChanges(changes).build();
       storeIdentity.checkWritable();
+      // A copy that only lacks new tokens revives nothing.
+      Optional<CopySentinel> sentinel =
+          changes.stream().allMatch(AccessChange::hasToken)
+              ? Optional.empty()
+              : Optional.of(sentinels.createSentinel());
+      AccessEntry entry =
+          AccessEntry.newBuilder()
+              .setSequence(base.sequence() + 1)
+              .addAllChanges(changes)
+              .addAllChanges(sentinel.stream().map(AccessState::createSentinelChange).toList())
+              .build();
       if (objects.tryWriteEntry(entry)) {
         AccessState next = base.applyEntries(List.of(entry));
         advanceState(next);
@@ -267,8 +283,12 @@ public final class AccessLog implements AutoCloseable {
         if (next.sequence() % SNAPSHOT_INTERVAL == 0) {
           tryWriteSnapshot(next);
         }
+        if (sentinel.isPresent()) {
+          base.sentinel().ifPresent(sentinels::deleteSentinel);
+        }
         return;
       }
+      sentinel.ifPresent(sentinels::deleteSentinel);
       advanceState(objects.readUpTo(getState(), entry.getSequence()));
     }
     throw new LockstepException(

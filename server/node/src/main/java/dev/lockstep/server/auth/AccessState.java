@@ -5,11 +5,13 @@ import com.google.common.collect.ImmutableSet;
 import dev.lockstep.format.Messages;
 import dev.lockstep.server.proto.AccessChange;
 import dev.lockstep.server.proto.AccessEntry;
+import dev.lockstep.server.proto.CopySentinel;
 import dev.lockstep.server.proto.StoreAddresses;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The result of the entries 1 to {@code sequence} of the {@link AccessLog}.
@@ -19,13 +21,19 @@ import java.util.Map;
 record AccessState(
     long sequence,
     ImmutableMap<String, StoredToken> tokensById,
-    ImmutableSet<String> storeAddresses) {
-  static final AccessState EMPTY = new AccessState(0, ImmutableMap.of(), ImmutableSet.of());
+    ImmutableSet<String> storeAddresses,
+    Optional<CopySentinel> sentinel) {
+  static final AccessState EMPTY =
+      new AccessState(0, ImmutableMap.of(), ImmutableSet.of(), Optional.empty());
 
   static AccessChange createAddressChange(Collection<String> addresses) {
     return AccessChange.newBuilder()
         .setStoreAddresses(StoreAddresses.newBuilder().addAllAddresses(addresses))
         .build();
+  }
+
+  static AccessChange createSentinelChange(CopySentinel sentinel) {
+    return AccessChange.newBuilder().setSentinel(sentinel).build();
   }
 
   /** Applies the {@code entries} that follow this state. The first may be a snapshot. */
@@ -35,6 +43,7 @@ record AccessState(
     }
     Map<String, StoredToken> tokens = new LinkedHashMap<>(tokensById);
     Collection<String> addresses = storeAddresses;
+    Optional<CopySentinel> lastSentinel = sentinel;
     for (AccessEntry entry : entries) {
       for (AccessChange change : entry.getChangesList()) {
         switch (change.getKindCase()) {
@@ -42,6 +51,7 @@ record AccessState(
               tokens.put(change.getToken().getId(), StoredToken.fromMessage(change.getToken()));
           case REVOKED_TOKEN_ID -> tokens.remove(change.getRevokedTokenId());
           case STORE_ADDRESSES -> addresses = change.getStoreAddresses().getAddressesList();
+          case SENTINEL -> lastSentinel = Optional.of(change.getSentinel());
           case KIND_NOT_SET -> throw Messages.createUnknownKindError("access change");
         }
       }
@@ -49,7 +59,8 @@ record AccessState(
     return new AccessState(
         entries.getLast().getSequence(),
         ImmutableMap.copyOf(tokens),
-        ImmutableSet.copyOf(addresses));
+        ImmutableSet.copyOf(addresses),
+        lastSentinel);
   }
 
   /** Returns the entry that turns {@link #EMPTY} into this state. */
@@ -57,6 +68,7 @@ record AccessState(
     return AccessEntry.newBuilder()
         .setSequence(sequence)
         .addChanges(createAddressChange(storeAddresses))
+        .addAllChanges(sentinel.stream().map(AccessState::createSentinelChange).toList())
         .addAllChanges(tokensById.values().stream().map(StoredToken::toChange).toList())
         .build();
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.server.auth;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,10 +19,12 @@ import dev.lockstep.server.proto.TokenMessage;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
+import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.storage.RequestType;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -46,7 +49,7 @@ class AccessLogTest {
             @Override
             public void putIfAbsent(String key, byte[] content) {
               super.putIfAbsent(key, content);
-              failIf(losesPutResponse.getAndSet(false));
+              failIf(key.startsWith("access/log/") && losesPutResponse.getAndSet(false));
             }
 
             @Override
@@ -106,6 +109,32 @@ class AccessLogTest {
     assertThat(restarted.listTokens(ADMIN))
         .extracting(TokenInfo::disabled)
         .containsExactly(false, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void disablesTheTokensOfACopyThatIsWrittenBack(boolean keepsUnchangedObjects) {
+    TokenStore node = startNode();
+    TokenStore.IssuedToken revoked = createToken(node);
+    Map<String, byte[]> copy =
+        objects
+            .streamObjects("")
+            .collect(toMap(ObjectSummary::key, object -> objects.getObject(object.key())));
+    node.revokeToken(ADMIN, revoked.info().id());
+
+    var _ =
+        objects.deleteObjects(
+            objects
+                .streamObjects("")
+                .map(ObjectSummary::key)
+                .filter(key -> !keepsUnchangedObjects || !copy.containsKey(key))
+                .toList());
+    copy.forEach(objects::putIfAbsent);
+
+    TokenStore restored = startNode(new InMemoryCatalog(), "store");
+    assertRefused(restored, revoked.token(), ErrorCode.UNAUTHENTICATED);
+    restored.enableToken(ADMIN, revoked.info().id());
+    assertAccepted(startNode(new InMemoryCatalog(), "store"), revoked.token());
   }
 
   @Test
