@@ -14,7 +14,7 @@ import dev.lockstep.benchmark.run.RetentionChecks;
 import dev.lockstep.benchmark.run.RunSettings;
 import dev.lockstep.benchmark.targets.LockstepTarget;
 import dev.lockstep.benchmark.targets.QueryProtocol;
-import dev.lockstep.benchmark.workload.FleetWorkload;
+import dev.lockstep.benchmark.workload.RollupsWorkload;
 import dev.lockstep.benchmark.workload.WorkloadSettings;
 import dev.lockstep.cli.CommandPlugin;
 import dev.lockstep.cli.cluster.ClusterFile;
@@ -46,12 +46,12 @@ public final class DemoCommand implements CommandPlugin {
   private static final RunSettings SETTINGS =
       new RunSettings(
           new WorkloadSettings(
-              new FleetWorkload(),
+              new RollupsWorkload(),
               /* seed= */ 1,
               "fleet",
               /* isAppendOnly= */ false,
               /* datasetCount= */ 2,
-              /* tableCount= */ 16,
+              /* tableCount= */ 20,
               /* writerCount= */ 6,
               /* tenantsPerWriter= */ 5,
               /* tenantsPerCommit= */ 2,
@@ -128,9 +128,9 @@ public final class DemoCommand implements CommandPlugin {
   private static BenchResult runWorkload(LocalCluster cluster, PrintWriter output) {
     ClusterFile file = cluster.readClusterFile();
     output.printf(
-        "%n%d writers commit events, rollups and dimensions together, to %d tables.%n"
-            + "Dashboards join those tables. A separate model checks every answer.%n%n",
-        SETTINGS.workload().writerCount(), SETTINGS.workload().tableCount());
+        "%n%d writers commit events, sessions and dimensions together.%n"
+            + "Tenants query them and their materialized views. A separate model checks every answer.%n%n",
+        SETTINGS.workload().writerCount());
     try (LockstepTarget target =
         new LockstepTarget(
             file.getNodeUrls(), file.getNodeUrls(), file.token(), false, QueryProtocol.JSON)) {
@@ -187,7 +187,7 @@ public final class DemoCommand implements CommandPlugin {
     output.printf(
         "These include start-up and the kill; 'lockstep bench' measures a warm cluster.%n%n");
     output.printf(
-        "Rollups compared with their raw events: %d times%n",
+        "Materialized views compared with their raw events: %d times%n",
         measurements.getRequestCount("query.reconcile"));
     output.printf(
         "Commits refused for a real overlap, then rerun: %.0f%n",

@@ -9,6 +9,7 @@ import dev.lockstep.benchmark.run.RunSettings;
 import dev.lockstep.benchmark.workload.FleetWorkload;
 import dev.lockstep.benchmark.workload.MeteringWorkload;
 import dev.lockstep.benchmark.workload.RetailWorkload;
+import dev.lockstep.benchmark.workload.RollupsWorkload;
 import dev.lockstep.benchmark.workload.Workload;
 import dev.lockstep.benchmark.workload.WorkloadSettings;
 import dev.lockstep.benchmark.workload.dashboards.DashboardsWorkload;
@@ -39,6 +40,7 @@ public final class RunOptions {
     FLEET,
     RETAIL,
     METERING,
+    ROLLUPS,
     DASHBOARDS,
     DASHBOARDS_HOLDOUT;
 
@@ -197,8 +199,9 @@ public final class RunOptions {
   @Option(
       names = "--history-days",
       paramLabel = "N",
-      description = "The days that the preloaded events cover.")
-  private int historyDayCount = 30;
+      description =
+          "The days that the preloaded events cover (default: 90 for rollups, otherwise 30).")
+  private @Nullable Integer historyDayCount;
 
   @Option(
       names = "--request-timeout",
@@ -247,6 +250,7 @@ public final class RunOptions {
         switch (workloadName) {
           case FLEET -> new FleetWorkload();
           case RETAIL -> new RetailWorkload();
+          case ROLLUPS -> new RollupsWorkload();
           case METERING -> new MeteringWorkload();
           case DASHBOARDS -> new DashboardsWorkload();
           case DASHBOARDS_HOLDOUT -> new HoldoutWorkload();
@@ -277,7 +281,7 @@ public final class RunOptions {
             deleteFraction,
             Objects.requireNonNullElse(skew, workload.getDefaultSkew()),
             Math.round(historyRowCount * scale),
-            historyDayCount);
+            Objects.requireNonNullElse(historyDayCount, workload.getDefaultHistoryDayCount()));
     return new RunSettings(
         workloadSettings,
         Duration.ofNanos(Math.round(commitInterval.toNanos() / load)),

@@ -3,13 +3,18 @@ package dev.lockstep.benchmark.data;
 import java.util.List;
 
 /**
- * One dataset. Every commit writes its first fact table and its first rollup table, so these two
- * agree at every version.
+ * One dataset. Its first fact table and its first rollup agree at every version.
  *
  * @param index the popularity rank; zero is the hottest dataset
+ * @param hasRowPolicy whether each tenant has a token that reads only its rows
  */
 public record Dataset(
-    int index, String name, List<TableSpec> tables, int writerCount, int tenantCount) {
+    int index,
+    String name,
+    List<TableSpec> tables,
+    int writerCount,
+    int tenantCount,
+    boolean hasRowPolicy) {
   public Dataset {
     tables = List.copyOf(tables);
   }

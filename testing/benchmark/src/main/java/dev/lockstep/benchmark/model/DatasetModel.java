@@ -5,23 +5,36 @@ import dev.lockstep.benchmark.data.Dataset;
 import dev.lockstep.benchmark.data.Operation;
 import dev.lockstep.benchmark.data.Row;
 import dev.lockstep.benchmark.data.Scope;
+import dev.lockstep.benchmark.data.TableKind;
 import dev.lockstep.benchmark.data.TableSpec;
+import dev.lockstep.benchmark.data.Timeline;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The expected content of one dataset after a serial history of commits. Not thread-safe. */
 public final class DatasetModel {
-  /** Indexed by table, then by tenant. */
+  /** Indexed by table, then by tenant. A view shares the partitions of its source. */
   private final Partition[][] partitions;
 
   public DatasetModel(Dataset dataset) {
     partitions = new Partition[dataset.tables().size()][dataset.tenantCount()];
     for (TableSpec table : dataset.tables()) {
-      Arrays.setAll(partitions[table.index()], tenant -> new Partition(table.getKind(), tenant));
+      TableSpec.View view = table.view();
+      if (view == null) {
+        boolean servesPanels =
+            table.getKind() != TableKind.FACT || dataset.getRollupTable().isView();
+        Arrays.setAll(
+            partitions[table.index()],
+            tenant -> new Partition(table.getKind(), tenant, servesPanels));
+      } else {
+        partitions[table.index()] = partitions[view.source().index()];
+      }
     }
   }
 
@@ -32,6 +45,20 @@ public final class DatasetModel {
             tenant ->
                 getPartition(table, tenant).listCells(scope.fromTime(), scope.toTime()).stream())
         .toList();
+  }
+
+  /** Returns the totals of {@code scope} by the start of each non-empty interval. */
+  public SortedMap<Long, Totals> sumByInterval(TableSpec table, Scope scope, long intervalMicros) {
+    SortedMap<Long, Totals> sums = new TreeMap<>();
+    for (int tenant : scope.tenants()) {
+      getPartition(table, tenant)
+          .visitBuckets(
+              scope.fromTime(),
+              scope.toTime(),
+              (totals, bucket) ->
+                  sums.merge(Timeline.roundDown(bucket, intervalMicros), totals, Totals::add));
+    }
+    return sums;
   }
 
   /** Returns the number of rows in {@code scope}, or in the whole table if it is null. */

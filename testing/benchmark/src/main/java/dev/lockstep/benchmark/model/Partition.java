@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 
 /**
  * The rows of one tenant in one table, reduced to a {@link Cell} and the version of the last change
@@ -31,9 +32,11 @@ final class Partition {
 
   private final TableKind kind;
   private final int tenant;
+  private final long horizon;
   private final NavigableMap<Long, long[]> buckets = new TreeMap<>();
 
-  Partition(TableKind kind, int tenant) {
+  Partition(TableKind kind, int tenant, boolean servesPanels) {
+    this.horizon = servesPanels ? ROLLUP_HORIZON : FACT_HORIZON;
     this.tenant = tenant;
     this.kind = kind;
   }
@@ -42,7 +45,7 @@ final class Partition {
     long unit = row.time() < Timeline.HISTORY_END ? Timeline.DAY : Timeline.MINUTE;
     long bucket = Timeline.roundDown(row.time(), unit);
     if (!buckets.containsKey(bucket)) {
-      mergeBucketsBefore(bucket - (kind == TableKind.FACT ? FACT_HORIZON : ROLLUP_HORIZON));
+      mergeBucketsBefore(bucket - horizon);
     }
     long largeCount = row.amount() >= Cell.LARGE_AMOUNT ? 1 : 0;
     long[] cell = {row.count(), row.amount(), version, row.amount(), row.time(), largeCount};
@@ -99,6 +102,24 @@ final class Partition {
               }
             });
     return result;
+  }
+
+  /** Passes the totals and the start of each non-empty bucket in the time range. */
+  void visitBuckets(long fromTime, long toTime, ObjLongConsumer<Totals> visitor) {
+    buckets
+        .subMap(fromTime, toTime)
+        .forEach(
+            (bucket, cells) -> {
+              long count = 0;
+              long amount = 0;
+              for (int offset = 0; offset < cells.length; offset += CELL_LENGTH) {
+                count += cells[offset + COUNT];
+                amount += cells[offset + AMOUNT];
+              }
+              if (count > 0) {
+                visitor.accept(new Totals(count, amount), bucket);
+              }
+            });
   }
 
   long countRows(long fromTime, long toTime) {

@@ -1,5 +1,7 @@
 package dev.lockstep.benchmark.run;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Lists;
 import dev.lockstep.benchmark.data.Dataset;
 import dev.lockstep.benchmark.data.Timeline;
@@ -56,6 +58,10 @@ public final class BenchRun {
   private final List<DatasetDriver> drivers;
 
   public BenchRun(RunSettings settings, Target target, Listener listener) {
+    checkArgument(
+        !settings.workload().workload().hasRowPolicy() || target instanceof LockstepTarget,
+        "the workload needs materialized views and row policies, which the target %s lacks",
+        target.getName());
     this.settings = settings;
     this.target = target;
     this.listener = listener;

@@ -41,11 +41,16 @@ final class ApiJson {
   private ApiJson() {}
 
   static byte[] encodeDataset(Dataset dataset) {
-    Stream<String> statements =
-        Stream.concat(
-            Stream.of("CREATE SCHEMA " + dataset.name()),
-            dataset.tables().stream().map(ApiJson::formatCreateTable));
-    return encodeSqlCommit(statements);
+    List<String> statements = new ArrayList<>(List.of("CREATE SCHEMA " + dataset.name()));
+    dataset.tables().forEach(table -> statements.add(formatDefinition(table)));
+    if (dataset.hasRowPolicy()) {
+      statements.add(
+          "CREATE POLICY tenant ON ALL TABLES IN SCHEMA %s USING (%s = lockstep_claim('tenant'))"
+              .formatted(
+                  dataset.name(),
+                  dataset.getFactTable().shape().getColumn(Row.Field.TENANT).name()));
+    }
+    return encodeSqlCommit(statements.stream());
   }
 
   static byte[] encodeSqlCommit(Stream<String> statements) {
@@ -140,7 +145,11 @@ final class ApiJson {
             .collect(Collectors.toMap(Map.Entry::getKey, stage -> stage.getValue().asDouble())));
   }
 
-  private static String formatCreateTable(TableSpec table) {
+  private static String formatDefinition(TableSpec table) {
+    TableSpec.View view = table.view();
+    if (view != null) {
+      return "CREATE MATERIALIZED VIEW %s AS %s".formatted(table.getQualifiedName(), view.sql());
+    }
     String key =
         table.hasPrimaryKey()
             ? table.shape().getKeyColumns().stream()

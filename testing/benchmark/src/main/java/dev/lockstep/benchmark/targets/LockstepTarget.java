@@ -133,7 +133,10 @@ public final class LockstepTarget implements Target {
   }
 
   private final List<HttpEndpoint> httpEndpoints;
-  private final List<PostgresEndpoint> postgresEndpoints;
+  private final Map<String, List<PostgresEndpoint>> postgresEndpointsByToken =
+      new ConcurrentHashMap<>();
+  private final List<URI> urls;
+  private final TenantTokens tenantTokens;
   private final QueryProtocol protocol;
   private final BufferAllocator allocator = new RootAllocator();
   private final String token;
@@ -172,12 +175,13 @@ public final class LockstepTarget implements Target {
     this.commitRetryTimeout = commitRetryTimeout;
     this.followsPreferredNodes = followsPreferredNodes;
     this.protocol = protocol;
-    List<URI> urls = Stream.concat(queryUrls.stream(), commitUrls.stream()).distinct().toList();
+    this.urls = Stream.concat(queryUrls.stream(), commitUrls.stream()).distinct().toList();
     this.httpEndpoints = urls.stream().map(HttpEndpoint::new).toList();
-    this.postgresEndpoints = urls.stream().map(url -> createPostgresEndpoint(url, token)).toList();
+
     this.nodes = new NodePool(urls, this::isReady, MonotonicClock.SYSTEM);
     this.queryNodes = nodes.findNodes(queryUrls);
     this.commitNodes = nodes.findNodes(commitUrls);
+    this.tenantTokens = new TenantTokens(() -> urls.get(chooseNode(queryNodes, ANY_NODE)), token);
   }
 
   @Override
@@ -192,6 +196,9 @@ public final class LockstepTarget implements Target {
   public void createDataset(Dataset dataset) {
     sendCommit(UUID.randomUUID().toString(), ApiJson.encodeDataset(dataset), _ -> {})
         .getSuccessBody();
+    if (dataset.hasRowPolicy()) {
+      tenantTokens.createTokens(dataset.tenantCount());
+    }
   }
 
   @Override
@@ -234,13 +241,19 @@ public final class LockstepTarget implements Target {
                     preferredNodes,
                     queryNodes,
                     node -> node == excludedNode || node == failedNode));
+    Integer tenant = statements.isEmpty() ? null : statements.getFirst().tokenTenant();
+    String pageToken = tenant == null ? token : tenantTokens.getSecret(tenant);
     return switch (protocol) {
       case JSON ->
           ApiJson.decodeQueryResult(
-              sendQuery(dataset, Map.of(), ApiJson.encodeQuery(statements, Map.of()), retries)
+              sendQuery(
+                      dataset,
+                      addAuthorization(Map.of(), pageToken),
+                      ApiJson.encodeQuery(statements, Map.of()),
+                      retries)
                   .getSuccessBody());
-      case ARROW -> queryArrow(dataset, statements, retries);
-      case POSTGRESQL -> queryPostgresPort(statements, retries);
+      case ARROW -> queryArrow(dataset, statements, pageToken, retries);
+      case POSTGRESQL -> queryPostgresPort(statements, pageToken, retries);
     };
   }
 
@@ -312,7 +325,7 @@ public final class LockstepTarget implements Target {
         .get(chooseNode(queryNodes, ANY_NODE))
         .sendRequest(
             QUERY_PATH,
-            addAuthorization(ACCEPT_ARROW),
+            addAuthorization(ACCEPT_ARROW, token),
             ApiJson.encodeObject(
                 Map.of("sql", sql, "version", version, "timeout_ms", timeout.toMillis())),
             timeout,
@@ -340,7 +353,10 @@ public final class LockstepTarget implements Target {
   @Override
   public void close() {
     httpEndpoints.forEach(HttpEndpoint::close);
-    postgresEndpoints.forEach(PostgresEndpoint::close);
+    postgresEndpointsByToken
+        .values()
+        .forEach(endpoints -> endpoints.forEach(PostgresEndpoint::close));
+    tenantTokens.revokeTokens();
   }
 
   static PostgresEndpoint createPostgresEndpoint(URI url, String token) {
@@ -356,28 +372,32 @@ public final class LockstepTarget implements Target {
         MAX_SESSIONS_PER_NODE);
   }
 
-  private QueryResult queryArrow(Dataset dataset, List<Statement> statements, RetryPolicy retries) {
+  private QueryResult queryArrow(
+      Dataset dataset, List<Statement> statements, String pageToken, RetryPolicy retries) {
     List<ResultTable> results = new ArrayList<>();
     long version = 0;
     for (Statement statement : statements) {
       byte[] body =
           ApiJson.encodeQuery(
               List.of(statement), results.isEmpty() ? Map.of() : Map.of("version", version));
-      Response response = sendQuery(dataset, ACCEPT_ARROW, body, retries);
+      Response response =
+          sendQuery(dataset, addAuthorization(ACCEPT_ARROW, pageToken), body, retries);
       results.add(ResultTables.readArrowStream(response.getSuccessBody(), allocator));
       version = Long.parseLong(response.versionHeader());
     }
     return new QueryResult(version, results);
   }
 
-  private QueryResult queryPostgresPort(List<Statement> statements, RetryPolicy retries) {
+  private QueryResult queryPostgresPort(
+      List<Statement> statements, String pageToken, RetryPolicy retries) {
     List<Statement> pipeline = new ArrayList<>(statements);
     if (statements.size() > 1) {
       pipeline.addFirst(Statement.of("BEGIN READ ONLY"));
       pipeline.add(Statement.of("COMMIT"));
     }
     pipeline.add(Statement.of("SHOW lockstep.read_version"));
-    SqlResponse response = sendWithRetries(retries, node -> sendPipeline(node, pipeline));
+    SqlResponse response =
+        sendWithRetries(retries, node -> sendPipeline(node, pageToken, pipeline));
     if (response.error() != null) {
       throw new LockstepException(
           ErrorCode.UNAVAILABLE, response.error().toString(), response.error());
@@ -386,11 +406,14 @@ public final class LockstepTarget implements Target {
         response.results().getLast().getLong(), response.results().subList(0, statements.size()));
   }
 
-  private SqlResponse sendPipeline(int node, List<Statement> pipeline) {
+  private SqlResponse sendPipeline(int node, String pageToken, List<Statement> pipeline) {
     nodes.recordRequestStart(node);
     try {
       return new SqlResponse(
-          postgresEndpoints
+          postgresEndpointsByToken
+              .computeIfAbsent(
+                  pageToken,
+                  _ -> urls.stream().map(url -> createPostgresEndpoint(url, pageToken)).toList())
               .get(node)
               .runTask(connection -> PostgresEndpoint.executePipeline(connection, pipeline)),
           null);
@@ -408,14 +431,15 @@ public final class LockstepTarget implements Target {
       Dataset dataset, Map<String, String> headers, byte[] body, RetryPolicy retries) {
     Response response = sendWithRetries(retries, node -> sendOnce(node, QUERY_PATH, headers, body));
     if (followsPreferredNodes && !response.preferredNodesHeader().isEmpty()) {
-      List<URI> urls =
+      List<URI> preferredUrls =
           Splitter.on(',')
               .trimResults()
               .splitToStream(response.preferredNodesHeader())
               .map(URI::create)
               .toList();
       preferredNodesByDataset.put(
-          dataset.name(), nodes.findNodes(urls).stream().filter(queryNodes::contains).toList());
+          dataset.name(),
+          nodes.findNodes(preferredUrls).stream().filter(queryNodes::contains).toList());
     }
     return response;
   }
@@ -445,7 +469,12 @@ public final class LockstepTarget implements Target {
         new RetryPolicy(
             commitRetryTimeout, true, failedNode -> chooseNode(commitNodes, failedNode)),
         node -> {
-          Response response = sendOnce(node, COMMITS_PATH, Map.of("Idempotency-Key", key), body);
+          Response response =
+              sendOnce(
+                  node,
+                  COMMITS_PATH,
+                  addAuthorization(Map.of("Idempotency-Key", key), token),
+                  body);
           attemptListener.accept(response);
           return response;
         });
@@ -455,7 +484,7 @@ public final class LockstepTarget implements Target {
     return sendWithRetries(
             new RetryPolicy(
                 QUERY_RETRY_TIMEOUT, true, failedNode -> chooseNode(queryNodes, failedNode)),
-            node -> sendOnce(node, path, Map.of(), body))
+            node -> sendOnce(node, path, addAuthorization(Map.of(), token), body))
         .getSuccessBody();
   }
 
@@ -494,11 +523,7 @@ public final class LockstepTarget implements Target {
       return httpEndpoints
           .get(node)
           .sendRequest(
-              path,
-              addAuthorization(headers),
-              body,
-              ATTEMPT_TIMEOUT,
-              response -> readResponse(response, node));
+              path, headers, body, ATTEMPT_TIMEOUT, response -> readResponse(response, node));
     } catch (IOException e) {
       nodes.suspendNode(node);
       return new Response(
@@ -523,7 +548,7 @@ public final class LockstepTarget implements Target {
     }
   }
 
-  private Map<String, String> addAuthorization(Map<String, String> headers) {
+  private static Map<String, String> addAuthorization(Map<String, String> headers, String token) {
     Map<String, String> allHeaders = new HashMap<>(headers);
     allHeaders.put("Authorization", "Bearer " + token);
     return allHeaders;

@@ -14,10 +14,17 @@ public sealed interface Batch {
   /** Returns the tenants and the periods whose rollup rows the batch changes. */
   Scope scope();
 
-  /** New facts, which go into {@code rollupTables}, and changes to other tables. */
+  /**
+   * New facts, which go into those {@code rollupTables} that are not views, and changes to other
+   * tables.
+   */
   record Ingest(
       Scope scope, List<Row> facts, List<TableSpec> rollupTables, List<Operation> otherOperations)
-      implements Batch {}
+      implements Batch {
+    public Ingest {
+      rollupTables = rollupTables.stream().filter(table -> !table.isView()).toList();
+    }
+  }
 
   /** The deletion of a tenant from all tables except dimensions. */
   record Erasure(Scope scope) implements Batch {}

@@ -80,7 +80,7 @@ public final class CommitPlanner {
             .forEach(
                 (cell, totals) -> deltas.put(cell, new Totals(-totals.count(), -totals.amount())));
         dataset.tables().stream()
-            .filter(table -> table.getKind() != TableKind.DIMENSION)
+            .filter(table -> table.getKind() != TableKind.DIMENSION && !table.isView())
             .forEach(table -> operations.add(new Operation.Overwrite(table, scope, List.of())));
       }
       case Batch.Ingest ingest -> {

@@ -41,7 +41,13 @@ public final class DatasetLayout {
               .mapToObj(table -> createTable(settings, name, table))
               .toList();
       datasets.add(
-          new Dataset(index, name, tables, writerCount, writerCount * settings.tenantsPerWriter()));
+          new Dataset(
+              index,
+              name,
+              settings.workload().replaceRollups(tables),
+              writerCount,
+              writerCount * settings.tenantsPerWriter(),
+              settings.workload().hasRowPolicy()));
     }
     return datasets;
   }
@@ -60,6 +66,7 @@ public final class DatasetLayout {
         shape.baseName() + "_" + index,
         index,
         shape,
-        shape.kind().isKeyed() && !settings.isAppendOnly());
+        shape.kind().isKeyed() && !settings.isAppendOnly(),
+        /* view= */ null);
   }
 }

@@ -113,7 +113,8 @@ public final class FleetWorkload implements TenantWorkload {
             .formatted(rollupTable.getQualifiedName());
     return Query.of(
         createStatement(sql, scope, listScans(scope, rollupTable)),
-        model -> toRows(sumByBucket(model, rollupTable, scope), Timeline::toDateTime));
+        model ->
+            toRows(model.sumByInterval(rollupTable, scope, Timeline.PERIOD), Timeline::toDateTime));
   }
 
   @Override

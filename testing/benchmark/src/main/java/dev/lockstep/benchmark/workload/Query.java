@@ -44,6 +44,17 @@ public record Query(List<Statement> statements, Function<DatasetModel, List<Resu
         .sum();
   }
 
+  Query withTenantToken(int tenant) {
+    return new Query(
+        statements.stream()
+            .map(
+                statement ->
+                    new Statement(
+                        statement.sql(), statement.parameters(), statement.scans(), tenant))
+            .toList(),
+        oracle);
+  }
+
   public String describe() {
     return statements.stream()
         .map(statement -> statement.sql() + " " + statement.parameters())

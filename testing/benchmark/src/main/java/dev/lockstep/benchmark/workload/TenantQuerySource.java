@@ -2,7 +2,6 @@ package dev.lockstep.benchmark.workload;
 
 import dev.lockstep.benchmark.data.Dataset;
 import dev.lockstep.benchmark.data.Scope;
-import dev.lockstep.benchmark.data.TableKind;
 import dev.lockstep.benchmark.data.TableSpec;
 import dev.lockstep.benchmark.data.Timeline;
 import java.util.List;
@@ -21,11 +20,15 @@ final class TenantQuerySource implements Workload.QuerySource {
   private final List<TableSpec> rollupTables;
   private final TenantWorkload workload;
 
-  TenantQuerySource(TenantWorkload workload, WorkloadSettings settings, Dataset dataset) {
+  TenantQuerySource(
+      TenantWorkload workload,
+      WorkloadSettings settings,
+      Dataset dataset,
+      List<TableSpec> rollupTables) {
     this.settings = settings;
     this.dataset = dataset;
     this.tenantPopularity = new Zipf(dataset.tenantCount(), settings.skew());
-    this.rollupTables = dataset.listTables(TableKind.ROLLUP);
+    this.rollupTables = rollupTables;
     this.workload = workload;
   }
 
@@ -35,6 +38,11 @@ final class TenantQuerySource implements Workload.QuerySource {
     return new NamedQuery(
         queryClass.getLabel(),
         drawQueryOfClass(queryClass, tenantPopularity.sampleRank(random), now, random));
+  }
+
+  NamedQuery drawQueryOfTenant(int tenant, long now, RandomGenerator random) {
+    QueryClass queryClass = drawClass(random);
+    return new NamedQuery(queryClass.getLabel(), drawQueryOfClass(queryClass, tenant, now, random));
   }
 
   private QueryClass drawClass(RandomGenerator random) {

@@ -2,6 +2,7 @@ package dev.lockstep.benchmark.workload;
 
 import dev.lockstep.benchmark.data.Dataset;
 import dev.lockstep.benchmark.data.Scope;
+import dev.lockstep.benchmark.data.TableKind;
 import dev.lockstep.benchmark.data.TableSpec;
 import java.util.Map;
 
@@ -20,6 +21,6 @@ public interface TenantWorkload extends Workload {
   @Override
   default QuerySource createQuerySource(
       WorkloadSettings settings, Dataset dataset, Dataset otherDataset) {
-    return new TenantQuerySource(this, settings, dataset);
+    return new TenantQuerySource(this, settings, dataset, dataset.listTables(TableKind.ROLLUP));
   }
 }

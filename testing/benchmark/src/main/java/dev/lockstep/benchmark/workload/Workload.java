@@ -4,6 +4,8 @@ import dev.lockstep.benchmark.data.Dataset;
 import dev.lockstep.benchmark.data.Scope;
 import dev.lockstep.benchmark.data.TableKind;
 import dev.lockstep.benchmark.data.TableShape;
+import dev.lockstep.benchmark.data.TableSpec;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** A schema and its query set. */
@@ -17,7 +19,20 @@ public interface Workload {
   /** Returns the exponent of the Zipf distributions over datasets, tenants and members. */
   double getDefaultSkew();
 
+  default int getDefaultHistoryDayCount() {
+    return 30;
+  }
+
+  default boolean hasRowPolicy() {
+    return false;
+  }
+
   TableShape getShape(TableKind kind);
+
+  /** Returns a dataset's {@code tables}, with the materialized views that replace any rollups. */
+  default List<TableSpec> replaceRollups(List<TableSpec> tables) {
+    return tables;
+  }
 
   /**
    * Returns the queries of {@code dataset}, which may join constant columns of {@code
