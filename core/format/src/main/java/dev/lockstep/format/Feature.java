@@ -10,7 +10,13 @@ public enum Feature {
   MATERIALIZED_VIEWS(0),
 
   /** Relation trees hold row policies. */
-  ROW_POLICIES(1);
+  ROW_POLICIES(1),
+
+  /** Schemas have a LATEST BY column, under which entries can be conditional. */
+  LATEST_BY(3),
+
+  /** Schemas have a TTL. */
+  TTL(4);
 
   private final int bitIndex;
 

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,32 +23,64 @@ final class PrimaryKey {
   private final List<Column> keyColumns;
   private final int[] indexes;
 
+  /** Null unless the rows are those of a table with LATEST BY. */
+  private final @Nullable Column latestBy;
+
+  private final int latestByIndex;
+
   PrimaryKey(TableSchema schema) {
-    this(schema.getKeyColumns(), schema.columns());
+    this(schema.getKeyColumns(), schema.columns(), schema.findLatestByColumn().orElse(null));
   }
 
   /** Creates the key for rows that hold {@code rowColumns}. */
   PrimaryKey(List<Column> keyColumns, List<Column> rowColumns) {
+    this(keyColumns, rowColumns, null);
+  }
+
+  private PrimaryKey(List<Column> keyColumns, List<Column> rowColumns, @Nullable Column latestBy) {
+    this.latestBy = latestBy;
+    this.latestByIndex = latestBy == null ? -1 : rowColumns.indexOf(latestBy);
     this.keyColumns = keyColumns;
     this.indexes = keyColumns.stream().mapToInt(rowColumns::indexOf).toArray();
   }
 
-  /** Keeps the last row of each key. Keeps every row if there is no primary key. */
+  /**
+   * Keeps the last row of each key, among those with its greatest LATEST BY value. Keeps every row
+   * if there is no primary key.
+   */
   List<@Nullable Object[]> deduplicate(List<@Nullable Object[]> rows) {
     if (keyColumns.isEmpty()) {
       return rows;
     }
     Map<List<Value>, @Nullable Object[]> rowsByKey = LinkedHashMap.newLinkedHashMap(rows.size());
-    rows.forEach(row -> rowsByKey.put(extractKey(row), row));
+    for (@Nullable Object[] row : rows) {
+      rowsByKey.merge(
+          extractKey(row),
+          row,
+          (earlier, later) ->
+              latestBy != null && extractLatestBy(earlier).compareTo(extractLatestBy(later)) > 0
+                  ? earlier
+                  : later);
+    }
     return new ArrayList<>(rowsByKey.values());
+  }
+
+  private Value extractLatestBy(@Nullable Object[] row) {
+    return Value.of(requireNonNull(latestBy).type(), requireNonNull(row[latestByIndex]));
   }
 
   /** Like {@link #deduplicate}, for a table with a primary key. */
   List<ColumnBuffer> deduplicateColumns(List<ColumnBuffer> buffers) {
     int rowCount = buffers.getFirst().getRowCount();
     Map<List<Value>, Integer> rowsByKey = LinkedHashMap.newLinkedHashMap(rowCount);
+    ColumnBuffer values = latestBy == null ? null : buffers.get(latestByIndex);
+    BinaryOperator<Integer> chooseRow =
+        (earlier, later) ->
+            values != null && values.getValue(earlier).compareTo(values.getValue(later)) > 0
+                ? earlier
+                : later;
     for (int row = 0; row < rowCount; row++) {
-      rowsByKey.put(extractKey(buffers, row), row);
+      rowsByKey.merge(extractKey(buffers, row), row, chooseRow);
     }
     int[] rowIndexes = Ints.toArray(rowsByKey.values());
     return buffers.stream().map(buffer -> buffer.selectRows(rowIndexes)).toList();

@@ -16,6 +16,7 @@ import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.table.Resolution;
 import dev.lockstep.parquet.ColumnBuffer;
 import dev.lockstep.parquet.ColumnPipeline;
 import dev.lockstep.parquet.ColumnReader;
@@ -333,7 +334,8 @@ public final class Stager {
             schema.getColumnIds(),
             List.of(),
             encoder.getBounds())
-        .withDecodedBytes(encoder.getDecodedBytes());
+        .withDecodedBytes(encoder.getDecodedBytes())
+        .withResolution(schema.hasLatestBy() ? Resolution.WITHIN_FILE : Resolution.NONE);
   }
 
   /**

@@ -17,6 +17,7 @@ import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.Resolution;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.value.ValueConverter;
 import dev.lockstep.parquet.InvalidInputException;
@@ -367,6 +368,7 @@ class ClientFilesTest extends StagingTestBase {
         /* decodedBytes= */ 1,
         /* level= */ 3,
         /* importIds= */ List.of(1L),
-        List.of());
+        List.of(),
+        Resolution.NONE);
   }
 }

@@ -12,6 +12,7 @@ import dev.lockstep.maintenance.cleanup.OrphanScanner;
 import dev.lockstep.maintenance.compaction.CompactionScheduler;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import dev.lockstep.maintenance.compaction.RetainedImportScanner;
+import dev.lockstep.maintenance.expiry.RowExpirer;
 import dev.lockstep.maintenance.verification.VerificationReport;
 import dev.lockstep.maintenance.verification.Verifier;
 import dev.lockstep.query.QueryEngine;
@@ -25,7 +26,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs compaction, checkpoints and cleanup in the background, as far as they are this node's duty.
+ * Runs compaction, row expiry, checkpoints and cleanup in the background, as far as they are this
+ * node's duty.
  */
 public final class Maintenance implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
@@ -87,6 +89,9 @@ public final class Maintenance implements AutoCloseable {
         maintenance::getOrphanScanInterval,
         duties::isCollector,
         maintenance.orphanScanner::scanCurrentCatalog);
+    RowExpirer expirer = new RowExpirer(context, engine, duties, metrics);
+    maintenance.startLoop(
+        "row expiry", () -> RowExpirer.STEP_INTERVAL, duties::mayOwnDatasets, expirer::runStep);
     RetainedImportScanner imports = new RetainedImportScanner(context, scratchDirectory);
     maintenance.startLoop(
         "import checksums", imports::getInterval, duties::isCollector, imports::scanVersions);

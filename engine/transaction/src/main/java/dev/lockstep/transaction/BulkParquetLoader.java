@@ -67,7 +67,7 @@ final class BulkParquetLoader {
     }
   }
 
-  /** Returns one file's worth of rows from row {@code start} on, with the last row of each key. */
+  /** Returns one file's worth of rows from row {@code start} on, with one row for each key. */
   private static String renderRange(Path file, LocalParquet input, TableSchema schema, long start) {
     String columns =
         SqlText.joinColumns(
@@ -89,9 +89,14 @@ final class BulkParquetLoader {
                 SqlLiterals.quote(file.toString()),
                 start,
                 start + TableSession.MAX_FILE_ROW_COUNT);
+    String winningRow =
+        schema
+            .findLatestByColumn()
+            .map(column -> "max({v: %s, n: file_row_number}).n".formatted(column.getPhysicalName()))
+            .orElse("max(file_row_number)");
     return """
-    (FROM %1$s WHERE file_row_number IN (SELECT max(file_row_number) FROM %1$s GROUP BY %2$s))\
+    (FROM %1$s WHERE file_row_number IN (SELECT %3$s FROM %1$s GROUP BY %2$s))\
     """
-        .formatted(rows, SqlText.listPhysicalNames(schema.getKeyColumns()));
+        .formatted(rows, SqlText.listPhysicalNames(schema.getKeyColumns()), winningRow);
   }
 }

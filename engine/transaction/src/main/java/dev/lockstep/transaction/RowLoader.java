@@ -12,6 +12,7 @@ import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.table.Resolution;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.value.ValueConverter;
 import dev.lockstep.parquet.InvalidInputException;
@@ -195,6 +196,14 @@ final class RowLoader {
               .formatted(table.name(), file.location(), clientAttemptId));
     }
     TableSchema schema = table.schema();
+    if (schema.hasLatestBy()
+        && file.resolution() == Resolution.NONE
+        && !isOutdated(table, tableId, file)) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "table %s has LATEST BY, but the client that staged file %s keeps the last row of each key; upgrade the client"
+              .formatted(table.name(), file.location()));
+    }
     boolean fitsSchema =
         file.schemaId() <= schema.id()
             && schema.getColumnIds().containsAll(file.columnIds())

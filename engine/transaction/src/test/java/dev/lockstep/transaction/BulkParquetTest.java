@@ -77,6 +77,21 @@ class BulkParquetTest extends WarehouseTestBase {
   }
 
   @Test
+  void greatestLatestByValueWinsAcrossFiles() throws SQLException {
+    warehouse.execute(
+        "CREATE TABLE fleet.positions (id BIGINT PRIMARY KEY, t BIGINT NOT NULL, n BIGINT) LATEST BY (t)");
+    RowInput rows =
+        writeParquet(
+            "SELECT range % 50000 AS id, -(range // 100000) AS t, range AS n FROM range(2000000)");
+
+    warehouse.commit(
+        BaseVersion.LATEST, new Operation.Upsert(TableName.parse("fleet.positions"), rows));
+
+    assertThat(warehouse.query("SELECT count(*), min(n), max(n) FROM fleet.positions"))
+        .containsExactly("50000|50000|99999");
+  }
+
+  @Test
   void keepsTheBytesOfAGeoParquetColumn() throws SQLException {
     String bigEndianPoint = "00000000013FF00000000000004000000000000000";
     Path file = directory.resolve("points.parquet");

@@ -23,8 +23,12 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Catalog;
@@ -110,6 +114,37 @@ final class TableExportTest {
         .isIn(cleanFiles);
     assertThat(queryFiles(table, "SELECT count(*) FROM %s")).containsExactly(expectedRowCount);
     assertThat(queryFiles(table, "SELECT c1 FROM %s WHERE c2 = md5('5')")).isEmpty();
+  }
+
+  @Test
+  void exportsEveryVersionOfALatestByTable() throws Exception {
+    String name = "fleet.positions";
+    warehouse.commitSql(
+        "CREATE TABLE fleet.positions (id BIGINT PRIMARY KEY, t BIGINT NOT NULL, note VARCHAR) LATEST BY (t)");
+    Map<Integer, Integer> timesById = new HashMap<>();
+    Random random = new Random(1);
+    for (int step = 0; step < 15; step++) {
+      int offset = random.nextInt(10);
+      if (step % 3 == 2) {
+        warehouse.commitSql("DELETE FROM fleet.positions WHERE id > 0 AND t > " + offset);
+        timesById.entrySet().removeIf(row -> row.getKey() > 0 && row.getValue() > offset);
+      } else {
+        int rowCount = step < 2 || random.nextBoolean() ? STANDALONE_ROW_COUNT : 20;
+        warehouse.commitSql(
+            "INSERT OR REPLACE INTO %s SELECT i, (i + %d) %% 10, md5(i::VARCHAR) FROM range(%d) r(i)"
+                .formatted(name, offset, rowCount));
+        IntStream.range(0, rowCount)
+            .forEach(id -> timesById.merge(id, (id + offset) % 10, Math::max));
+      }
+
+      long checksum =
+          timesById.entrySet().stream()
+              .mapToLong(row -> (row.getKey() + 1L) * row.getValue())
+              .sum();
+      assertThat(
+              queryFiles(loadTable(name), "SELECT count(*) || ' ' || sum((c1 + 1) * c2) FROM %s"))
+          .containsExactly(timesById.size() + " " + checksum);
+    }
   }
 
   @Test

@@ -38,10 +38,20 @@ public sealed interface Change {
   /**
    * Creates an empty table. {@code tableId} is random and positive, so writers need not coordinate.
    */
-  record CreateTable(TableName name, long tableId, TableSchema schema) implements Change {}
+  record CreateTable(TableName name, long tableId, TableSchema schema) implements Change {
+    @Override
+    public FeatureSet getRequiredFeatures() {
+      return schema.properties().getRequiredFeatures();
+    }
+  }
 
   /** Replaces the schema {@code target.schemaId()}, exactly, with its successor. */
-  record AlterTable(TableTarget target, TableSchema schema) implements OnTable {}
+  record AlterTable(TableTarget target, TableSchema schema) implements OnTable {
+    @Override
+    public FeatureSet getRequiredFeatures() {
+      return schema.properties().getRequiredFeatures();
+    }
+  }
 
   /** Renames a table, within its dataset or into another. */
   record RenameTable(TableTarget target, TableName newName) implements OnTable {}
@@ -133,11 +143,10 @@ public sealed interface Change {
       checkArgument(!removed.isEmpty(), "a compaction of %s removes no entry", target.name());
     }
 
-    /**
-     * Gives {@code entry} another description of the same rows, to which the same deletes apply.
-     */
-    public static Compact replaceEntry(TableTarget target, FileEntry entry, EntryContent content) {
-      return new Compact(target, NO_SNAPSHOT_VERSION, List.of(entry.getKey()), List.of(content));
+    /** Replaces {@code entry} with {@code contents}, which have the same effect at its sequence. */
+    public static Compact replaceEntry(
+        TableTarget target, FileEntry entry, EntryContent... contents) {
+      return new Compact(target, NO_SNAPSHOT_VERSION, List.of(entry.getKey()), List.of(contents));
     }
 
     /** Returns whether {@link #replaceEntry} created this change. */

@@ -282,7 +282,12 @@ final class RootEditor {
     removedEntries.addAll(removed);
     FileEntry first = removed.getFirst();
     if (compact.keepsSequence()) {
-      addedEntries.add(editor.addEquivalent(first, compact.contents().getFirst()));
+      for (EntryContent content : compact.contents()) {
+        addedEntries.add(
+            findLocation(content).equals(findLocation(first.content()))
+                ? editor.addEquivalent(first, content)
+                : editor.addReplacement(content, first.sequence(), first.position(), version));
+      }
       return;
     }
     if (first.isDelete() && compact.contents().equals(List.of(first.content()))) {

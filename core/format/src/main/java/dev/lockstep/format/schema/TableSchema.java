@@ -6,7 +6,9 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.proto.SchemaProtos;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -29,7 +31,8 @@ public record TableSchema(
     List<Integer> primaryKey,
     List<Integer> clustering,
     int minClusteredId,
-    List<Rollup> rollups) {
+    List<Rollup> rollups,
+    TableProperties properties) {
   public TableSchema {
     columns = List.copyOf(columns);
     primaryKey = List.copyOf(primaryKey);
@@ -58,7 +61,15 @@ public record TableSchema(
   public static TableSchema create(
       List<Column> columns, List<Integer> primaryKey, List<Integer> clustering) {
     return new TableSchema(
-        1, 1, findLastColumnId(columns), columns, primaryKey, clustering, 0, List.of());
+        1,
+        1,
+        findLastColumnId(columns),
+        columns,
+        primaryKey,
+        clustering,
+        0,
+        List.of(),
+        TableProperties.NONE);
   }
 
   /**
@@ -78,19 +89,36 @@ public record TableSchema(
         primaryKey,
         newClustering,
         minClusteredId,
-        rollups);
+        rollups,
+        properties);
   }
 
   /** Returns the next schema, which has all existing files sorted by {@code newClustering}. */
   public TableSchema requestClustering(List<Integer> newClustering) {
     return new TableSchema(
-        id + 1, minCompatibleId, lastColumnId, columns, primaryKey, newClustering, id + 1, rollups);
+        id + 1,
+        minCompatibleId,
+        lastColumnId,
+        columns,
+        primaryKey,
+        newClustering,
+        id + 1,
+        rollups,
+        properties);
   }
 
   /** Returns the next schema, which has the same columns but refuses the writers of this one. */
   public TableSchema invalidateWriters() {
     return new TableSchema(
-        id + 1, id + 1, lastColumnId, columns, primaryKey, clustering, minClusteredId, rollups);
+        id + 1,
+        id + 1,
+        lastColumnId,
+        columns,
+        primaryKey,
+        clustering,
+        minClusteredId,
+        rollups,
+        properties);
   }
 
   /** Returns the next schema, which differs only in its rollups. Writers stay compatible. */
@@ -103,7 +131,22 @@ public record TableSchema(
         primaryKey,
         clustering,
         minClusteredId,
-        newRollups);
+        newRollups,
+        properties);
+  }
+
+  /** Returns the next schema, which differs only in its properties. Writers stay compatible. */
+  public TableSchema replaceProperties(TableProperties newProperties) {
+    return new TableSchema(
+        id + 1,
+        minCompatibleId,
+        lastColumnId,
+        columns,
+        primaryKey,
+        clustering,
+        minClusteredId,
+        rollups,
+        newProperties);
   }
 
   private static int findLastColumnId(List<Column> columns) {
@@ -112,6 +155,26 @@ public record TableSchema(
 
   public boolean hasPrimaryKey() {
     return !primaryKey.isEmpty();
+  }
+
+  public boolean hasLatestBy() {
+    return properties.latestByColumnId() != 0;
+  }
+
+  public Optional<Column> findLatestByColumn() {
+    return hasLatestBy() ? Optional.of(getColumn(properties.latestByColumnId())) : Optional.empty();
+  }
+
+  public Optional<Ttl> findTtl() {
+    return Optional.ofNullable(properties.ttl());
+  }
+
+  /** Returns the properties that are set, by the names under which users see them. */
+  public Map<String, String> describeProperties() {
+    Map<String, String> values = new LinkedHashMap<>();
+    findLatestByColumn().ifPresent(column -> values.put("latest_by", column.name()));
+    findTtl().ifPresent(ttl -> values.put("ttl", ttl.toSql(this)));
+    return values;
   }
 
   public Optional<Column> findColumn(String name) {
@@ -155,7 +218,9 @@ public record TableSchema(
   }
 
   public SchemaProtos.TableSchema toProto() {
-    return SchemaProtos.TableSchema.newBuilder()
+    var proto = SchemaProtos.TableSchema.newBuilder();
+    findTtl().map(Ttl::toProto).ifPresent(proto::setTtl);
+    return proto
         .setId(id)
         .setMinCompatibleId(minCompatibleId)
         .setLastColumnId(lastColumnId)
@@ -163,6 +228,7 @@ public record TableSchema(
         .addAllPrimaryKey(primaryKey)
         .addAllClustering(clustering)
         .setMinClusteredId(minClusteredId)
+        .setLatestByColumnId(properties.latestByColumnId())
         .addAllRollups(Lists.transform(rollups, Rollup::toProto))
         .build();
   }
@@ -176,6 +242,8 @@ public record TableSchema(
         proto.getPrimaryKeyList(),
         proto.getClusteringList(),
         proto.getMinClusteredId(),
-        Lists.transform(proto.getRollupsList(), Rollup::fromProto));
+        Lists.transform(proto.getRollupsList(), Rollup::fromProto),
+        new TableProperties(
+            proto.getLatestByColumnId(), proto.hasTtl() ? Ttl.fromProto(proto.getTtl()) : null));
   }
 }

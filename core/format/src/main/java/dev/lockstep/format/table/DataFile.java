@@ -2,6 +2,7 @@ package dev.lockstep.format.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.lockstep.format.Messages;
@@ -38,11 +39,14 @@ public record DataFile(
     long decodedBytes,
     int level,
     List<Long> importIds,
-    List<PartialAggregate> partials) {
+    List<PartialAggregate> partials,
+    Resolution resolution) {
   public static final int BYTES_PER_VALUE = 8;
 
   /** Each level is several times smaller than the one below it, so no table needs more. */
   public static final int MAX_LEVEL = 32;
+
+  private static final List<Resolution> RESOLUTIONS = List.of(Resolution.values());
 
   public DataFile {
     columnIds = List.copyOf(columnIds);
@@ -77,7 +81,8 @@ public record DataFile(
         0,
         0,
         List.of(),
-        List.of());
+        List.of(),
+        Resolution.NONE);
   }
 
   public DataFile withLocation(FileLocation newLocation) {
@@ -92,7 +97,8 @@ public record DataFile(
         decodedBytes,
         level,
         importIds,
-        partials);
+        partials,
+        resolution);
   }
 
   public DataFile withSourceUri(String uri) {
@@ -107,7 +113,8 @@ public record DataFile(
         decodedBytes,
         level,
         importIds,
-        partials);
+        partials,
+        resolution);
   }
 
   public DataFile withDecodedBytes(long bytes) {
@@ -122,7 +129,8 @@ public record DataFile(
         bytes,
         level,
         importIds,
-        partials);
+        partials,
+        resolution);
   }
 
   public DataFile withLevel(int newLevel) {
@@ -137,7 +145,8 @@ public record DataFile(
         decodedBytes,
         newLevel,
         importIds,
-        partials);
+        partials,
+        resolution);
   }
 
   public DataFile withImportIds(List<Long> ids) {
@@ -152,7 +161,8 @@ public record DataFile(
         decodedBytes,
         level,
         ids,
-        partials);
+        partials,
+        resolution);
   }
 
   public DataFile withPartials(List<PartialAggregate> newPartials) {
@@ -167,7 +177,24 @@ public record DataFile(
         decodedBytes,
         level,
         importIds,
-        newPartials);
+        newPartials,
+        resolution);
+  }
+
+  public DataFile withResolution(Resolution newResolution) {
+    return new DataFile(
+        location,
+        rowCount,
+        schemaId,
+        columnIds,
+        importedNames,
+        bounds,
+        sourceUri,
+        decodedBytes,
+        level,
+        importIds,
+        partials,
+        newResolution);
   }
 
   public Optional<PartialAggregate> findPartial(long rollupId) {
@@ -216,8 +243,9 @@ public record DataFile(
     DataFile file = fromProto(Messages.parse(TableProtos.DataFile.parser(), bytes));
     // The bytes may be a client's, whose malformed bounds must not reach a manifest.
     var _ = file.bounds.columns();
-    // Nothing checks partial aggregates against their rows, so only compaction may supply them.
-    return file.withPartials(List.of());
+    // Nothing checks these two against the rows, so only compaction may supply them.
+    return file.withPartials(List.of())
+        .withResolution(Comparators.min(file.resolution, Resolution.WITHIN_FILE));
   }
 
   TableProtos.DataFile toProto() {
@@ -234,6 +262,7 @@ public record DataFile(
             .setSourceUri(sourceUri)
             .setDecodedBytes(decodedBytes)
             .setLevel(level)
+            .setResolution(RESOLUTIONS.indexOf(resolution))
             .addAllImportIds(importIds)
             .addAllPartials(Lists.transform(partials, PartialAggregate::toProto))
             .addAllBounds(bounds.toProto());
@@ -265,6 +294,7 @@ public record DataFile(
         proto.getDecodedBytes(),
         proto.getLevel(),
         proto.getImportIdsList(),
-        Lists.transform(proto.getPartialsList(), PartialAggregate::fromProto));
+        Lists.transform(proto.getPartialsList(), PartialAggregate::fromProto),
+        RESOLUTIONS.get(proto.getResolution()));
   }
 }

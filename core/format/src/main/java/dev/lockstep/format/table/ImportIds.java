@@ -55,6 +55,7 @@ public final class ImportIds {
         schema.primaryKey(),
         schema.clustering(),
         schema.minClusteredId(),
-        schema.rollups());
+        schema.rollups(),
+        schema.properties());
   }
 }

@@ -17,6 +17,18 @@ public final class MergeRule {
     return changeSequence > rowSequence;
   }
 
+  /**
+   * Returns whether each row of {@code entry} takes effect only if its key has no live row with a
+   * greater {@code LATEST BY} value just before it. A rejected row is not live and replaces
+   * nothing. See journal/latest-by.md.
+   */
+  public static boolean isConditional(TableSchema schema, FileEntry entry) {
+    return schema.hasLatestBy()
+        && !entry.isCompacted()
+        && entry.content() instanceof EntryContent.Rows(DataFile file)
+        && file.resolution() != Resolution.WITHIN_TABLE;
+  }
+
   /** Returns whether {@code change} removes the rows at {@code rowSequence} that it matches. */
   public static boolean canRemoveRows(TableSchema schema, FileEntry change, long rowSequence) {
     return supersedes(change.sequence(), rowSequence)

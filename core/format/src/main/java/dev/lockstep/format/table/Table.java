@@ -21,6 +21,7 @@ public final class Table {
   private final TableName name;
   private final NodeRef manifestRef;
   private final TableManifest manifest;
+  private final long maxSequence;
 
   /** Reads the manifest at {@code manifestRef}. */
   public Table(NodeReader reader, TableName name, NodeRef manifestRef) {
@@ -28,6 +29,28 @@ public final class Table {
     this.name = name;
     this.manifestRef = manifestRef;
     this.manifest = reader.read(manifestRef, TableManifest.CODEC);
+    this.maxSequence = Long.MAX_VALUE;
+  }
+
+  private Table(Table original, long maxSequence) {
+    this.reader = original.reader;
+    this.name = original.name;
+    this.manifestRef = original.manifestRef;
+    this.manifest = original.manifest;
+    this.maxSequence = maxSequence;
+  }
+
+  /**
+   * Returns a table whose listings and scans omit the entries after {@code sequence}. It has the
+   * rows as of that sequence, provided that no compaction output has a higher one.
+   */
+  public Table truncateAfter(long sequence) {
+    return new Table(this, Math.min(maxSequence, sequence));
+  }
+
+  /** Returns the limit of {@link #truncateAfter}, or {@link Long#MAX_VALUE}. */
+  public long getMaxSequence() {
+    return maxSequence;
   }
 
   public long getId() {
@@ -156,12 +179,14 @@ public final class Table {
   public List<FileEntry> listEntries(
       Predicate<EntrySummary> subtreeFilter, Predicate<FileEntry> entryFilter, int limit) {
     prefetch();
+    Predicate<FileEntry> isListed =
+        entry -> entry.sequence() <= maxSequence && entryFilter.test(entry);
     return Stream.concat(
             TableManifest.FILE_INDEX
-                .list(reader, manifest.index(), ByteString.EMPTY, subtreeFilter, entryFilter, limit)
+                .list(reader, manifest.index(), ByteString.EMPTY, subtreeFilter, isListed, limit)
                 .stream()
                 .map(Map.Entry::getValue),
-            readEntries(manifest.recentEntries()).stream().filter(entryFilter))
+            readEntries(manifest.recentEntries()).stream().filter(isListed))
         .limit(limit)
         .sorted(Comparator.comparingLong(FileEntry::sequence).thenComparingLong(FileEntry::id))
         .toList();

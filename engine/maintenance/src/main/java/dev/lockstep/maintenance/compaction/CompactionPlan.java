@@ -26,6 +26,8 @@ record CompactionPlan(
     INPUT_IF_LIVE,
     /** The only input with all its rows and pending deletes, but new partial aggregates. */
     AGGREGATED_INPUT,
+    /** The rows of the only input that took effect, at its sequence. */
+    RESOLVED_INPUT,
     /** Nothing, because the metadata proves that no row is live. */
     NONE
   }

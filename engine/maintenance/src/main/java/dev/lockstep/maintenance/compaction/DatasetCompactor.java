@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -168,9 +169,14 @@ public final class DatasetCompactor {
 
   private Optional<CompactionPlan> claimMinorPlan(
       Snapshot snapshot, Table table, long agedVersion) {
-    var planner =
-        new MinorPlanner(table, weights, claims.createAvailabilityFilter(table), agedVersion);
-    return runner.claimPlan(snapshot, table, planner::findPlan);
+    Predicate<FileEntry> isAvailable = claims.createAvailabilityFilter(table);
+    return runner.claimPlan(
+        snapshot,
+        table,
+        () -> {
+          Table prefix = new ConditionalEntries(table, weights).getMergeablePrefix(isAvailable);
+          return new MinorPlanner(prefix, weights, isAvailable, agedVersion).findPlan();
+        });
   }
 
   private List<List<CompactionPlan>> partitionPlans(List<CompactionPlan> plans) {
@@ -202,23 +208,8 @@ public final class DatasetCompactor {
    */
   public boolean compactLargeFiles(
       Snapshot snapshot, Table table, long agedVersion, Runnable claimListener) {
-    var planner = new MajorPlanner(table, weights, claims.createAvailabilityFilter(table));
     Optional<CompactionPlan> plan =
-        runner.claimPlan(
-            snapshot,
-            table,
-            () ->
-                planner
-                    .findPlan(agedVersion, scheduler.getWallTime())
-                    .or(() -> findChecksumPlan(planner))
-                    .or(() -> findErasurePlan(planner))
-                    .or(() -> findSplitPlan(snapshot, planner))
-                    .or(() -> findCorrectionPlan(planner))
-                    .or(
-                        () ->
-                            new AggregationPlanner(table)
-                                .findPlan(
-                                    weights, planner.isAvailable(), scheduler.getWallTime())));
+        runner.claimPlan(snapshot, table, () -> findMajorPlan(snapshot, table, agedVersion));
     if (plan.isEmpty()) {
       return false;
     }
@@ -229,6 +220,23 @@ public final class DatasetCompactor {
     } finally {
       claims.releaseClaim(plan.get());
     }
+  }
+
+  private Optional<CompactionPlan> findMajorPlan(Snapshot snapshot, Table table, long agedVersion) {
+    ConditionalEntries conditionalEntries = new ConditionalEntries(table, weights);
+    Table prefix = conditionalEntries.getResolvedPrefix();
+    var planner = new MajorPlanner(prefix, weights, claims.createAvailabilityFilter(table));
+    return conditionalEntries
+        .findResolutionPlan(planner.isAvailable())
+        .or(() -> planner.findPlan(agedVersion, scheduler.getWallTime()))
+        .or(() -> findChecksumPlan(planner))
+        .or(() -> findErasurePlan(planner))
+        .or(() -> findSplitPlan(snapshot, planner))
+        .or(() -> findCorrectionPlan(planner))
+        .or(
+            () ->
+                new AggregationPlanner(prefix)
+                    .findPlan(weights, planner.isAvailable(), scheduler.getWallTime()));
   }
 
   /** Summaries of earlier releases exclude no file, so a search can read the whole manifest. */
@@ -303,8 +311,11 @@ public final class DatasetCompactor {
   /** Returns how many files of {@code table} await a major step, other than for deletes. */
   public long countDueLargeFiles(Table table) {
     try {
-      return new MajorPlanner(table, weights, _ -> true).countDueFiles()
-          + new AggregationPlanner(table).listUnaggregatedFiles(_ -> true).size();
+      ConditionalEntries conditionalEntries = new ConditionalEntries(table, weights);
+      Table prefix = conditionalEntries.getResolvedPrefix();
+      return conditionalEntries.listBlockingEntries().size()
+          + new MajorPlanner(prefix, weights, _ -> true).countDueFiles()
+          + new AggregationPlanner(prefix).listUnaggregatedFiles(_ -> true).size();
     } catch (RuntimeException e) {
       runner.reportFailure(table, List.of(), e);
       return 0;

@@ -48,6 +48,11 @@ record MinorPlanner(
         weight += weights.getWeight(file);
       }
     }
+    // No conditional entry may remain before the outputs.
+    ConditionalEntries.listEntries(table).stream()
+        .filter(PendingDeletes.excludeEntries(olderInputs))
+        .filter(PendingDeletes.excludeEntries(runInputs))
+        .forEach(runInputs::add);
     List<Merge> merges =
         Stream.of(olderInputs, runInputs)
             .filter(inputs -> !inputs.isEmpty())
@@ -95,10 +100,11 @@ record MinorPlanner(
     // The oldest listed files may be too large to join the merge.
     return plan.listRemovedEntries().size() >= CompactionPlan.MAX_INPUT_COUNT / 2
         || weights.sumWeights(plan.listInputs()) >= getFullWeight(weights)
-        || PackedDeletes.isFull(plan.movedDeletes());
+        || PackedDeletes.isFull(plan.movedDeletes())
+        || plan.table().getMaxSequence() != Long.MAX_VALUE;
   }
 
-  private static long getFullWeight(FileWeights weights) {
+  static long getFullWeight(FileWeights weights) {
     return weights.getSealWeight() / 2;
   }
 

@@ -9,11 +9,13 @@ import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ReadSet;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
@@ -147,7 +149,10 @@ record PlanRunner(
   private Optional<Rewrite> rewriteTable(
       CompactionPlan plan, QueryContext queryContext, Stager stager) {
     try (InternalSession session = engine.openSession(queryContext)) {
-      long version = queryContext.snapshot().getVersion();
+      long version =
+          Math.min(
+              queryContext.snapshot().getVersion(),
+              Sequences.getVersion(plan.table().getMaxSequence()));
       List<Change.Compact> changes = new ArrayList<>();
       PartialAggregates partials =
           new PartialAggregates(plan.table(), version, session, stager, memory);
@@ -159,21 +164,21 @@ record PlanRunner(
           changes.add(partials.aggregateEntry(merge.inputs().getFirst()));
           continue;
         }
+        if (merge.output() == CompactionPlan.Output.RESOLVED_INPUT) {
+          changes.add(
+              ConditionalEntries.resolveEntry(
+                  plan.table(),
+                  merge.inputs().getFirst(),
+                  step -> writeOutputs(step, step.merges().getFirst(), session, stager)));
+          continue;
+        }
         List<EntryContent> outputs =
-            new TableRewriter(
-                    plan,
-                    merge,
-                    sortOrders.chooseColumns(plan.table(), merge.inputs()),
-                    weights,
-                    memory,
-                    session,
-                    stager)
-                .writeOutputs().stream()
-                    .map(
-                        output ->
-                            ImportChecksums.addChecksums(output, context.store(), scratchDirectory))
-                    .map(partials::aggregateOutput)
-                    .toList();
+            writeOutputs(plan, merge, session, stager).stream()
+                .map(
+                    output ->
+                        ImportChecksums.addChecksums(output, context.store(), scratchDirectory))
+                .map(partials::aggregateOutput)
+                .toList();
         changes.add(createChange(plan.table(), version, merge.inputs(), outputs));
       }
       if (!plan.retiredDeletes().isEmpty()) {
@@ -187,6 +192,13 @@ record PlanRunner(
       reportFailure(plan.table(), plan.listClaimedEntries(), e);
       return Optional.empty();
     }
+  }
+
+  private List<EntryContent> writeOutputs(
+      CompactionPlan plan, CompactionPlan.Merge merge, InternalSession session, Stager stager) {
+    List<Column> sortColumns = sortOrders.chooseColumns(plan.table(), merge.inputs());
+    return new TableRewriter(plan, merge, sortColumns, weights, memory, session, stager)
+        .writeOutputs();
   }
 
   private static Change.Compact createChange(

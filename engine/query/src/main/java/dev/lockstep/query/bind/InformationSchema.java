@@ -118,6 +118,7 @@ final class InformationSchema {
                   "pending_file_count#"),
               restriction,
               this::addMaterializedView);
+      case "table_options" -> listOptions(restriction);
       case "columns" ->
           fill(
               declare(
@@ -258,6 +259,20 @@ final class InformationSchema {
           progress.aggregatedFileCount(),
           progress.pendingFileCount());
     }
+  }
+
+  private SystemTable listOptions(FilterBinder.Restriction restriction) {
+    return fill(
+        declare("option_name", "option_value"),
+        restriction,
+        (result, table, _) ->
+            resolver
+                .findSchema(table)
+                .map(TableSchema::describeProperties)
+                .orElse(Map.of())
+                .forEach(
+                    (name, value) ->
+                        result.addRow(CATALOG, table.dataset(), table.name(), name, value)));
   }
 
   private void addConstraint(SystemTable result, TableName table) {

@@ -99,6 +99,13 @@ public abstract sealed class DecodedColumn permits LongColumn, DoubleColumn, Dic
   /** Returns a number that is equal for equal results of {@link #getKey}. */
   abstract long hashKey(int row);
 
+  /** Returns whether {@code row} is greater than {@code otherRow}. Neither is NULL. */
+  public final boolean isGreater(int row, DecodedColumn other, int otherRow) {
+    return (this instanceof LongColumn && other instanceof LongColumn)
+        ? codes.getCode(row) > other.codes.getCode(otherRow)
+        : encodeRow(row).compareTo(other.encodeRow(otherRow)) > 0;
+  }
+
   /** Returns whether two rows are equal or both NULL. */
   final boolean hasEqualKey(int row, DecodedColumn other, int otherRow) {
     boolean isNull = codes.isNull(row);

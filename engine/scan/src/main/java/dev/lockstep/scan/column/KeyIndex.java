@@ -6,7 +6,7 @@ import java.util.List;
 
 /** A hash index of the rows of one segment by some of its columns. NULL equals NULL. Immutable. */
 public final class KeyIndex {
-  private static final int NO_ROW = -1;
+  public static final int NO_ROW = -1;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final DecodedColumn[] columns;
@@ -59,6 +59,11 @@ public final class KeyIndex {
     }
   }
 
+  /** Returns a row that has the key of {@code sourceRow} in {@code source}, or {@link #NO_ROW}. */
+  public int findRow(KeyIndex source, int sourceRow) {
+    return firstRows[findBucket(source, sourceRow)];
+  }
+
   int getRowCount() {
     return hashes.length;
   }
@@ -78,19 +83,22 @@ public final class KeyIndex {
 
   /**
    * Adds the rows whose keys occur in {@code other} to {@code rows}, probing from the smaller side.
+   *
+   * @param ignoredRows rows of {@code other}, which must be empty unless its keys are distinct
    */
-  public void addMatchingRows(KeyIndex other, RowSet.Builder rows) {
+  public void addMatchingRows(KeyIndex other, RowSet ignoredRows, RowSet.Builder rows) {
     boolean bothHaveDuplicates = nextRows.length > 0 && other.nextRows.length > 0;
     if (bothHaveDuplicates || hashes.length - rows.getRowCount() < other.hashes.length) {
       for (int row = 0; row < hashes.length; row++) {
-        if (!rows.contains(row) && other.firstRows[other.findBucket(this, row)] != NO_ROW) {
+        int otherRow = rows.contains(row) ? NO_ROW : other.findRow(this, row);
+        if (otherRow != NO_ROW && !ignoredRows.contains(otherRow)) {
           rows.addRow(row);
         }
       }
       return;
     }
     for (int otherRow = 0; otherRow < other.hashes.length; otherRow++) {
-      int row = firstRows[findBucket(other, otherRow)];
+      int row = ignoredRows.contains(otherRow) ? NO_ROW : findRow(other, otherRow);
       for (; row != NO_ROW; row = nextRows.length == 0 ? NO_ROW : nextRows[row]) {
         rows.addRow(row);
       }

@@ -20,13 +20,16 @@ public final class MergedKeyIndex {
   private int[] rows = new int[1];
   private int[] hashes = new int[1];
 
-  public void addIndex(KeyIndex index, long sequence) {
+  public void addIndex(KeyIndex index, RowSet ignoredRows, long sequence) {
     sources.add(new Source(index, sequence));
     sourceBytes += index.getByteCount();
     if (countBucketsWith(index) > rows.length) {
       resizeTable(countBucketsWith(index));
     }
     for (int row = 0; row < index.getRowCount(); row++) {
+      if (ignoredRows.contains(row)) {
+        continue;
+      }
       int bucket = findBucket(index, row);
       if (sourceNumbers[bucket] == 0) {
         keyCount++;

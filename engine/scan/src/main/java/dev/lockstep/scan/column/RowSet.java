@@ -31,6 +31,10 @@ public final class RowSet {
     return rowCount;
   }
 
+  public boolean contains(int row) {
+    return (getMask(row / PackedCodes.BLOCK_ROWS) >>> row & 1) != 0;
+  }
+
   public BitSet toBitSet() {
     return BitSet.valueOf(masks);
   }
@@ -54,8 +58,14 @@ public final class RowSet {
       return current.rowCount + addedCount;
     }
 
-    boolean contains(int row) {
+    public boolean contains(int row) {
       return (getMask(row / PackedCodes.BLOCK_ROWS) >>> row & 1) != 0;
+    }
+
+    public void addRows(RowSet rows) {
+      for (int block = 0; block < rows.masks.length; block++) {
+        addRows(block, rows.masks[block]);
+      }
     }
 
     public void addRow(int row) {

@@ -27,10 +27,17 @@ public final class DeletionMemos {
    */
   public record Memo(long entryId, long contentVersion, long packSequence, RowSet deletedRows) {}
 
+  private record Rejections(long entryId, RowSet rows) {}
+
+  private final CacheBudget budget;
   private final CacheSlot<List<Memo>> slot;
   private final int segmentRowCount;
 
+  // Created on first use, because only segments of conditional entries need it.
+  private volatile @Nullable CacheSlot<Rejections> rejectionsSlot;
+
   DeletionMemos(CacheBudget budget, int segmentRowCount) {
+    this.budget = budget;
     this.slot = new CacheSlot<>(budget);
     this.segmentRowCount = segmentRowCount;
   }
@@ -71,7 +78,25 @@ public final class DeletionMemos {
     slot.set(memos, MAX_MEMO_COUNT * (BYTES_PER_MEMO + maskBytes));
   }
 
+  /** Returns the rows of a conditional entry that never took effect, if they are cached. */
+  public @Nullable RowSet findRejectedRows(long entryId) {
+    CacheSlot<Rejections> current = rejectionsSlot;
+    Rejections rejections = current == null ? null : current.get();
+    return rejections != null && rejections.entryId == entryId ? rejections.rows : null;
+  }
+
+  public synchronized void setRejectedRows(long entryId, RowSet rows) {
+    CacheSlot<Rejections> current = rejectionsSlot;
+    current = current == null ? new CacheSlot<>(budget) : current;
+    current.set(new Rejections(entryId, rows), BYTES_PER_MEMO + segmentRowCount / Byte.SIZE);
+    rejectionsSlot = current;
+  }
+
   void clear() {
     slot.clear();
+    CacheSlot<Rejections> current = rejectionsSlot;
+    if (current != null) {
+      current.clear();
+    }
   }
 }

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Merge-on-read. A row is deleted if a newer entry has its key, equals it on the columns of an
  * equality delete, or has a predicate that is true for it. Each test looks only at the row itself,
  * so their order does not matter, and deleting the newest row of a key cannot expose an older one.
- * Thread-safe.
+ * The {@link RejectedRows} of an entry are deleted too, and replace nothing. Thread-safe.
  */
 public final class DeletionVectors {
   /**
@@ -58,6 +58,7 @@ public final class DeletionVectors {
 
   private final ScanContext context;
   private final TableView view;
+  private final @Nullable RejectedRows rejectedRows;
   private volatile @Nullable Relevance relevance;
 
   /** Counts against the cache, which may evict it during the scan. */
@@ -66,6 +67,7 @@ public final class DeletionVectors {
   public DeletionVectors(ScanContext context, TableView view) {
     this.context = context;
     this.view = view;
+    this.rejectedRows = view.getSchema().hasLatestBy() ? new RejectedRows(context, view) : null;
     this.newestKeysSlot = new CacheSlot<>(view.getStore().getMemoryBudget());
   }
 
@@ -223,24 +225,36 @@ public final class DeletionVectors {
    * Returns whether {@link #prepareSegment} would compute the first deletion vector of a segment.
    */
   boolean needsPreparation(ScanEntry entry, Segment segment) {
-    if (!view.mayHaveDeletedRows()
-        || view.getTable().isProvisional()
-        || findMemo(entry, segment) != null) {
+    if (!view.mayHaveDeletedRows() || !canAddMemos() || findMemo(entry, segment) != null) {
       return false;
     }
     List<ScanEntry> changes = listOverlappingChanges(entry, segment);
     return !changes.isEmpty() && !isExpensive(changes);
   }
 
-  /** Returns every entry that may remove one of the {@code rows} of {@code entry}. */
+  /**
+   * Returns every entry that may remove one of the {@code rows} of {@code entry}. That includes
+   * {@code entry} itself if it is conditional.
+   */
   List<ScanEntry> listOverlappingChanges(ScanEntry entry, BoundsSource rows) {
     return selectOverlapping(listNewerChanges(entry, rows, null), rows);
   }
 
   private @Nullable Memo findMemo(ScanEntry entry, Segment segment) {
-    return segment
-        .getDeletionMemos()
-        .findMemo(entry.getEntry().id(), view.getTable().findCommittedVersion());
+    Table table = view.getTable();
+    long maxVersion = table.findCommittedVersion();
+    if (view.isTruncated()) {
+      maxVersion = Math.min(maxVersion, Sequences.getVersion(table.getMaxSequence() + 1) - 1);
+    }
+    return segment.getDeletionMemos().findMemo(entry.getEntry().id(), maxVersion);
+  }
+
+  private boolean canAddMemos() {
+    return !view.getTable().isProvisional() && !view.isTruncated();
+  }
+
+  private RowSet findRejectedRows(ScanEntry entry, Segment segment) {
+    return rejectedRows == null ? RowSet.EMPTY : rejectedRows.findRows(entry, segment);
   }
 
   private boolean isCurrent(Memo memo) {
@@ -268,7 +282,7 @@ public final class DeletionVectors {
       ScanEntry entry, Segment segment, @Nullable Memo memo, List<ScanEntry> changes) {
     RowSet deleted = applyChanges(entry, segment, changes, null, createBuilder(segment, memo));
     Table table = view.getTable();
-    if (!table.isProvisional()) {
+    if (canAddMemos()) {
       segment
           .getDeletionMemos()
           .addMemo(
@@ -295,6 +309,9 @@ public final class DeletionVectors {
     long minPackSequence = memo == null ? 0 : memo.packSequence();
     List<ColumnRef> primaryKey = view.getPrimaryKey();
     List<ScanEntry> changes = new ArrayList<>();
+    if (memo == null && MergeRule.isConditional(view.getSchema(), entry.getEntry())) {
+      changes.add(entry);
+    }
     view.visitEntries(
         subtree ->
             subtree.mayHoldChangesSince(minPackSequence)
@@ -329,7 +346,7 @@ public final class DeletionVectors {
             id -> mayShareValue(rows.findBounds(id), change.findBounds(id)));
   }
 
-  private static boolean mayShareKey(List<ColumnRef> key, BoundsSource left, BoundsSource right) {
+  static boolean mayShareKey(List<ColumnRef> key, BoundsSource left, BoundsSource right) {
     for (ColumnRef column : key) {
       if (!mayShareValue(left.findBounds(column.id()), right.findBounds(column.id()))) {
         return false;
@@ -358,11 +375,13 @@ public final class DeletionVectors {
       List<FileRange> footers = new ArrayList<>();
       for (ScanEntry change :
           changes.subList(start, Math.min(changes.size(), start + MAX_CONCURRENT_LOADS))) {
-        if (change.hasFile()) {
+        if (change.equals(entry)) {
+          deleted.addRows(findRejectedRows(entry, segment));
+        } else if (change.hasFile()) {
           files.add(change);
           footers.addAll(change.getHandle().listRequiredRanges());
         } else {
-          applyPredicate(segment, change, deleted);
+          applyPredicate(context, segment, change, deleted);
         }
       }
       view.getStore().loadRanges(context, footers);
@@ -409,6 +428,7 @@ public final class DeletionVectors {
             change ->
                 newestKeys.tryMergeSegment(
                     new SegmentSplit(change.entry(), change.segment()),
+                    findRejectedRows(change.entry(), change.segment()),
                     Math.min(liveRowCount, change.segment().getRowCount()),
                     () -> change.segment().loadKeyIndex(context, change.key())));
     if (hasRemoved) {
@@ -450,13 +470,17 @@ public final class DeletionVectors {
       if (deleted.getRowCount() < target.getRowCount()) {
         targetIndexes
             .computeIfAbsent(change.key(), key -> target.loadKeyIndex(context, key))
-            .addMatchingRows(change.segment().loadKeyIndex(context, change.key()), deleted);
+            .addMatchingRows(
+                change.segment().loadKeyIndex(context, change.key()),
+                findRejectedRows(change.entry(), change.segment()),
+                deleted);
         context.checkActive();
       }
     }
   }
 
-  private void applyPredicate(Segment segment, ScanEntry change, RowSet.Builder deleted) {
+  static void applyPredicate(
+      ScanContext context, Segment segment, ScanEntry change, RowSet.Builder deleted) {
     RowPredicate predicate = change.getPredicate();
     RowMatcher matcher = change.getDeleteFilter().bindSegment(context, segment);
     RowCursor cursor = new RowCursor(segment.getRowCount(), matcher);

@@ -36,7 +36,8 @@ final class NewestKeys {
    * Returns whether {@link #addReplacedRows} covers {@code change}. If not, the caller compares it
    * by itself, with {@code lookupCount} lookups.
    */
-  boolean tryMergeSegment(SegmentSplit change, long lookupCount, Supplier<KeyIndex> keyLoader) {
+  boolean tryMergeSegment(
+      SegmentSplit change, RowSet rejectedRows, long lookupCount, Supplier<KeyIndex> keyLoader) {
     SegmentKey key = SegmentKey.of(change);
     if (mergedSegments.contains(key)) {
       return true;
@@ -55,7 +56,7 @@ final class NewestKeys {
           isFull = true;
           return false;
         }
-        index.addIndex(keys, change.entry().getEntry().sequence());
+        index.addIndex(keys, rejectedRows, change.entry().getEntry().sequence());
         byteCount = newByteCount;
         mergedSegments.add(key);
       }

@@ -127,7 +127,7 @@ final class SplitQueue {
   synchronized void addNode(IndexNode node) {
     for (int i = node.entries().size() - 1; i >= 0; i--) {
       ScanEntry entry = node.entries().get(i);
-      if (entry.hasFile()) {
+      if (entry.hasFile() && view.containsEntry(entry)) {
         pending.add(entry);
       }
     }

@@ -105,12 +105,25 @@ public final class TableView {
     return CompiledFilter.compile(filter, columnId -> schema.getColumn(columnId).type());
   }
 
+  /** Returns false for an entry of the index that {@link Table#truncateAfter} omits. */
+  boolean containsEntry(ScanEntry entry) {
+    return !isTruncated() || entry.getEntry().sequence() <= table.getMaxSequence();
+  }
+
+  boolean isTruncated() {
+    return table.getMaxSequence() != Long.MAX_VALUE;
+  }
+
   /** Visits the entries outside the subtrees that fail {@code subtreeFilter}. It may block. */
   void visitEntries(Predicate<Subtree> subtreeFilter, Consumer<ScanEntry> visitor) {
     for (List<IndexNode> level = List.of(root); !level.isEmpty(); ) {
       List<Subtree> selected = new ArrayList<>();
       for (IndexNode node : level) {
-        node.entries().forEach(visitor);
+        for (ScanEntry entry : node.entries()) {
+          if (containsEntry(entry)) {
+            visitor.accept(entry);
+          }
+        }
         for (Subtree subtree : node.subtrees()) {
           if (subtreeFilter.test(subtree)) {
             selected.add(subtree);

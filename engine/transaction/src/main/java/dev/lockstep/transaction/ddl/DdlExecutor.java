@@ -56,9 +56,16 @@ public final class DdlExecutor {
       }
       case DdlStatement.DropPolicy drop -> policies.dropPolicy(drop);
       case DdlStatement.DropSchema drop -> dropDataset(drop);
-      case DdlStatement.CreateTable(var name, var mode, var columns, var key, var clustering) -> {
+      case DdlStatement.CreateTable(
+              var name,
+              var mode,
+              var columns,
+              var key,
+              var clustering,
+              var latestBy) -> {
         if (needsCreation(name, mode)) {
-          replaceTable(name, new SchemaDefinitions(name).createSchema(columns, key, clustering));
+          replaceTable(
+              name, new SchemaDefinitions(name).createSchema(columns, key, clustering, latestBy));
         }
       }
       case DdlStatement.CreateTableAs create -> {
@@ -136,7 +143,10 @@ public final class DdlExecutor {
   /** Like {@link #replaceTable}, for a table that will get the rows of {@code source}. */
   public BoundTable restoreDefinition(Table source) {
     findTable(source.getName(), true).ifPresent(table -> policies.checkRestore(table, source));
-    return replaceTable(source.getName(), source.getSchema());
+    // A TTL would delete the restored rows again.
+    return replaceTable(
+        source.getName(),
+        new PropertyDefinitions(source.getName(), source.getSchema()).replaceTtl(null));
   }
 
   private OptionalLong createTableAs(DdlStatement.CreateTableAs create) {
@@ -148,10 +158,13 @@ public final class DdlExecutor {
     TableSchema schema =
         new SchemaDefinitions(name)
             .createSchema(
-                DerivedColumns.defineColumns(
-                    name, description.columns(), create.columnNames(), create.maxLengths()),
+                PropertyDefinitions.addNotNull(
+                    DerivedColumns.defineColumns(
+                        name, description.columns(), create.columnNames(), create.maxLengths()),
+                    create.latestBy()),
                 create.primaryKey(),
-                create.clustering());
+                create.clustering(),
+                create.latestBy());
     // The query may read the replaced table or the catalog, so it must not see the new table.
     QueryContext queryContext = workspace.getQueryContext();
     BoundTable table = replaceTable(name, schema);

@@ -14,20 +14,26 @@ import dev.lockstep.transaction.sql.DdlStatement.Alteration;
 import dev.lockstep.transaction.sql.DdlStatement.ColumnDefinition;
 import dev.lockstep.transaction.sql.DdlStatement.DropColumn;
 import dev.lockstep.transaction.sql.DdlStatement.DropNotNull;
+import dev.lockstep.transaction.sql.DdlStatement.DropTtl;
 import dev.lockstep.transaction.sql.DdlStatement.RenameColumn;
 import dev.lockstep.transaction.sql.DdlStatement.SetClustering;
 import dev.lockstep.transaction.sql.DdlStatement.SetColumnType;
+import dev.lockstep.transaction.sql.DdlStatement.SetTtl;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Validates and computes the schemas that CREATE TABLE and ALTER TABLE define for one table. */
 record SchemaDefinitions(TableName table) {
   static final int MAX_COLUMN_COUNT = 2_000;
 
   TableSchema createSchema(
-      List<ColumnDefinition> definitions, List<String> primaryKey, List<String> clustering) {
+      List<ColumnDefinition> definitions,
+      List<String> primaryKey,
+      List<String> clustering,
+      @Nullable String latestBy) {
     List<Column> columns = new ArrayList<>();
     for (ColumnDefinition definition : definitions) {
       columns.add(createColumn(columns.size() + 1, definition));
@@ -42,7 +48,8 @@ record SchemaDefinitions(TableName table) {
       }
       columns.set(id - 1, new Column(id, column.name(), column.type(), false, column.maxLength()));
     }
-    return TableSchema.create(columns, keyIds, resolveIds(unkeyedSchema, clustering));
+    TableSchema schema = TableSchema.create(columns, keyIds, resolveIds(unkeyedSchema, clustering));
+    return latestBy == null ? schema : new PropertyDefinitions(table, schema).setLatestBy(latestBy);
   }
 
   /** Returns the next schema, or {@code schema} itself if {@code alteration} changes nothing. */
@@ -65,9 +72,17 @@ record SchemaDefinitions(TableName table) {
                 schema,
                 new Column(column.id(), column.name(), column.type(), true, column.maxLength()));
           }
-          case SetClustering _ -> schema.columns();
+          case SetClustering _, SetTtl _, DropTtl _ -> schema.columns();
         };
     checkColumns(columns);
+    PropertyDefinitions properties = new PropertyDefinitions(table, schema);
+    properties.checkColumnsKept(columns);
+    if (alteration instanceof SetTtl ttl) {
+      return properties.setTtl(ttl);
+    }
+    if (alteration instanceof DropTtl) {
+      return properties.dropTtl();
+    }
     if (alteration instanceof SetClustering(List<String> names)) {
       return schema.requestClustering(resolveIds(schema, names));
     }
@@ -164,7 +179,7 @@ record SchemaDefinitions(TableName table) {
         .toList();
   }
 
-  private LockstepException createError(String problem) {
+  LockstepException createError(String problem) {
     return new LockstepException(ErrorCode.INVALID_SQL, "table %s: %s".formatted(table, problem));
   }
 }

@@ -76,6 +76,27 @@ final class ChangeApplier {
 
   /** Applies any mix of inserts, updates and deletes, and returns the number of affected rows. */
   long applyChanges() {
+    Optional<String> key =
+        bindLateRows().flatMap(rows -> session.describeFirstRow(rows, identityColumns));
+    if (key.isPresent()) {
+      throw new LockstepException(
+          ErrorCode.INVALID_DATA,
+          "table %s: an update cannot lower LATEST BY column '%s' of key (%s); delete the row first"
+              .formatted(
+                  table.name(),
+                  table.schema().findLatestByColumn().orElseThrow().name(),
+                  key.get()));
+    }
+    return stageChanges();
+  }
+
+  /** Like {@link #applyChanges}, but LATEST BY ignores a late row, as it does in any upsert. */
+  long applyInsert() {
+    long lateRowCount = bindLateRows().map(session::countRows).orElse(0L);
+    return stageChanges() - lateRowCount;
+  }
+
+  private long stageChanges() {
     if (countRemovedRows() < removalCount) {
       throw new LockstepException(
           ErrorCode.INVALID_DATA,
@@ -85,14 +106,44 @@ final class ChangeApplier {
     if (table.schema().hasPrimaryKey()) {
       String addedKeys = selectIdentities(addedRows);
       checkUniqueKeys(addedKeys);
-      // An added row replaces the older row of its key, so only the other keys need a delete.
-      stageDeletes("(FROM %s EXCEPT FROM %s)".formatted(removedRows, addedKeys));
+
+      // An added row replaces the older row of its key, so only the other keys need a delete. Under
+      // LATEST BY, a row that takes over another row's key could lose to that row.
+      String replacedKeys =
+          table.schema().hasLatestBy() ? selectIdentities(selectRowsWithKeptKey()) : addedKeys;
+      stageDeletes("(FROM %s EXCEPT FROM %s)".formatted(removedRows, replacedKeys));
       workspace.getReads().recordKeyRead(table);
     } else {
       stageDeletes(removedRows);
     }
     stageAdditions();
     return removalCount == 0 ? additionCount : session.countRows(CHANGES);
+  }
+
+  private String selectRowsWithKeptKey() {
+    return "(FROM %s WHERE %s AND %s AND (%s) = (%s))"
+        .formatted(
+            CHANGES,
+            REMOVES_ROW,
+            ADDS_ROW,
+            joinColumns(identityColumns, ChangeQuery::getOldName),
+            listPhysicalNames(identityColumns));
+  }
+
+  /** Returns the updated rows whose LATEST BY value is lower than before, if there can be any. */
+  private Optional<String> bindLateRows() {
+    return table
+        .schema()
+        .findLatestByColumn()
+        .filter(_ -> removalCount > 0 && additionCount > 0)
+        .map(
+            latestBy ->
+                "(SELECT updated.* FROM %1$s AS updated JOIN %2$s AS live USING (%3$s) WHERE updated.%4$s < live.%4$s)"
+                    .formatted(
+                        selectRowsWithKeptKey(),
+                        session.bindEqualRows(removedRows, identityColumns),
+                        listPhysicalNames(identityColumns),
+                        latestBy.getPhysicalName()));
   }
 
   /** Returns the number of table rows that deleting {@code removedRows} by value removes. */

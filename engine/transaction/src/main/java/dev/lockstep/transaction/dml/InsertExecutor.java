@@ -76,7 +76,7 @@ final class InsertExecutor {
                     input.relation())
             : bindUpsert(input, onConflict, with);
     workspace.getReads().recordScans(session.getScans());
-    return new ChangeApplier(workspace, session, changes).applyChanges();
+    return new ChangeApplier(workspace, session, changes).applyInsert();
   }
 
   private Input bindInput(Insert insert, @Nullable WithClause with) {

@@ -24,6 +24,7 @@ import dev.lockstep.transaction.sql.DdlStatement.SetColumnType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Parses one DDL statement. Every clause that Lockstep would not enforce is rejected. */
 final class DdlParser {
@@ -32,6 +33,7 @@ final class DdlParser {
 
   private final TokenCursor cursor;
   private List<String> primaryKey = List.of();
+  private @Nullable String latestBy;
 
   DdlParser(TokenCursor cursor) {
     this.cursor = cursor;
@@ -137,7 +139,7 @@ final class DdlParser {
       cursor.readParenthesizedList(this::parseTableElement).forEach(c -> c.ifPresent(columns::add));
       List<String> clustering = parseTableOptions();
       cursor.rejectUnsupported("omit the column types and cast in the query", "AS");
-      return new CreateTable(table, mode, columns, primaryKey, clustering);
+      return new CreateTable(table, mode, columns, primaryKey, clustering, latestBy);
     }
     List<String> clustering = parseTableOptions();
     List<Integer> maxLengths = parseMaxLengths();
@@ -147,7 +149,7 @@ final class DdlParser {
     SqlFragment query = parseQueryBeforeDataClause();
     boolean withData = cursor.accept("WITH DATA") || !cursor.accept("WITH NO DATA");
     return new CreateTableAs(
-        table, mode, columnNames, maxLengths, primaryKey, clustering, query, withData);
+        table, mode, columnNames, maxLengths, primaryKey, clustering, latestBy, query, withData);
   }
 
   private Optional<List<String>> parseUntypedColumns() {
@@ -165,7 +167,19 @@ final class DdlParser {
     }
     cursor.rejectUnsupported(
         "use CLUSTER BY (columns)", "PARTITION BY", "PARTITIONED BY", "SORTED BY", "ORDER BY");
-    return cursor.accept("CLUSTER BY") ? cursor.readColumnList() : List.of();
+    parseLatestBy();
+    List<String> clustering = cursor.accept("CLUSTER BY") ? cursor.readColumnList() : List.of();
+    parseLatestBy();
+    cursor.rejectUnsupported("use ALTER TABLE ... SET TTL", "TTL");
+    return clustering;
+  }
+
+  private void parseLatestBy() {
+    if (latestBy == null && cursor.accept("LATEST BY")) {
+      cursor.expect("(");
+      latestBy = cursor.readColumnName();
+      cursor.expect(")");
+    }
   }
 
   /** Returns nothing for a table constraint. */
@@ -255,6 +269,17 @@ final class DdlParser {
         "ADD CHECK",
         "ADD FOREIGN KEY",
         "DROP CONSTRAINT");
+    cursor.rejectUnsupported(
+        "it is fixed when the table is created, so use CREATE OR REPLACE TABLE ... AS",
+        "LATEST BY",
+        "SET LATEST BY",
+        "DROP LATEST BY");
+    if (cursor.accept("SET TTL")) {
+      return TtlParser.parseTtl(cursor);
+    }
+    if (cursor.accept("DROP TTL")) {
+      return new DdlStatement.DropTtl();
+    }
     if (cursor.accept("CLUSTER BY")) {
       return new SetClustering(cursor.readColumnList());
     }
@@ -278,7 +303,7 @@ final class DdlParser {
     if (acceptColumnAction("ALTER")) {
       return parseColumnAlteration(cursor.readColumnName());
     }
-    throw cursor.createSyntaxError("ADD, DROP, RENAME, ALTER or CLUSTER BY");
+    throw cursor.createSyntaxError("ADD, DROP, RENAME, ALTER, SET TTL or CLUSTER BY");
   }
 
   private boolean acceptColumnAction(String keyword) {

@@ -2,6 +2,7 @@ package dev.lockstep.transaction.sql;
 
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.Ttl;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,8 @@ public sealed interface DdlStatement extends Statement {
       CreateMode mode,
       List<ColumnDefinition> columns,
       List<String> primaryKey,
-      List<String> clustering)
+      List<String> clustering,
+      @Nullable String latestBy)
       implements DdlStatement {}
 
   /**
@@ -54,6 +56,7 @@ public sealed interface DdlStatement extends Statement {
       List<Integer> maxLengths,
       List<String> primaryKey,
       List<String> clustering,
+      @Nullable String latestBy,
       SqlFragment query,
       boolean withData)
       implements DdlStatement {}
@@ -93,4 +96,8 @@ public sealed interface DdlStatement extends Statement {
   record DropNotNull(String column) implements Alteration {}
 
   record SetClustering(List<String> columns) implements Alteration {}
+
+  record SetTtl(String column, int unitCount, Ttl.Unit unit) implements Alteration {}
+
+  record DropTtl() implements Alteration {}
 }

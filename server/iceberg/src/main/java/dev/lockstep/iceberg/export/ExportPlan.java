@@ -7,6 +7,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.MergeRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -47,6 +48,7 @@ record ExportPlan(
         new BoundsTree(
             dataEntries.stream()
                 .filter(entry -> !misreadEntryIds.contains(entry.id()))
+                .filter(entry -> !MergeRule.isConditional(schema, entry))
                 .filter(
                     entry ->
                         getFile(entry).location().isImported()

@@ -182,6 +182,7 @@ final class HistoryApi {
               .put("version", opened.snapshot().getVersion())
               .put("table", table.getName().toString())
               .put("table_id", table.getId());
+      schema.describeProperties().forEach(body::put);
       ArrayNode columns = body.putArray("columns");
       for (Column column : schema.columns()) {
         columns

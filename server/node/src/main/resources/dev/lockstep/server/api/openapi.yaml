@@ -412,6 +412,8 @@ paths:
                         nullable: {type: boolean}
                   primary_key: {type: array, items: {type: string}}
                   clustering: {type: array, items: {type: string}}
+                  latest_by: {type: string}
+                  ttl: {type: string}
                   schema: {type: string, contentEncoding: base64}
         default: {$ref: "#/components/responses/Error"}
   /v1/tokens:

@@ -1,0 +1,46 @@
+package dev.lockstep.transaction.sql;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Enums;
+import dev.lockstep.format.schema.Ttl;
+import dev.lockstep.sql.lexer.Token;
+import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Parses {@code column + INTERVAL n unit}, where the number or both may be quoted. */
+final class TtlParser {
+  private static final Pattern INTERVAL = Pattern.compile("\\s*(\\d{1,9})\\s*([A-Z]+?)S?\\s*");
+  private static final String EXPECTED_SYNTAX =
+      "column + INTERVAL n unit, with a whole number of at most 9 digits and one of the units "
+          + Arrays.toString(Ttl.Unit.values());
+
+  private TtlParser() {}
+
+  static DdlStatement.SetTtl parseTtl(TokenCursor cursor) {
+    String column = cursor.readColumnName();
+    if (!cursor.accept("+ INTERVAL")) {
+      throw cursor.createSyntaxError(EXPECTED_SYNTAX);
+    }
+    String quantity =
+        cursor
+            .acceptToken(Token.Kind.NUMBER)
+            .or(() -> cursor.acceptToken(Token.Kind.STRING))
+            .map(token -> CharMatcher.is('\'').trimFrom(token.text()))
+            .orElse("");
+    Matcher interval =
+        INTERVAL.matcher(Ascii.toUpperCase(quantity + " " + cursor.acceptIdentifier().orElse("")));
+    Ttl.Unit unit =
+        interval.matches()
+            ? Enums.getIfPresent(Ttl.Unit.class, requireNonNull(interval.group(2))).orNull()
+            : null;
+    if (unit == null) {
+      throw cursor.createSyntaxError(EXPECTED_SYNTAX);
+    }
+    return new DdlStatement.SetTtl(
+        column, Integer.parseInt(requireNonNull(interval.group(1))), unit);
+  }
+}

@@ -1,0 +1,197 @@
+package dev.lockstep.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.format.root.CommitInfo;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.maintenance.MaintenanceDuties;
+import dev.lockstep.maintenance.MaintenanceMetrics;
+import dev.lockstep.maintenance.compaction.DatasetCompactor;
+import dev.lockstep.maintenance.expiry.RowExpirer;
+import dev.lockstep.query.QueryEngine;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TtlTest extends WarehouseTestBase {
+  private static final String TRIPS = "fleet.trips";
+  private static final String SET_TTL = "ALTER TABLE fleet.trips SET TTL closed + INTERVAL 1 DAY";
+
+  private final MaintenanceMetrics metrics = new MaintenanceMetrics();
+  private RowExpirer expirer;
+
+  @BeforeEach
+  void createTrips() {
+    expirer = createExpirer(warehouse.getEngine());
+    warehouse.execute(
+        "CREATE TABLE fleet.trips (id INT PRIMARY KEY, closed TIMESTAMPTZ)",
+        "INSERT INTO fleet.trips VALUES (1, now() - INTERVAL 1441 MINUTE), (2, now() - INTERVAL 23 HOUR), (3, NULL)");
+  }
+
+  private RowExpirer createExpirer(QueryEngine engine) {
+    return new RowExpirer(
+        warehouse.createMaintenanceContext(), engine, MaintenanceDuties.ALL, metrics);
+  }
+
+  private List<String> expireAndListIds() {
+    expirer.runStep();
+    assertThat(metrics.failureCount.sum()).isZero();
+    return warehouse.query("SELECT id FROM fleet.trips ORDER BY id");
+  }
+
+  @Test
+  void expiresRowsInAnOrdinaryCommitThatViewsAndConflictsFollow() {
+    long version =
+        warehouse.execute(
+            SET_TTL,
+            "CREATE MATERIALIZED VIEW fleet.counts AS SELECT id, count(*) FROM fleet.trips GROUP BY id");
+
+    assertThat(expireAndListIds()).containsExactly("2", "3");
+
+    assertThat(readTable("fleet.counts")).containsExactly("2|1", "3|1");
+    assertThat(warehouse.query(version, "FROM fleet.counts")).hasSize(3);
+    CommitInfo commit =
+        warehouse.getSnapshot(warehouse.getLatestVersion()).getRootManifest().commit();
+    assertThat(commit.maintenance()).isFalse();
+    assertThat(commit.message()).isEqualTo(RowExpirer.MESSAGE);
+    warehouse.assertRefused(
+        ErrorCode.CONFLICT,
+        () ->
+            warehouse.commit(
+                BaseVersion.of(version), TestWarehouse.createUpsert(TRIPS, "{'id':1}")));
+    warehouse.commit(BaseVersion.of(version), TestWarehouse.createUpsert(TRIPS, "{'id':2}"));
+  }
+
+  @Test
+  void expiresARowThatAnUpdateMakesEligible() {
+    long version = warehouse.execute("UPDATE fleet.trips SET closed = NULL", SET_TTL);
+    assertThat(expireAndListIds()).containsExactly("1", "2", "3");
+    assertThat(getTrips().getContentVersion()).isEqualTo(version);
+
+    warehouse.execute("UPDATE fleet.trips SET closed = now() - INTERVAL 2 DAY WHERE id = 3");
+
+    assertThat(expireAndListIds()).containsExactly("1", "2");
+  }
+
+  @Test
+  void waitsForTheIntervalUnlessTheTtlChanges() {
+    warehouse.execute(SET_TTL);
+    expirer.runStep();
+    warehouse.execute("INSERT INTO fleet.trips VALUES (4, '2000-01-01')");
+    assertThat(expireAndListIds()).containsExactly("2", "3", "4");
+
+    warehouse.execute("ALTER TABLE fleet.trips SET TTL closed + INTERVAL 1 HOUR");
+
+    assertThat(expireAndListIds()).containsExactly("3");
+  }
+
+  @Test
+  void keepsRestoredRowsUntilTheTtlIsSetAgain() {
+    long version = warehouse.execute(SET_TTL);
+    expirer.runStep();
+
+    warehouse.commit(
+        BaseVersion.LATEST, new Operation.Restore(List.of(TableName.parse(TRIPS)), version));
+
+    assertThat(expireAndListIds()).containsExactly("1", "2", "3");
+    assertThat(readTable("information_schema.table_options")).isEmpty();
+    warehouse.execute(SET_TTL);
+    assertThat(expireAndListIds()).containsExactly("2", "3");
+  }
+
+  @Test
+  void deletesNothingIfTheTtlIsDroppedDuringAStep() {
+    warehouse.execute(SET_TTL);
+    expirer =
+        createExpirer(
+            Reflection.newProxy(
+                QueryEngine.class,
+                (_, method, arguments) -> {
+                  warehouse.execute("ALTER TABLE fleet.trips DROP TTL");
+                  return method.invoke(warehouse.getEngine(), arguments);
+                }));
+
+    assertThat(expireAndListIds()).containsExactly("1", "2", "3");
+    assertThat(getTrips().getSchema().findTtl()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DATE, ''",
+    "TIMESTAMP, PRIMARY KEY (id)",
+    "TIMESTAMPTZ, PRIMARY KEY (id) LATEST BY (closed)"
+  })
+  void releasesTheFilesOfExpiredRows(String type, String clauses) {
+    warehouse.execute(
+        "CREATE OR REPLACE TABLE fleet.trips %s AS SELECT range AS id, (now() + INTERVAL (if(id < 2, 1, -2)) DAY)::%s AS closed FROM range(20000)"
+            .formatted(clauses, type),
+        SET_TTL);
+    compactTrips();
+
+    assertThat(expireAndListIds()).containsExactly("0", "1");
+    compactTrips();
+
+    assertThat(getTrips().findSummary().orElseThrow().rowCount()).isEqualTo(2);
+    assertThat(getTrips().findSummary().orElseThrow().deleteCount()).isZero();
+  }
+
+  private void compactTrips() {
+    DatasetCompactor compactor = warehouse.createCompactor(/* maxOutputBytes= */ 32 << 10);
+    compactor.expediteDeletes(getTrips());
+    Snapshot snapshot;
+    do {
+      snapshot = warehouse.getSnapshot(warehouse.getLatestVersion());
+      if (!compactor.compactLargeFiles(snapshot, getTrips(), Long.MAX_VALUE - 1, () -> {})) {
+        compactor.compactTables(snapshot, List.of(getTrips()), Long.MAX_VALUE - 1);
+      }
+    } while (snapshot.getVersion() < warehouse.getLatestVersion());
+  }
+
+  private Table getTrips() {
+    return warehouse.getSnapshot(warehouse.getLatestVersion()).getTable(TableName.parse(TRIPS));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {"30 DAYS, 30 DAY", "'6 months', 6 MONTH", "'2' hour, 2 HOUR", "0 SECOND, 0 SECOND"})
+  void listsTheTtlUnderTheCurrentColumnName(String interval, String expectedInterval) {
+    warehouse.execute(
+        "ALTER TABLE fleet.trips SET TTL closed + INTERVAL %s, RENAME closed TO ended"
+            .formatted(interval));
+
+    assertThat(readTable("information_schema.table_options"))
+        .containsExactly("lockstep|fleet|trips|ttl|\"ended\" + INTERVAL " + expectedInterval);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "SET TTL id + INTERVAL 1 DAY | must be DATE",
+        "SET TTL closed | column + INTERVAL n unit",
+        "SET TTL closed - INTERVAL 1 DAY | column + INTERVAL n unit",
+        "SET TTL closed + INTERVAL '-1 day' | whole number",
+        "SET TTL closed + INTERVAL 1.5 DAY | whole number",
+        "SET TTL closed + INTERVAL '1 day 2 hours' | one of the units",
+        "SET TTL closed + INTERVAL 1 DAY + INTERVAL 1 YEAR | +",
+        "SET TTL closed + INTERVAL 5000 YEAR | limit of 1000 YEAR",
+        "DROP COLUMN closed | run DROP TTL first",
+        "ADD ttl INT, DROP TTL, DROP TTL | write DROP COLUMN ttl"
+      })
+  void refusesInvalidAlterations(String alteration, String expectedMessage) {
+    warehouse.execute(SET_TTL);
+
+    warehouse
+        .assertRefused(
+            ErrorCode.INVALID_SQL, () -> warehouse.execute("ALTER TABLE fleet.trips " + alteration))
+        .contains(expectedMessage);
+  }
+}
