@@ -54,7 +54,11 @@ public final class HistoryChecker {
         CompletenessCheck.checkRecorder(timeline, violations);
       }
       for (Audit audit : timeline.listEvents(Audit.class)) {
-        violations.checkPromise(Promise.CLUSTER_HEALTH, audit.passed(), "%s", audit);
+        violations.checkPromise(
+            audit.name().equals(Audit.ROW_EXPIRY) ? Promise.ROW_EXPIRY : Promise.CLUSTER_HEALTH,
+            audit.passed(),
+            "%s",
+            audit);
       }
       for (Fault fault : timeline.listEvents(Fault.class)) {
         violations.checkPromise(Promise.FAULT_CONTAINMENT, fault.failure() == null, "%s", fault);

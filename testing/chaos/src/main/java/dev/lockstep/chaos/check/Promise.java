@@ -10,6 +10,8 @@ public enum Promise {
   VIEW_CONTENTS,
   /** A tenant reads exactly the rows that its policy allows at the page's version. */
   ROW_POLICY,
+  /** A TTL removes exactly the overdue rows, for good, from a table and its view. */
+  ROW_EXPIRY,
   /** P3: an exact version, pin or tag reads the version that it names. */
   SELECTED_VERSION,
   /** P4: a timestamp selects the same version in every request. */

@@ -69,5 +69,7 @@ public sealed interface Event {
       implements Event {}
 
   /** An observation by whoever runs the cluster, such as the result of {@code verify}. */
-  record Audit(String name, boolean passed, String detail) implements Event {}
+  record Audit(String name, boolean passed, String detail) implements Event {
+    public static final String ROW_EXPIRY = "row expiry";
+  }
 }

@@ -67,13 +67,13 @@ public final class Database {
       }
       case ReplaceTable(Table table) -> {
         state.deleteRows(Filter.ALL, change);
-        tables.put(table, new TableState(table.hasPrimaryKey()));
+        tables.put(table, new TableState(table));
         change.recordSchemaChange(SchemaChange.INCOMPATIBLE);
       }
     }
   }
 
   private TableState getOrCreateTable(Table table) {
-    return tables.computeIfAbsent(table, _ -> new TableState(table.hasPrimaryKey()));
+    return tables.computeIfAbsent(table, _ -> new TableState(table));
   }
 }

@@ -9,12 +9,18 @@ public record Table(String dataset, Kind kind) {
     EVENTS,
     ACCOUNTS,
     COUNTERS,
+    /** Keeps the row with the greatest amount of each key. */
+    POSITIONS,
     /** Gains one row per commit, which never changes, so a lost or repeated commit shows. */
     LEDGER
   }
 
   public boolean hasPrimaryKey() {
-    return kind == Kind.ACCOUNTS || kind == Kind.COUNTERS;
+    return kind == Kind.ACCOUNTS || kind == Kind.COUNTERS || hasLatestBy();
+  }
+
+  public boolean hasLatestBy() {
+    return kind == Kind.POSITIONS;
   }
 
   /** Returns the qualified SQL name. */

@@ -6,15 +6,15 @@ import java.util.function.UnaryOperator;
 
 /** The columns and rows of one table. */
 public final class TableState {
-  private final boolean hasPrimaryKey;
+  private final Table table;
   private final List<String> columns = new ArrayList<>(Row.COLUMNS);
   private final List<Row> rows = new ArrayList<>();
 
   /** Maintained incrementally, since the ledger is large and is read without a filter. */
   private Digest digest = Digest.EMPTY;
 
-  TableState(boolean hasPrimaryKey) {
-    this.hasPrimaryKey = hasPrimaryKey;
+  TableState(Table table) {
+    this.table = table;
   }
 
   public List<String> getColumns() {
@@ -34,8 +34,18 @@ public final class TableState {
 
   void insertRows(List<Row> newRows, TableChange change) {
     for (Row row : newRows) {
-      if (hasPrimaryKey) {
-        deleteRows(Filter.forValue(Filter.Column.ID, row.id()), change);
+      Filter key = Filter.forValue(Filter.Column.ID, row.id());
+      List<Row> liveRows = table.hasLatestBy() ? selectRows(key) : List.of();
+      if (!liveRows.isEmpty() && liveRows.getFirst().amount() > row.amount()) {
+        // A late row changes nothing, but may cause the conflicts of one that does.
+        for (Row unchanged : List.of(row, liveRows.getFirst())) {
+          change.recordAddedRow(unchanged);
+          change.recordRemovedRow(unchanged);
+        }
+        continue;
+      }
+      if (table.hasPrimaryKey()) {
+        deleteRows(key, change);
       }
       rows.add(row);
       digest = digest.addRow(row);

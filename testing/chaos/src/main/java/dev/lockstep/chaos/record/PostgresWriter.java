@@ -168,7 +168,13 @@ final class PostgresWriter {
           "INSERT INTO %s VALUES (%s)".formatted(target, Requests.formatRows(rows, "), (")));
     }
     Map<Long, Row> lastRowsByKey = new TreeMap<>();
-    rows.forEach(row -> lastRowsByKey.put(row.id(), row));
+    rows.forEach(
+        row ->
+            lastRowsByKey.merge(
+                row.id(),
+                row,
+                (earlier, later) ->
+                    table.hasLatestBy() && earlier.amount() > later.amount() ? earlier : later));
     return statement.executeUpdate(
         """
         INSERT INTO %s VALUES (%s) ON CONFLICT (id) DO UPDATE

@@ -49,6 +49,7 @@ public final class Recorder implements AutoCloseable {
   private static final String SETUP_KEY_SUFFIX = "_setup";
   private static final int FINAL_LOOKUP_CONCURRENCY = 32;
   private static final double HOLDS_PER_SECOND = 1;
+  private static final double EXPIRY_WRITES_PER_SECOND = 2;
 
   private final RecorderConfig config;
   private final Session session;
@@ -59,6 +60,7 @@ public final class Recorder implements AutoCloseable {
   private final @Nullable PythonClient pythonClient;
   private final @Nullable ImportFiles importFiles;
   private final PageReader reader;
+  private final ExpiryClient expiryClient;
   private final List<Tenant> tenants = new ArrayList<>();
   private final SplittableRandom rootRandom;
   private final CountDownLatch stopped = new CountDownLatch(1);
@@ -75,6 +77,7 @@ public final class Recorder implements AutoCloseable {
     this.importFiles =
         config.importStore() == null ? null : new ImportFiles(session, config.importStore());
     this.reader = new PageReader(session, workload, javaClient, postgresClient, pythonClient);
+    this.expiryClient = new ExpiryClient(session);
     this.rootRandom = new SplittableRandom(config.seed() * 31 + config.recorderName().hashCode());
   }
 
@@ -122,6 +125,8 @@ public final class Recorder implements AutoCloseable {
     for (Filter policy : Workload.TENANT_POLICIES) {
       tenants.add(Tenant.createTenant(session, workload.listTenantDatasets(), policy, rootRandom));
     }
+    expiryClient.createTable(rootRandom);
+    startStream(EXPIRY_WRITES_PER_SECOND, expiryClient::writeAndRead);
     VersionHolder holder = new VersionHolder(session, reader, stopped);
     startStream(config.commitsPerSecond(), this::runWriter);
     startStream(config.readsPerSecond(), reader::readRandomPage);
@@ -139,6 +144,7 @@ public final class Recorder implements AutoCloseable {
     session.selectLiveNodes(getSetupKey());
     streams.close();
     reader.auditPartialAggregates(rootRandom);
+    expiryClient.auditReads(rootRandom);
   }
 
   /**

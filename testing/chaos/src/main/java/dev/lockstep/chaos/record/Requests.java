@@ -188,7 +188,11 @@ final class Requests {
   }
 
   private static String formatCreateTable(Table table) {
-    return "CREATE TABLE %s (id BIGINT, bucket BIGINT, amount BIGINT, note BIGINT%s)"
-        .formatted(table, table.hasPrimaryKey() ? ", PRIMARY KEY (id)" : "");
+    return "CREATE TABLE %s (id BIGINT, bucket BIGINT, amount BIGINT%s, note BIGINT%s)%s"
+        .formatted(
+            table,
+            table.hasLatestBy() ? " NOT NULL" : "",
+            table.hasPrimaryKey() ? ", PRIMARY KEY (id)" : "",
+            table.hasLatestBy() ? " LATEST BY (amount)" : "");
   }
 }

@@ -241,7 +241,9 @@ final class Workload {
   }
 
   private static Table generateDataTable(String dataset, RandomGenerator random) {
-    return new Table(dataset, random.nextBoolean() ? Table.Kind.EVENTS : Table.Kind.ACCOUNTS);
+    return new Table(
+        dataset,
+        pickElement(List.of(Table.Kind.EVENTS, Table.Kind.ACCOUNTS, Table.Kind.POSITIONS), random));
   }
 
   private static Stream<Table> streamTables(String dataset) {

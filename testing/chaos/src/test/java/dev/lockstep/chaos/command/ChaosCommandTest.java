@@ -31,7 +31,8 @@ final class ChaosCommandTest {
     assertThat(result.output())
         .contains("injecting every-role-kill", "keys committed")
         .containsPattern("VIEW_CONTENTS +ok")
-        .containsPattern("ROW_POLICY +ok");
+        .containsPattern("ROW_POLICY +ok")
+        .containsPattern("ROW_EXPIRY +ok");
 
     // The same history fails once the cluster appears to have forgotten its outcomes.
     Path doctored = directory.resolve("doctored.jsonl");
