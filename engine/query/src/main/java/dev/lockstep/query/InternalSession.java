@@ -38,6 +38,12 @@ public interface InternalSession extends AutoCloseable {
   String bindTable(Table table, Filter filter);
 
   /**
+   * Returns the live rows of {@code table}, except some that are live in the same file of {@code
+   * other}. The reverse call omits the same rows.
+   */
+  String bindChangedRows(Table table, Table other);
+
+  /**
    * Returns those rows of the {@code Rows} entries among {@code entries} that are live in {@code
    * table}. Their columns are those of {@link ImportIds#extendSchema}.
    */

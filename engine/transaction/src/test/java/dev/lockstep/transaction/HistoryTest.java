@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.root.CommitInfo;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.Cancellation;
+import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryCancelledException;
+import dev.lockstep.query.QueryContext;
 import dev.lockstep.storage.RequestType;
 import dev.lockstep.transaction.history.CommitLog;
 import dev.lockstep.transaction.history.RelationDiff;
@@ -113,6 +116,34 @@ class HistoryTest extends WarehouseTestBase {
     assertThat(compareWithInitialVersion(AccessPolicy.ALLOW_ALL).compareRelations(null)).isEmpty();
     warehouse.assertRefused(
         ErrorCode.CONFLICT, () -> warehouse.commit(initialBase, createAppend(EVENTS, "{'id':5}")));
+  }
+
+  @Test
+  void readsOnlyTheChangedRowsOfSharedFiles() {
+    long oldVersion = warehouse.execute("INSERT INTO fleet.vehicles (id) FROM range(10, 10000)");
+    long newVersion =
+        warehouse.execute(
+            "UPDATE fleet.vehicles SET trips = 0 WHERE id IN (1, 9999)",
+            "DELETE FROM fleet.vehicles WHERE depot = 'South'");
+    Table before = warehouse.getSnapshot(oldVersion).getTable(VEHICLES_NAME);
+    Table after = warehouse.getSnapshot(newVersion).getTable(VEHICLES_NAME);
+
+    try (InternalSession session =
+        warehouse
+            .getEngine()
+            .openSession(
+                QueryContext.of(warehouse.getSnapshot(newVersion), AccessPolicy.ALLOW_ALL))) {
+      assertThat(
+              session
+                  .query("SELECT c1 FROM " + session.bindChangedRows(before, after))
+                  .readAllRows())
+          .containsExactlyInAnyOrder(List.of(1L), List.of(3L), List.of(9999L));
+      assertThat(
+              session
+                  .query("SELECT c1 FROM " + session.bindChangedRows(after, before))
+                  .readAllRows())
+          .containsExactlyInAnyOrder(List.of(1L), List.of(9999L));
+    }
   }
 
   @Test

@@ -161,6 +161,15 @@ final class ScanSources {
     return "(FROM " + registerScan(openScan(request), request.columns()) + ")";
   }
 
+  String renderChangeScan(Table table, Table other) {
+    ScanRequest request = ScanRequest.of(table, table.getSchema().columns(), Filter.all());
+    Scan scan =
+        resolver
+            .authorizeUnrestricted(table)
+            .openScan(request, allowed -> scanner.openChangeScan(context, allowed, other));
+    return "(FROM " + registerScan(scan, request.columns()) + ")";
+  }
+
   /** Opens a scan for trusted SQL. */
   Scan openScan(ScanRequest request) {
     return resolver

@@ -72,6 +72,11 @@ final class Session implements InternalSession {
   }
 
   @Override
+  public String bindChangedRows(Table table, Table other) {
+    return sources.renderChangeScan(table, other);
+  }
+
+  @Override
   public String bindLiveRows(Table table, List<Column> columns, Collection<FileEntry> entries) {
     return sources.renderScan(createRequest(table, columns, entries));
   }

@@ -23,6 +23,7 @@ import dev.lockstep.scan.cache.DiskCache;
 import dev.lockstep.scan.file.FileRange;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.file.SmallFileCache;
+import dev.lockstep.scan.table.ChangeScan;
 import dev.lockstep.scan.table.IndexCache;
 import dev.lockstep.scan.table.LiveRowScan;
 import dev.lockstep.scan.table.RawFileReader;
@@ -151,6 +152,12 @@ public final class ScanService implements TableScanner, AutoCloseable {
         context,
         index.openEmptyView(request.table()),
         request.withEntries(List.of(new FileEntry(0, 0, 0, 0, new EntryContent.Rows(file)))));
+  }
+
+  /** Opens the {@link ChangeScan} of the request's table against {@code other}. */
+  public Scan openChangeScan(ScanContext context, ScanRequest request, Table other) {
+    return ChangeScan.openScan(
+        context, index.openView(request.table()), index.openView(other), request);
   }
 
   private TableWatch watchTable(Table table) {

@@ -81,6 +81,13 @@ public final class DeletionVectors {
    * {@code filter} is null, that holds for all rows.
    */
   RowSet findDeletedRows(ScanEntry entry, Segment segment, @Nullable CompiledFilter filter) {
+    RowSet deleted = computeDeletedRows(entry, segment, filter);
+    ChangeScan changeScan = view.findChangeScan();
+    return changeScan == null ? deleted : changeScan.addSharedRows(entry, segment, deleted);
+  }
+
+  private RowSet computeDeletedRows(
+      ScanEntry entry, Segment segment, @Nullable CompiledFilter filter) {
     if (!view.mayHaveDeletedRows()) {
       return RowSet.EMPTY;
     }
@@ -198,6 +205,9 @@ public final class DeletionVectors {
 
   /** Returns whether bounds prove that all rows of {@code split} are live. */
   boolean areAllLive(Split split) {
+    if (view.findChangeScan() != null) {
+      return false;
+    }
     return !view.mayHaveDeletedRows()
         || switch (split) {
           case ScanEntry entry -> listOverlappingChanges(entry, entry).isEmpty();

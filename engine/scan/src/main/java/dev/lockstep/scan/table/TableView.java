@@ -30,6 +30,7 @@ public final class TableView {
   private final IndexNode root;
   private final List<ColumnRef> primaryKey;
   private final boolean hasDeletes;
+  private final @Nullable ChangeScan changeScan;
 
   /** Shared with the copies of this view; negative until it is computed. */
   private final AtomicLong fileCount;
@@ -43,9 +44,11 @@ public final class TableView {
         schema.hasPrimaryKey() ? List.copyOf(ColumnRef.of(schema.getKeyColumns())) : List.of();
     this.hasDeletes = root.countDeletes() > 0;
     this.fileCount = new AtomicLong(-1);
+    this.changeScan = null;
   }
 
-  private TableView(TableView original, Table table) {
+  private TableView(TableView original, Table table, @Nullable ChangeScan changeScan) {
+    this.changeScan = changeScan;
     this.index = original.index;
     this.table = table;
     this.schema = original.schema;
@@ -58,13 +61,22 @@ public final class TableView {
   /** Returns this view with the reader of {@code other}, or null if that has another manifest. */
   public @Nullable TableView reuseFor(Table other) {
     return other.getManifestRef().equals(table.getManifestRef())
-        ? new TableView(this, other)
+        ? new TableView(this, other, changeScan)
         : null;
   }
 
   /** Returns a view of {@code entries}, whose files have the columns of {@code otherSchema}. */
   TableView replaceEntries(TableSchema otherSchema, List<ScanEntry> entries) {
     return new TableView(index, table, otherSchema, new IndexNode(List.of(), entries));
+  }
+
+  /** Returns a view without the rows that the other state of {@code scan} has too. */
+  TableView restrictTo(ChangeScan scan) {
+    return new TableView(this, table, scan);
+  }
+
+  @Nullable ChangeScan findChangeScan() {
+    return changeScan;
   }
 
   public Table getTable() {
@@ -86,7 +98,7 @@ public final class TableView {
 
   /** Returns false only if every row of every data file is live. */
   public boolean mayHaveDeletedRows() {
-    return hasDeletes || !primaryKey.isEmpty();
+    return hasDeletes || !primaryKey.isEmpty() || changeScan != null;
   }
 
   FileStore getStore() {

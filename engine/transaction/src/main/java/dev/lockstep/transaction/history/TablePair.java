@@ -1,28 +1,22 @@
 package dev.lockstep.transaction.history;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 
-import com.google.common.collect.Sets;
-import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.Filter;
-import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableProperties;
 import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.InternalSession;
-import dev.lockstep.query.sql.FilterSql;
 import dev.lockstep.transaction.sql.SqlText;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Two states of a table whose column ids agree. One may be absent, and then has no rows. */
 record TablePair(@Nullable Table before, @Nullable Table after) {
-  private record Entry(long sequence, EntryContent content) {}
 
   /** Relations of the rows that only one state has, on the columns of {@link #listColumns}. */
   record Difference(String addedRows, String removedRows) {}
@@ -60,52 +54,33 @@ record TablePair(@Nullable Table before, @Nullable Table after) {
   }
 
   Difference bindDifference(InternalSession session) {
-    RowPredicate scope = FilterSql.createCoveringPredicate(computeScope(), getSchema());
-    String beforeRows = bindRows(session, before, scope);
-    String afterRows = bindRows(session, after, scope);
+    String beforeRows = bindRows(session, before, after);
+    String afterRows = bindRows(session, after, before);
+    // Rows that were rewritten, or written again with equal values, cancel out.
     return new Difference(
         "(%s EXCEPT ALL %s)".formatted(afterRows, beforeRows),
         "(%s EXCEPT ALL %s)".formatted(beforeRows, afterRows));
   }
 
-  /** Returns a filter outside which both states have the same rows, as they share those entries. */
-  private Filter computeScope() {
-    if (before == null || after == null || !listColumns().equals(getSchema().columns())) {
-      return Filter.all();
-    }
-    TableSchema schema = getSchema();
-    // The shared entries have values of a column that the newer state has dropped.
-    if (before.getContentVersion() > after.getContentVersion()
-        && !before.getSchema().getColumnIds().containsAll(schema.getColumnIds())) {
-      return Filter.all();
-    }
-    // A change of a key's row also removes its earlier row, whose other values can be any.
-    List<Integer> columnIds =
-        (schema.hasPrimaryKey() ? schema.primaryKey() : schema.getColumnIds())
-            .stream().filter(before.getSchema().getColumnIds()::contains).toList();
-    return Sets.symmetricDifference(listEntries(before), listEntries(after)).stream()
-        .map(entry -> entry.content().getBounds())
-        .reduce(Bounds::union)
-        .map(bounds -> bounds.toFilter(columnIds))
-        .orElse(Filter.none());
-  }
-
-  private static Set<Entry> listEntries(Table table) {
-    return table.listEntries(Filter.all()).stream()
-        .map(entry -> new Entry(entry.sequence(), entry.content()))
-        .collect(toSet());
-  }
-
-  private String bindRows(InternalSession session, @Nullable Table table, RowPredicate scope) {
+  private String bindRows(InternalSession session, @Nullable Table table, @Nullable Table other) {
     List<Column> columns = listColumns();
     if (table == null) {
       return "(%s WHERE FALSE)".formatted(SqlText.renderProjection(columns, List.of()));
     }
-    return "(FROM (%s FROM %s) WHERE %s)"
+    return "(%s FROM %s)"
         .formatted(
             SqlText.renderProjection(columns, table.getSchema().getColumnIds()),
-            session.bindTable(table, scope.filter()),
-            session.renderPredicate(scope));
+            other == null || revertsDroppedColumn()
+                ? session.bindTable(table, Filter.all())
+                : session.bindChangedRows(table, other));
+  }
+
+  /** Returns whether one stored row can differ between the states. */
+  private boolean revertsDroppedColumn() {
+    return before != null
+        && after != null
+        && before.getContentVersion() > after.getContentVersion()
+        && !before.getSchema().getColumnIds().containsAll(getSchema().getColumnIds());
   }
 
   List<String> describeSchemaChanges() {
@@ -129,6 +104,14 @@ record TablePair(@Nullable Table before, @Nullable Table after) {
     }
     if (!before.getSchema().clustering().equals(after.getSchema().clustering())) {
       changes.add("changed the clustering columns");
+    }
+    TableProperties oldProperties = before.getSchema().properties();
+    TableProperties newProperties = after.getSchema().properties();
+    if (oldProperties.latestByColumnId() != newProperties.latestByColumnId()) {
+      changes.add("changed the LATEST BY column");
+    }
+    if (!Objects.equals(oldProperties.ttl(), newProperties.ttl())) {
+      changes.add("changed the TTL");
     }
     return changes;
   }

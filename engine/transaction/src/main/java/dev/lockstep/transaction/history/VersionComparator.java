@@ -5,6 +5,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.Table;
@@ -17,6 +18,7 @@ import dev.lockstep.query.QueryResult;
 import dev.lockstep.transaction.history.RelationDiff.Kind;
 import dev.lockstep.transaction.sql.TrustedQueries;
 import dev.lockstep.transaction.workspace.DatasetRights;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -38,7 +40,6 @@ public record VersionComparator(
     Snapshot after,
     AccessPolicy policy,
     Cancellation cancellation) {
-  public static final int MAX_ROW_LIMIT = 100_000;
 
   public VersionComparator(
       QueryEngine engine, Snapshot before, Snapshot after, AccessPolicy policy) {
@@ -83,11 +84,50 @@ public record VersionComparator(
   public RowDiff compareRows(
       TableName name, int limit, Consumer<List<@Nullable Object>> rowListener) {
     DatasetRights.ofReader(policy).checkReadable(name.dataset());
-    if (limit < 1 || limit > MAX_ROW_LIMIT) {
+    if (limit < 1) {
       throw new LockstepException(
-          ErrorCode.INVALID_REQUEST,
-          "limit=%d is not between 1 and %d".formatted(limit, MAX_ROW_LIMIT));
+          ErrorCode.INVALID_REQUEST, "limit=%d is not positive".formatted(limit));
     }
+    TablePair pair = findPair(name);
+    try (InternalSession session = openSession()) {
+      TablePair.Difference difference = pair.bindDifference(session);
+      String query = "SELECT * FROM %s ORDER BY ALL LIMIT " + (limit + 1L);
+      var added = readRows(session, query.formatted(difference.addedRows()), rowListener);
+      var removed = readRows(session, query.formatted(difference.removedRows()), rowListener);
+      return new RowDiff(
+          pair.listColumns(),
+          added.stream().limit(limit).toList(),
+          removed.stream().limit(limit).toList(),
+          Math.max(added.size(), removed.size()) > limit);
+    }
+  }
+
+  /** Receives the columns of a table, then all removed rows, and then all added rows. */
+  public interface RowWriter {
+    void writeColumns(List<Column> columns) throws IOException;
+
+    void writeRow(boolean isAdded, List<@Nullable Object> row) throws IOException;
+  }
+
+  /** Like {@link #compareRows}, for any number of rows, of which the heap holds only one batch. */
+  public void streamRows(TableName name, RowWriter writer) throws IOException {
+    DatasetRights.ofReader(policy).checkReadable(name.dataset());
+    TablePair pair = findPair(name);
+    writer.writeColumns(pair.listColumns());
+    try (InternalSession session = openSession()) {
+      TablePair.Difference difference = pair.bindDifference(session);
+      for (boolean isAdded : List.of(false, true)) {
+        String rows = isAdded ? difference.addedRows() : difference.removedRows();
+        try (QueryResult result = session.query("SELECT * FROM %s ORDER BY ALL".formatted(rows))) {
+          for (var row = result.readRow(); row != null; row = result.readRow()) {
+            writer.writeRow(isAdded, row);
+          }
+        }
+      }
+    }
+  }
+
+  private TablePair findPair(TableName name) {
     List<TablePair> pairs =
         pairTables(
                 openTables(before, listUnsharedRelations(before, after)),
@@ -104,21 +144,9 @@ public record VersionComparator(
               .formatted(name));
     }
     // A table that was renamed onto the name precedes the dropped one.
-    TablePair pair =
-        pairs.isEmpty()
-            ? new TablePair(before.getTable(name), after.getTable(name))
-            : pairs.getFirst();
-    try (InternalSession session = openSession()) {
-      TablePair.Difference difference = pair.bindDifference(session);
-      String query = "SELECT * FROM %s ORDER BY ALL LIMIT " + (limit + 1);
-      var added = readRows(session, query.formatted(difference.addedRows()), rowListener);
-      var removed = readRows(session, query.formatted(difference.removedRows()), rowListener);
-      return new RowDiff(
-          pair.listColumns(),
-          added.stream().limit(limit).toList(),
-          removed.stream().limit(limit).toList(),
-          Math.max(added.size(), removed.size()) > limit);
-    }
+    return pairs.isEmpty()
+        ? new TablePair(before.getTable(name), after.getTable(name))
+        : pairs.getFirst();
   }
 
   private static List<List<@Nullable Object>> readRows(

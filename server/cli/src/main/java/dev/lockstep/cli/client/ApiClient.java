@@ -126,7 +126,7 @@ final class ApiClient implements AutoCloseable {
   }
 
   /** Like {@link #send}, but returns the body of a successful response as it arrives. */
-  InputStream openStream(String method, String path, JsonNode body) {
+  InputStream openStream(String method, String path, @Nullable JsonNode body) {
     return sendWithRetries(createRequest(method, body), path, "", BodyHandlers.ofInputStream())
         .body();
   }

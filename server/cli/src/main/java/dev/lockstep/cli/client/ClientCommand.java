@@ -61,6 +61,10 @@ abstract class ClientCommand implements Callable<Integer> {
     table.print(format, getCommandLine().getOut());
   }
 
+  final OutputFormat getFormat() {
+    return format;
+  }
+
   final void printObjects(JsonNode objects) {
     printTable(ResultTable.fromObjects(objects));
   }

@@ -1,8 +1,14 @@
 package dev.lockstep.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.collect.Iterators;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,11 +32,12 @@ public final class DiffCommand extends ClientCommand {
   @Option(
       names = {"-n", "--limit"},
       paramLabel = "N",
-      description = "The number of added, and of removed, rows. Default: 100.")
+      description =
+          "The number of added, and of removed, rows. Default: 100 in a table, and all in CSV or JSON.")
   private @Nullable Integer limit;
 
   @Override
-  void runCommand(ApiClient client) {
+  void runCommand(ApiClient client) throws IOException {
     ObjectNode parameters =
         ApiClient.JSON
             .createObjectNode()
@@ -38,6 +45,11 @@ public final class DiffCommand extends ClientCommand {
             .put("to_version", toVersion)
             .put("table", table)
             .put("limit", limit);
+    if (table != null && limit == null && getFormat() != OutputFormat.TABLE) {
+      streamRows(
+          client.openStream("GET", ApiClient.appendQuery("/v1/diff/rows", parameters), null));
+      return;
+    }
     JsonNode diff = client.get(ApiClient.appendQuery("/v1/diff", parameters));
     if (diff.has("rows")) {
       printRows(diff.path("rows"));
@@ -46,18 +58,39 @@ public final class DiffCommand extends ClientCommand {
     }
   }
 
+  private void streamRows(InputStream body) throws IOException {
+    try (body;
+        MappingIterator<JsonNode> lines =
+            ApiClient.JSON.readerFor(JsonNode.class).readValues(body)) {
+      ResultTable.printStream(
+          listColumnNames(lines.nextValue()),
+          Iterators.transform(
+              lines, line -> prependChange(line.path("change").asText(), line.path("row"))),
+          getFormat(),
+          new PrintWriter(new BufferedWriter(getCommandLine().getOut())));
+    }
+  }
+
+  private static List<String> listColumnNames(JsonNode diff) {
+    return Stream.concat(
+            Stream.of("change"), diff.path("columns").valueStream().map(JsonNode::asText))
+        .toList();
+  }
+
+  private static List<JsonNode> prependChange(String change, JsonNode row) {
+    return Stream.concat(Stream.of(TextNode.valueOf(change)), row.valueStream()).toList();
+  }
+
   private void printRows(JsonNode diff) {
-    List<String> names = new ArrayList<>(List.of("change"));
-    diff.path("columns").forEach(name -> names.add(name.asText()));
     List<List<JsonNode>> rows = new ArrayList<>();
     for (String change : List.of("removed", "added")) {
       for (JsonNode row : diff.path(change)) {
-        rows.add(Stream.concat(Stream.of(TextNode.valueOf(change)), row.valueStream()).toList());
+        rows.add(prependChange(change, row));
       }
     }
-    printTable(new ResultTable(names, rows));
+    printTable(new ResultTable(listColumnNames(diff), rows));
     if (diff.path("truncated").asBoolean()) {
-      printProgress("More rows differ; raise --limit.");
+      printProgress("More rows differ; --format csv without --limit prints all.");
     }
   }
 }

@@ -1,13 +1,14 @@
 package dev.lockstep.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,8 +45,8 @@ record ResultTable(List<String> columnNames, List<List<JsonNode>> rows) {
   void print(OutputFormat format, PrintWriter output) {
     switch (format) {
       case TABLE -> printAligned(output);
-      case CSV -> printCsv(output);
-      case JSON -> printJson(output);
+      case CSV -> printCsv(rows.iterator(), output);
+      case JSON -> printJson(rows.iterator(), output);
     }
     output.flush();
   }
@@ -71,15 +72,30 @@ record ResultTable(List<String> columnNames, List<List<JsonNode>> rows) {
     output.println(rows.size() == 1 ? "(1 row)" : "(%d rows)".formatted(rows.size()));
   }
 
-  private void printCsv(PrintWriter output) {
+  /** Like {@link #print}, but holds the rows only to align them. No row may consist of NULLs. */
+  static void printStream(
+      List<String> columnNames,
+      Iterator<List<JsonNode>> rows,
+      OutputFormat format,
+      PrintWriter output) {
+    ResultTable header = new ResultTable(columnNames, List.of());
+    switch (format) {
+      case TABLE -> new ResultTable(columnNames, Lists.newArrayList(rows)).printAligned(output);
+      case CSV -> header.printCsv(rows, output);
+      case JSON -> header.printJson(rows, output);
+    }
+    output.flush();
+  }
+
+  private void printCsv(Iterator<List<JsonNode>> printedRows, PrintWriter output) {
     List<String> header = new ArrayList<>(columnNames.stream().map(ResultTable::quoteCsv).toList());
     if (needsNullRowMark()) {
       addNullRowMark(header);
     }
     output.println(String.join(",", header));
-    for (List<JsonNode> row : rows) {
+    while (printedRows.hasNext()) {
       output.println(
-          row.stream()
+          printedRows.next().stream()
               .map(value -> isNull(value) ? "" : quoteCsv(formatText(value)))
               .collect(Collectors.joining(",")));
     }
@@ -112,16 +128,18 @@ record ResultTable(List<String> columnNames, List<List<JsonNode>> rows) {
         && rows.stream().anyMatch(row -> row.stream().allMatch(ResultTable::isNull));
   }
 
-  private void printJson(PrintWriter output) {
+  private void printJson(Iterator<List<JsonNode>> printedRows, PrintWriter output) {
     List<String> names = getDistinctNames();
-    ArrayNode objects = ApiClient.JSON.createArrayNode();
-    for (List<JsonNode> row : rows) {
-      ObjectNode object = objects.addObject();
+    output.print('[');
+    while (printedRows.hasNext()) {
+      List<JsonNode> row = printedRows.next();
+      ObjectNode object = ApiClient.JSON.createObjectNode();
       for (int column = 0; column < names.size(); column++) {
         object.set(names.get(column), row.get(column));
       }
+      output.print(object + (printedRows.hasNext() ? "," : ""));
     }
-    output.println(objects);
+    output.println(']');
   }
 
   /** A join can return two columns with one name, and an object would drop one of them. */

@@ -180,6 +180,16 @@ class ClientCommandsTest {
         .contains("first depot", "(2 rows)");
     runSuccessfully("restore", "fleet.depots", "--at-tag", "before");
     assertThat(queryCsv("FROM fleet.depots")).isEqualTo("id\n7\n");
+
+    runSuccessfully("sql", "INSERT INTO fleet.depots FROM range(100, 150100)");
+    assertThat(
+            runSuccessfully("diff", version, "--table", "fleet.depots", "--format", "csv").lines())
+        .hasSize(150_001)
+        .endsWith("added,150099");
+    assertThat(
+            ApiClient.JSON.readTree(
+                runSuccessfully("diff", version, "--table", "fleet.depots", "--format", "json")))
+        .hasSize(150_000);
     runSuccessfully("tag", "delete", "before");
     assertThat(runSuccessfully("tag", "list")).isEqualTo("(0 rows)\n");
   }

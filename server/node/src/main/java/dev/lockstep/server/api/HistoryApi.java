@@ -1,5 +1,6 @@
 package dev.lockstep.server.api;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
@@ -24,6 +25,7 @@ import dev.lockstep.server.json.Json;
 import dev.lockstep.server.json.JsonValues;
 import dev.lockstep.server.query.Caller;
 import dev.lockstep.server.service.Limits;
+import dev.lockstep.server.service.WriteTimeouts;
 import dev.lockstep.transaction.history.CommitLog;
 import dev.lockstep.transaction.history.RelationDiff;
 import dev.lockstep.transaction.history.RowDiff;
@@ -52,7 +54,11 @@ final class HistoryApi {
     return List.of(
         new Route("GET", "/v1/tables/{dataset}/{table}", this::describeTable),
         new Route("GET", "/v1/log", this::listCommits),
-        new Route("GET", "/v1/diff", this::compareVersions));
+        new Route("GET", "/v1/diff", exchange -> compareVersions(exchange, HistoryApi::sendDiff)),
+        new Route(
+            "GET",
+            "/v1/diff/rows",
+            exchange -> compareVersions(exchange, HistoryApi::streamDiffRows)));
   }
 
   private void listCommits(Exchange exchange) throws IOException {
@@ -79,7 +85,11 @@ final class HistoryApi {
     exchange.sendJson(body);
   }
 
-  private void compareVersions(Exchange exchange) throws IOException {
+  private interface DiffSender {
+    void sendDiff(Exchange exchange, VersionComparator comparator) throws IOException;
+  }
+
+  private void compareVersions(Exchange exchange, DiffSender sender) throws IOException {
     if (exchange.findQueryParameter("from_version").isEmpty()) {
       throw new LockstepException(ErrorCode.INVALID_REQUEST, "from_version is required");
     }
@@ -88,36 +98,56 @@ final class HistoryApi {
         selectVersion(exchange, "from_version"),
         before ->
             resolver.runRead(
-                selectVersion(exchange, "to_version"), after -> sendDiff(exchange, before, after)));
+                selectVersion(exchange, "to_version"),
+                after -> runComparison(exchange, before, after, sender)));
   }
 
-  private void sendDiff(Exchange exchange, Snapshot before, Snapshot after) throws IOException {
+  private void runComparison(Exchange exchange, Snapshot before, Snapshot after, DiffSender sender)
+      throws IOException {
     Caller caller =
         new Caller(exchange.getPrincipal(), exchange.monitorConnection(), new Cancellation());
     String description =
         "DIFF FROM VERSION %d TO %d".formatted(before.getVersion(), after.getVersion());
     Runnable deregistration = services.statements().registerQuery(caller, description, null);
     try {
-      exchange.sendJson(computeDiff(exchange, before, after, caller.cancellation()));
+      sender.sendDiff(
+          exchange,
+          new VersionComparator(
+              services.engine(),
+              before,
+              after,
+              exchange.getPrincipal().grants().toAccessPolicy(),
+              caller.cancellation()));
     } finally {
       deregistration.run();
     }
   }
 
-  private ObjectNode computeDiff(
-      Exchange exchange, Snapshot before, Snapshot after, Cancellation cancellation) {
-    VersionComparator comparator =
-        new VersionComparator(
-            services.engine(),
-            before,
-            after,
-            exchange.getPrincipal().grants().toAccessPolicy(),
-            cancellation);
+  private static void streamDiffRows(Exchange exchange, VersionComparator comparator)
+      throws IOException {
+    TableName table =
+        findTable(exchange)
+            .orElseThrow(
+                () -> new LockstepException(ErrorCode.INVALID_REQUEST, "table is required"));
+    JsonGenerator json =
+        Json.MAPPER.createGenerator(
+            exchange.openStream(
+                DiffRowWriter.MEDIA_TYPE,
+                WriteTimeouts.getPauseTimeout(null),
+                comparator.cancellation()));
+    comparator.streamRows(
+        table,
+        new DiffRowWriter(json, comparator.before().getVersion(), comparator.after().getVersion()));
+    // After a failure it stays open, so that the response lacks its last chunk.
+    json.close();
+  }
+
+  private static void sendDiff(Exchange exchange, VersionComparator comparator) throws IOException {
     Optional<TableName> table = findTable(exchange);
     ObjectNode body =
         Json.createObject()
-            .put("from_version", before.getVersion())
-            .put("to_version", after.getVersion());
+            .put("from_version", comparator.before().getVersion())
+            .put("to_version", comparator.after().getVersion());
     List<RelationDiff> diffs = comparator.compareRelations(table.orElse(null));
     body.putArray("tables").addAll(Lists.transform(diffs, HistoryApi::formatDiff));
     if (table.isPresent() && diffs.stream().anyMatch(diff -> !diff.view())) {
@@ -136,7 +166,7 @@ final class HistoryApi {
               });
       body.set("rows", formatRows(rows));
     }
-    return body;
+    exchange.sendJson(body);
   }
 
   private static ObjectNode formatDiff(RelationDiff diff) {

@@ -292,7 +292,7 @@ paths:
         - {name: from_version, in: query, required: true, schema: {type: integer}}
         - {name: to_version, in: query, schema: {type: integer}}
         - {name: table, in: query, schema: {type: string}, description: "Only this table, with rows."}
-        - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 100000}}
+        - {name: limit, in: query, schema: {type: integer, default: 100}}
       responses:
         "200":
           description: The differences that the token may see.
@@ -326,6 +326,23 @@ paths:
                       added: {type: array, items: {type: array}}
                       removed: {type: array, items: {type: array}}
                       truncated: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/diff/rows:
+    get:
+      operationId: streamDiffRows
+      summary: Stream all rows of a table that differ between two versions.
+      parameters:
+        - {name: from_version, in: query, required: true, schema: {type: integer}}
+        - {name: to_version, in: query, schema: {type: integer}}
+        - {name: table, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: >-
+            A line with from_version, to_version and columns, then one with change (removed or added)
+            and row for each row. After a failure, the response lacks its last chunk.
+          content:
+            application/x-ndjson:
+              schema: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/datasets:
     get:
