@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.LazyTimeouts;
 import dev.lockstep.common.LockstepException;
 import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;

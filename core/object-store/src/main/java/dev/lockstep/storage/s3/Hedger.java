@@ -2,11 +2,12 @@ package dev.lockstep.storage.s3;
 
 import com.google.common.collect.Comparators;
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.LazyTimeouts;
 import dev.lockstep.common.MonotonicClock;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -55,12 +56,7 @@ final class Hedger {
    */
   <T> T runRequest(Function<BooleanSupplier, T> request) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    CountDownLatch finished = new CountDownLatch(1);
-    Runnable copy =
-        () -> {
-          completeResult(request, result);
-          finished.countDown();
-        };
+    Runnable copy = () -> completeResult(request, result);
     long startNanos = clock.getNanos();
     budget.recordRequest();
     stallBudget.recordRequest();
@@ -70,20 +66,23 @@ final class Hedger {
           latencies.recordLatency(clock.getNanos() - startNanos);
         });
     Duration delay = Comparators.max(MIN_DELAY, Duration.ofNanos(latencies.getQuantileNanos()));
-    if (isEager || (!awaitFinish(finished, delay) && budget.tryAcquire())) {
+    if (isEager || (!awaitFinish(result, delay) && budget.tryAcquire())) {
       Thread.startVirtualThread(copy);
     }
     Duration stallDelay = Comparators.max(MIN_STALL_DELAY, delay.multipliedBy(STALL_DELAY_FACTOR));
-    if (!awaitFinish(finished, stallDelay) && stallBudget.tryAcquire()) {
+    if (!awaitFinish(result, stallDelay) && stallBudget.tryAcquire()) {
       Thread.startVirtualThread(copy);
     }
     return Futures.await(result);
   }
 
   /** An interrupt counts as finished, so that a cancelled caller sends no more copies. */
-  private static boolean awaitFinish(CountDownLatch finished, Duration timeout) {
+  private static boolean awaitFinish(CompletableFuture<?> result, Duration timeout) {
     try {
-      return finished.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      LazyTimeouts.awaitFuture(result, timeout);
+      return true;
+    } catch (ExecutionException | TimeoutException _) {
+      return result.isDone();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return true;

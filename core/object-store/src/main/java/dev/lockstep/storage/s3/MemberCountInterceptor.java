@@ -1,6 +1,7 @@
 package dev.lockstep.storage.s3;
 
 import com.google.common.primitives.Ints;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
@@ -19,20 +20,25 @@ final class MemberCountInterceptor implements ExecutionInterceptor {
   @Override
   public SdkHttpRequest modifyHttpRequest(
       Context.ModifyHttpRequest context, ExecutionAttributes attributes) {
-    int memberCount = maxMemberCount.get();
-    return memberCount == 1
-        ? context.httpRequest()
-        : context
-            .httpRequest()
-            .copy(request -> request.putHeader(HEADER, Integer.toString(memberCount)));
+    return formatHeader()
+        .map(value -> context.httpRequest().copy(request -> request.putHeader(HEADER, value)))
+        .orElse(context.httpRequest());
   }
 
   @Override
   public void afterTransmission(Context.AfterTransmission context, ExecutionAttributes attributes) {
-    context
-        .httpResponse()
-        .firstMatchingHeader(HEADER)
-        .map(Ints::tryParse)
-        .ifPresent(memberCount -> maxMemberCount.accumulateAndGet(memberCount, Math::max));
+    context.httpResponse().firstMatchingHeader(HEADER).ifPresent(this::recordHeader);
+  }
+
+  Optional<String> formatHeader() {
+    int memberCount = maxMemberCount.get();
+    return memberCount == 1 ? Optional.empty() : Optional.of(Integer.toString(memberCount));
+  }
+
+  void recordHeader(String value) {
+    Integer memberCount = Ints.tryParse(value);
+    if (memberCount != null) {
+      maxMemberCount.accumulateAndGet(memberCount, Math::max);
+    }
   }
 }

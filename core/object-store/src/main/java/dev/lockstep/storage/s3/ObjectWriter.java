@@ -7,6 +7,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.common.WritePosition;
 import dev.lockstep.storage.ConditionalPutProbe;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectNotFoundException;
@@ -19,15 +20,18 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -60,6 +64,7 @@ final class ObjectWriter {
 
   private final StoreLocation location;
   private final RequestRunner runner;
+  private final DirectPuts directPuts;
   private final ObjectReader reader;
   private final Hedger hedger;
   private final Hedger eagerHedger;
@@ -70,6 +75,7 @@ final class ObjectWriter {
   ObjectWriter(
       S3Config config,
       RequestRunner runner,
+      DirectPuts directPuts,
       ObjectReader reader,
       MonotonicClock clock,
       Predicate<String> isSentTwice) {
@@ -77,6 +83,7 @@ final class ObjectWriter {
     this.kmsKeyId = config.kmsKeyId();
     this.encryption = kmsKeyId == null ? null : ServerSideEncryption.AWS_KMS;
     this.runner = runner;
+    this.directPuts = directPuts;
     this.reader = reader;
     this.hedger = new Hedger(clock);
     this.eagerHedger = new Hedger(clock, /* isEager= */ true);
@@ -84,7 +91,11 @@ final class ObjectWriter {
   }
 
   void putIfAbsent(String key, byte[] content) {
-    putContent(key, ByteSource.wrap(content), content.length);
+    if (content.length > MAX_HEDGED_BYTES) {
+      putLargeContent(key, ByteSource.wrap(content), content.length);
+    } else if (!putSmallContent(key, new PutContent(content))) {
+      checkStoredContent(key, ByteSource.wrap(content), content.length);
+    }
   }
 
   void putFileIfAbsent(String key, Path file) {
@@ -94,7 +105,7 @@ final class ObjectWriter {
         // A hedge can outlive this call, and with it the file.
         putIfAbsent(key, Files.readAllBytes(file));
       } else {
-        putContent(key, MoreFiles.asByteSource(file), size);
+        putLargeContent(key, MoreFiles.asByteSource(file), size);
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot upload %s to %s".formatted(file, key), e);
@@ -132,31 +143,40 @@ final class ObjectWriter {
         });
   }
 
-  private void putContent(String key, ByteSource content, long size) {
+  private void putLargeContent(String key, ByteSource content, long size) {
     Address address = location.resolveOwnedKey(key);
     boolean isCreated =
         size <= MIN_PART_BYTES
             ? putSinglePart(key, address, content, size)
             : putMultipart(key, address, content, size);
-    // A retry or hedge is refused because of this call's own write, so a refusal proves nothing.
-    if (!isCreated && !hasContent(key, content, size)) {
+    if (!isCreated) {
+      checkStoredContent(key, content, size);
+    }
+  }
+
+  /** A retry or hedge is refused because of this call's own write, so a refusal proves nothing. */
+  private void checkStoredContent(String key, ByteSource content, long size) {
+    if (!hasContent(key, content, size)) {
       throw new ObjectAlreadyExistsException(key);
     }
   }
 
   private boolean putSinglePart(String key, Address address, ByteSource content, long size) {
     String checksum = computeMd5(content);
+    return runner.runRequest(
+        "PUT " + key, client -> trySendPut(client, address, content, size, checksum));
+  }
+
+  private boolean putSmallContent(String key, PutContent content) {
+    Address address = location.resolveOwnedKey(key);
     CountDownLatch created = new CountDownLatch(1);
     AtomicInteger activeCopyCount = new AtomicInteger();
     RequestRunner.Attempt<Boolean> attempt =
         client -> {
           activeCopyCount.incrementAndGet();
           try {
-            sendPut(client, address, content, size, checksum);
-            created.countDown();
-          } catch (S3Exception e) {
-            if (!S3Errors.isPreconditionFailure(e)) {
-              throw e;
+            if (sendSmallPut(client, address, content)) {
+              created.countDown();
             }
           } finally {
             activeCopyCount.decrementAndGet();
@@ -165,16 +185,47 @@ final class ObjectWriter {
           return Uninterruptibles.awaitUninterruptibly(
               created, activeCopyCount.get() > 0 ? OTHER_COPY_TIMEOUT : Duration.ZERO);
         };
-    return size <= MAX_HEDGED_BYTES
-        ? runner.runHedgedRequest(
-            size < MAX_DUPLICATED_BYTES && isSentTwice.test(key) ? eagerHedger : hedger,
-            "PUT " + key,
-            attempt)
-        : runner.runRequest("PUT " + key, attempt);
+    boolean isDuplicated =
+        content.getBytes().length < MAX_DUPLICATED_BYTES && isSentTwice.test(key);
+    return runner.runHedgedRequest(isDuplicated ? eagerHedger : hedger, "PUT " + key, attempt);
+  }
+
+  private boolean sendSmallPut(S3Client client, Address address, PutContent content)
+      throws IOException {
+    byte[] bytes = content.getBytes();
+    Duration timeout = getUploadTimeout(bytes.length);
+    return switch (directPuts.trySendPut(client, address.key(), content, timeout)) {
+      case CREATED -> true;
+      case PRECONDITION_FAILED -> false;
+      case NOT_SENT ->
+          trySendPut(client, address, ByteSource.wrap(bytes), bytes.length, content.getMd5());
+    };
+  }
+
+  /** Returns false if the object exists. */
+  private boolean trySendPut(
+      S3Client client, Address address, ByteSource content, long size, String checksum) {
+    try {
+      sendPut(client, address, content, size, checksum);
+      return true;
+    } catch (S3Exception e) {
+      if (S3Errors.isPreconditionFailure(e)) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   private void sendPut(
       S3Client client, Address address, ByteSource content, long size, String checksum) {
+    Instant sendTime = Instant.now();
+    Consumer<Context.AfterExecution> listener =
+        call -> {
+          boolean isBundledStore =
+              call.httpResponse().firstMatchingHeader(WritePosition.HEADER).isPresent();
+          PutTemplate.fromRequest(call.httpRequest(), address.key(), sendTime, isBundledStore)
+              .ifPresent(template -> directPuts.setTemplate(client, template));
+        };
     client.putObject(
         request ->
             request
@@ -185,7 +236,10 @@ final class ObjectWriter {
                 .serverSideEncryption(encryption)
                 .ssekmsKeyId(kmsKeyId)
                 .overrideConfiguration(
-                    override -> override.apiCallAttemptTimeout(getUploadTimeout(size))),
+                    override ->
+                        override
+                            .apiCallAttemptTimeout(getUploadTimeout(size))
+                            .putExecutionAttribute(SignedRequestInterceptor.LISTENER, listener)),
         createBody(content, size));
   }
 

@@ -3,15 +3,21 @@ package dev.lockstep.storage.s3;
 import dev.lockstep.common.PemFiles;
 import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.S3Credentials;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.SystemPropertyTlsKeyManagersProvider;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -19,18 +25,19 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /** Builds the SDK clients. Each has its own connection pool, so a frozen endpoint fills one. */
 final class S3Clients {
-  private static final int MAX_CONNECTIONS_PER_ENDPOINT = 1024;
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  static final int MAX_CONNECTIONS_PER_ENDPOINT = 1024;
+  static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
 
   /** S3 closes idle connections after about 20 s; reusing one then would cost a retry. */
-  private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(15);
+  static final Duration MAX_IDLE_TIME = Duration.ofSeconds(15);
 
   private S3Clients() {}
 
   static List<S3Client> createClients(
-      S3Config config, WritePositionInterceptor positionInterceptor) {
-    MemberCountInterceptor interceptor = new MemberCountInterceptor();
+      S3Config config,
+      MemberCountInterceptor interceptor,
+      WritePositionInterceptor positionInterceptor) {
     if (config.endpoints().isEmpty()) {
       // Imported files can be in buckets of other regions.
       return List.of(
@@ -79,6 +86,7 @@ final class S3Clients {
                 override ->
                     override
                         .retryStrategy(AwsRetryStrategy.doNotRetry())
+                        .addExecutionInterceptor(new SignedRequestInterceptor())
                         .addExecutionInterceptor(interceptor)
                         .addExecutionInterceptor(positionInterceptor));
     S3Credentials credentials = config.credentials();
@@ -89,5 +97,25 @@ final class S3Clients {
                   credentials.accessKeyId(), credentials.secretAccessKey())));
     }
     return builder;
+  }
+
+  /** Returns whether a system property or an environment variable gives the clients a proxy. */
+  static boolean hasProxy() {
+    return ProxyConfiguration.builder().build().host() != null;
+  }
+
+  /** Returns a factory that trusts the same certificates as the clients. */
+  static SSLSocketFactory createTlsSocketFactory(S3Config config) {
+    Path certificate = config.trustedCertificate();
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(
+          SystemPropertyTlsKeyManagersProvider.create().keyManagers(),
+          certificate == null ? null : PemFiles.loadTrustManagers(certificate),
+          null);
+      return context.getSocketFactory();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot create a TLS context", e);
+    }
   }
 }

@@ -46,6 +46,7 @@ public final class S3ObjectStore implements ObjectStore {
   private final ObservedWrites observedWrites = new ObservedWrites();
   private final WritePositionInterceptor positionInterceptor =
       new WritePositionInterceptor(observedWrites);
+  private final DirectPuts directPuts;
   private final RequestRunner runner;
   private final ObjectReader reader;
   private final ObjectWriter writer;
@@ -57,10 +58,12 @@ public final class S3ObjectStore implements ObjectStore {
       S3Config config, Duration retryTimeout, MonotonicClock clock, Predicate<String> isSentTwice) {
     location = config.location();
     this.retryTimeout = retryTimeout;
-    clients = S3Clients.createClients(config, positionInterceptor);
+    MemberCountInterceptor memberCounts = new MemberCountInterceptor();
+    clients = S3Clients.createClients(config, memberCounts, positionInterceptor);
+    directPuts = new DirectPuts(config, memberCounts, positionInterceptor, clock);
     runner = new RequestRunner(clients, endpointVerifier, retryTimeout, clock);
     reader = new ObjectReader(location, runner, clock);
-    writer = new ObjectWriter(config, runner, reader, clock, isSentTwice);
+    writer = new ObjectWriter(config, runner, directPuts, reader, clock, isSentTwice);
     deleter = new ObjectDeleter(location, runner);
     listHedger = new Hedger(clock);
     serverClock = new ServerClock(clock);
@@ -244,6 +247,7 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void close() {
+    directPuts.close();
     clients.forEach(S3Client::close);
   }
 

@@ -3,6 +3,7 @@ package dev.lockstep.storage.s3;
 import com.google.common.collect.ImmutableList;
 import dev.lockstep.common.WritePosition;
 import java.util.List;
+import java.util.Optional;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
@@ -36,28 +37,42 @@ final class WritePositionInterceptor implements ExecutionInterceptor {
   @Override
   public SdkHttpRequest modifyHttpRequest(
       Context.ModifyHttpRequest context, ExecutionAttributes attributes) {
-    List<WritePosition> positions =
-        ImmutableList.<WritePosition>builder()
-            .addAll(getRequiredPositions(attributes))
-            .addAll(writes.getLatestPositions())
-            .build();
+    List<WritePosition> positions = addObservedPositions(getRequiredPositions(attributes));
     attributes.putAttribute(REQUIRED_POSITIONS, positions);
-    return positions.isEmpty() || !isEnabled || isUnverified(attributes)
-        ? context.httpRequest()
-        : context
-            .httpRequest()
-            .copy(
-                request ->
-                    request.putHeader(WritePosition.HEADER, WritePosition.formatList(positions)));
+    return formatHeader(positions)
+        .filter(_ -> !isUnverified(attributes))
+        .map(
+            value ->
+                context
+                    .httpRequest()
+                    .copy(request -> request.putHeader(WritePosition.HEADER, value)))
+        .orElse(context.httpRequest());
   }
 
   @Override
   public void afterTransmission(Context.AfterTransmission context, ExecutionAttributes attributes) {
     if (!isUnverified(attributes)) {
       String header = context.httpResponse().firstMatchingHeader(WritePosition.HEADER).orElse("");
-      for (WritePosition position : WritePosition.parseList(header)) {
-        writes.recordPosition(position, getRequiredPositions(attributes));
-      }
+      recordHeader(header, getRequiredPositions(attributes));
+    }
+  }
+
+  List<WritePosition> addObservedPositions(List<WritePosition> positions) {
+    return ImmutableList.<WritePosition>builder()
+        .addAll(positions)
+        .addAll(writes.getLatestPositions())
+        .build();
+  }
+
+  Optional<String> formatHeader(List<WritePosition> positions) {
+    return positions.isEmpty() || !isEnabled
+        ? Optional.empty()
+        : Optional.of(WritePosition.formatList(positions));
+  }
+
+  void recordHeader(String value, List<WritePosition> sentPositions) {
+    for (WritePosition position : WritePosition.parseList(value)) {
+      writes.recordPosition(position, sentPositions);
     }
   }
 

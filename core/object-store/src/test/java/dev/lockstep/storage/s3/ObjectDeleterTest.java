@@ -23,7 +23,10 @@ class ObjectDeleterTest {
           S3Config.forEndpoints(
               "s3://bucket", List.of(server.getUrl()), new S3Credentials("key", "secret"));
       try (S3Client client =
-          S3Clients.createClients(config, new WritePositionInterceptor(new ObservedWrites()))
+          S3Clients.createClients(
+                  config,
+                  new MemberCountInterceptor(),
+                  new WritePositionInterceptor(new ObservedWrites()))
               .getFirst()) {
         MonotonicClock clock = MonotonicClock.SYSTEM;
         ObjectDeleter deleter =

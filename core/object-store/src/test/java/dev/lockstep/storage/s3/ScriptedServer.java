@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsServer;
 import dev.lockstep.common.Futures;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -19,8 +20,13 @@ final class ScriptedServer implements AutoCloseable {
   private final List<String> methods = new CopyOnWriteArrayList<>();
 
   ScriptedServer(HttpHandler... responses) throws IOException {
+    this(HttpServer.create(), responses);
+  }
+
+  ScriptedServer(HttpServer server, HttpHandler... responses) throws IOException {
+    this.server = server;
     AtomicInteger nextIndex = new AtomicInteger();
-    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.setExecutor(Futures.VIRTUAL_THREADS);
     server.createContext(
         "/",
@@ -47,7 +53,10 @@ final class ScriptedServer implements AutoCloseable {
   }
 
   URI getUrl() {
-    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    return URI.create(
+        (server instanceof HttpsServer ? "https" : "http")
+            + "://127.0.0.1:"
+            + server.getAddress().getPort());
   }
 
   List<String> getMethods() {

@@ -1,4 +1,4 @@
-package dev.lockstep.commit.runtime;
+package dev.lockstep.common;
 
 import java.time.Duration;
 import java.util.Set;
@@ -14,9 +14,9 @@ import java.util.concurrent.TimeoutException;
  * virtual thread wakes the JVM's timer thread twice, and nearly all waits end within a millisecond.
  * See journal/event-loop.md.
  */
-final class LazyTimeouts {
+public final class LazyTimeouts {
   private static final int TICK_MILLIS = 250;
-  private static final Duration MIN_LAZY_TIMEOUT = Duration.ofMillis(3 * TICK_MILLIS);
+  private static final Duration MIN_LAZY_TIMEOUT = Duration.ofMillis(2 * TICK_MILLIS);
   private static final Set<CompletableFuture<Boolean>> AWAITED_TICKS =
       ConcurrentHashMap.newKeySet();
 
@@ -35,7 +35,7 @@ final class LazyTimeouts {
 
   /** Like {@link CompletableFuture#get(long, TimeUnit)}. */
   @SuppressWarnings("UndefinedEquals") // Ticks are compared by identity.
-  static void awaitFuture(CompletableFuture<?> future, Duration timeout)
+  public static void awaitFuture(CompletableFuture<?> future, Duration timeout)
       throws ExecutionException, InterruptedException, TimeoutException {
     long startNanos = System.nanoTime();
     if (Thread.currentThread().isVirtual() && timeout.compareTo(MIN_LAZY_TIMEOUT) >= 0) {
