@@ -32,7 +32,7 @@ public final class JsonRows {
     JsonBatch rows = new JsonBatch();
     try {
       while (parser.nextToken() != JsonToken.END_ARRAY) {
-        rows.addRow(rowParser);
+        rows.addRows(rowParser);
       }
     } catch (InvalidInputException e) {
       throw e.withPosition("row " + (rows.getRowCount() + 1));

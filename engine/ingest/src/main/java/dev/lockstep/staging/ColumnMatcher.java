@@ -15,7 +15,9 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Resolves the column names of one input, in any letter case, against a schema. */
+/**
+ * Resolves the column names of one input, in any letter case, against a schema. Not thread-safe.
+ */
 public final class ColumnMatcher {
   /** The index of an input column that is not loaded. */
   public static final int IGNORED = -1;
@@ -26,13 +28,12 @@ public final class ColumnMatcher {
   private static final int MAX_QUOTED_LENGTH = 100;
 
   private final TableSchema schema;
+
+  /** Filled on demand, because most inputs have the names of the schema in its order. */
   private final Map<String, Integer> indexesByName = new HashMap<>();
 
   public ColumnMatcher(TableSchema schema) {
     this.schema = schema;
-    for (Column column : schema.columns()) {
-      indexesByName.put(Identifiers.normalize(column.name()), indexesByName.size());
-    }
   }
 
   /** Returns the column at {@code index} in the schema. */
@@ -55,7 +56,10 @@ public final class ColumnMatcher {
     BitSet matched = new BitSet();
     for (int i = 0; i < indexes.length; i++) {
       String name = names.get(i);
-      Integer index = findIndex(name);
+      Integer index =
+          i < schema.columns().size() && getColumn(i).name().equals(name)
+              ? Integer.valueOf(i)
+              : findIndex(name);
       if (index == null && name.equals(UNNAMED_INDEX)) {
         indexes[i] = IGNORED;
         continue;
@@ -96,6 +100,11 @@ public final class ColumnMatcher {
 
   /** Returns the index in the schema of the column that {@code name} matches. */
   public @Nullable Integer findIndex(String name) {
+    if (indexesByName.isEmpty()) {
+      for (Column column : schema.columns()) {
+        indexesByName.put(Identifiers.normalize(column.name()), indexesByName.size());
+      }
+    }
     Integer index = indexesByName.get(Identifiers.normalize(name));
     if (index != null) {
       return index;

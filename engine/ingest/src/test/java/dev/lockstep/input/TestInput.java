@@ -53,9 +53,11 @@ final class TestInput {
   private TestInput() {}
 
   static ColumnType parseType(String name) {
-    return name.equals("DECIMAL")
-        ? ColumnType.ofDecimal(20, 2)
-        : ColumnType.of(TypeKind.valueOf(name));
+    return switch (name) {
+      case "DECIMAL" -> ColumnType.ofDecimal(20, 2);
+      case "DECIMAL(12,2)" -> ColumnType.ofDecimal(12, 2);
+      default -> ColumnType.of(TypeKind.valueOf(name));
+    };
   }
 
   static TableSchema createSchema(String... definitions) {

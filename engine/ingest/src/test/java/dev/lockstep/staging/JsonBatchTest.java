@@ -2,7 +2,7 @@ package dev.lockstep.staging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.hash.HashCode;
@@ -13,7 +13,9 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.input.JsonRows;
 import dev.lockstep.input.MemoryRows;
+import dev.lockstep.input.json.ScanningJsonFactory;
 import dev.lockstep.input.value.JsonText;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -112,7 +114,8 @@ class JsonBatchTest extends StagingTestBase {
     String text =
         rows.stream().map(JsonBatchTest::formatRow).collect(Collectors.joining(",", "[", "]"));
     try (JsonParser parser =
-        new JsonFactory().createParser(text.getBytes(StandardCharsets.UTF_8))) {
+        new ScanningJsonFactory(new JsonFactoryBuilder())
+            .createParser(new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)))) {
       assertThat(parser.nextToken()).isEqualTo(JsonToken.START_ARRAY);
       return JsonRows.read(parser);
     }

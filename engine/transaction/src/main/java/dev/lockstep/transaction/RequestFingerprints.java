@@ -4,6 +4,8 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.sql.SqlLiterals;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -115,7 +117,12 @@ public final class RequestFingerprints {
   private RequestFingerprints putFields(@Nullable Object... fields) {
     for (Object field : fields) {
       String text = field == null ? "" : field.toString();
-      hasher.putInt(field == null ? -1 : text.length()).putUnencodedChars(text);
+      // The same bytes as from putUnencodedChars, which updates the digest for each character.
+      ByteBuffer bytes =
+          ByteBuffer.allocate(Integer.BYTES + Character.BYTES * text.length())
+              .order(ByteOrder.LITTLE_ENDIAN);
+      bytes.putInt(field == null ? -1 : text.length()).asCharBuffer().put(text);
+      hasher.putBytes(bytes.array());
     }
     return this;
   }

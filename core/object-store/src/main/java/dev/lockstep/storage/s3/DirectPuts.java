@@ -1,6 +1,5 @@
 package dev.lockstep.storage.s3;
 
-import software.amazon.awssdk.core.exception.SdkClientException;
 import com.google.common.base.Suppliers;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.common.WritePosition;
@@ -23,6 +22,7 @@ import javax.net.ssl.SSLSocketFactory;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpResponse;
 import org.apache.hc.core5.http.HttpStatus;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
 import software.amazon.awssdk.identity.spi.IdentityProvider;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -81,16 +81,15 @@ final class DirectPuts implements AutoCloseable {
   void setTemplate(S3Client client, PutTemplate template) {
     var credentials = client.serviceClientConfiguration().credentialsProvider();
     // A client whose requests another process signs has no usable credentials.
-    if (hasProxy || !template.wasSignedWith(CompletableFutureUtils.joinLikeSync(credentials.resolveIdentity()))) {
+    if (hasProxy
+        || !template.wasSignedWith(
+            CompletableFutureUtils.joinLikeSync(credentials.resolveIdentity()))) {
       return;
     }
     PutConnections connections =
         connectionsByServer.computeIfAbsent(
             template.getUrl().resolve("/"), url -> new PutConnections(url, tlsSockets, clock));
-    routes.put(
-        client,
-        new Route(
-            template, connections, credentials));
+    routes.put(client, new Route(template, connections, credentials));
   }
 
   /**
@@ -109,10 +108,15 @@ final class DirectPuts implements AutoCloseable {
       if (status == HttpStatus.SC_OK || status == HttpStatus.SC_PRECONDITION_FAILED) {
         return status == HttpStatus.SC_OK ? Result.CREATED : Result.PRECONDITION_FAILED;
       }
-      // The two copies of a PUT often conflict. Any other cause is in the body, which the SDK parses.
-      if (status != HttpStatus.SC_CONFLICT) { routes.remove(client, route); }
+      // The two copies of a PUT often conflict. Any other cause is in the body, which the SDK
+      // parses.
+      if (status != HttpStatus.SC_CONFLICT) {
+        routes.remove(client, route);
+      }
       String message = "the response has status=" + status;
-      throw THROTTLING_STATUSES.contains(status) ? S3Exception.builder().statusCode(status).message(message).build() : SdkClientException.create(message);
+      throw THROTTLING_STATUSES.contains(status)
+          ? S3Exception.builder().statusCode(status).message(message).build()
+          : SdkClientException.create(message);
     } catch (IOException e) {
       routes.remove(client, route);
       throw e;

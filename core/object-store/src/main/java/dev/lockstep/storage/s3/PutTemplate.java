@@ -58,7 +58,7 @@ final class PutTemplate {
   private final String pathPrefix;
   private final String scopeSuffix;
   private final String authorization;
-private final String userAgent;
+  private final String userAgent;
   private final Duration clockOffset;
   private final boolean signsPayload;
   private final boolean sendsMd5;
@@ -75,7 +75,7 @@ private final String userAgent;
     this.pathPrefix = pathPrefix;
     this.scopeSuffix = scopeSuffix;
     this.authorization = request.firstMatchingHeader("authorization").orElseThrow();
-this.userAgent = normalizeValue(request.firstMatchingHeader("user-agent").orElse(""));
+    this.userAgent = normalizeValue(request.firstMatchingHeader("user-agent").orElse(""));
     this.clockOffset =
         Duration.between(
             sendTime,
@@ -110,9 +110,11 @@ this.userAgent = normalizeValue(request.firstMatchingHeader("user-agent").orElse
             request, pathPrefix, requireNonNull(scope.group(1)), sendTime, isBundledStore));
   }
 
-  boolean wasSignedWith(AwsCredentialsIdentity credentials) { return authorization.contains("Credential=" + credentials.accessKeyId() + "/"); }
+  boolean wasSignedWith(AwsCredentialsIdentity credentials) {
+    return authorization.contains("Credential=" + credentials.accessKeyId() + "/");
+  }
 
-    /** Returns a URL on the server that receives the requests. */
+  /** Returns a URL on the server that receives the requests. */
   URI getUrl() {
     return url;
   }

@@ -145,7 +145,6 @@ final class DirectPutsTest {
       List.of("a", "b", "c").forEach(key -> store.putIfAbsent(key, CONTENT));
     }
 
-    
     assertThat(requests)
         .extracting(Request::isFromSdk)
         .containsExactly(true, false, status != 409, false);

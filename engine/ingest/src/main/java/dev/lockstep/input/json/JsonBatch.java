@@ -3,14 +3,10 @@ package dev.lockstep.input.json;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.MemoryRows;
 import dev.lockstep.input.reader.NamedRow;
 import dev.lockstep.input.reader.RowFingerprint;
-import dev.lockstep.input.value.ValueConverter;
-import dev.lockstep.parquet.ColumnBuffer;
 import dev.lockstep.staging.ColumnBatch;
-import dev.lockstep.staging.ColumnMatcher;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
 import java.io.IOException;
@@ -22,33 +18,32 @@ import org.jspecify.annotations.Nullable;
 /** The JSON rows of one operation, held in memory until the schema of their table is known. */
 public final class JsonBatch implements RowSource {
 
-  private static final int INITIAL_CAPACITY = 128;
-
-  // Many small pages, because one growing array would be copied again and again.
-  private static final int PAGE_VALUE_COUNT = 1_024;
-  private static final int PAGE_TEXT_BYTES = 64 << 10;
-
   private final List<JsonPage> pages = new ArrayList<>();
   private int rowCount;
 
   public JsonBatch() {
-    pages.add(new JsonPage(INITIAL_CAPACITY, INITIAL_CAPACITY));
+    pages.add(new JsonPage());
   }
 
   public int getRowCount() {
     return rowCount;
   }
 
-  /** Adds the object that starts at the current token of {@code parser}. */
-  public void addRow(JsonRowParser parser) throws IOException {
-    JsonPage page = pages.getLast();
-    List<String> names = parser.parseFields(page::addValue);
-    page.getNamesByRow().add(names);
-    rowCount++;
-    int textSize = page.getTextSize();
-    if (page.getValueCount() + names.size() > PAGE_VALUE_COUNT || textSize >= PAGE_TEXT_BYTES) {
-      pages.add(new JsonPage(PAGE_VALUE_COUNT, Math.min(PAGE_TEXT_BYTES, textSize + textSize / 8)));
+  /**
+   * Adds the object that starts at the current token of {@code parser}, and perhaps the next ones.
+   */
+  public void addRows(JsonRowParser parser) throws IOException {
+    parser.parseRow(getWritablePage());
+    do {
+      rowCount++;
+    } while (parser.tryScanRow(getWritablePage()));
+  }
+
+  private JsonPage getWritablePage() {
+    if (pages.getLast().isFull()) {
+      pages.add(pages.getLast().createSuccessor());
     }
+    return pages.getLast();
   }
 
   @Override
@@ -59,13 +54,14 @@ public final class JsonBatch implements RowSource {
 
   private static List<NamedRow> listRows(JsonPage page) {
     List<NamedRow> rows = new ArrayList<>();
-    int valueIndex = 0;
-    for (List<String> names : page.getNamesByRow()) {
-      @Nullable Object[] values = new Object[names.size()];
-      for (int i = 0; i < values.length; i++) {
-        values[i] = page.getValue(valueIndex++);
+    for (JsonPage.Run run : page.getRuns()) {
+      for (int rowIndex = 0; rowIndex < run.getRowCount(); rowIndex++) {
+        @Nullable Object[] values = new Object[run.getNames().size()];
+        for (int i = 0; i < values.length; i++) {
+          values[i] = page.getValue(run.getValueIndex(rowIndex, i));
+        }
+        rows.add(new NamedRow(run.getNames(), values));
       }
-      rows.add(new NamedRow(names, values));
     }
     return rows;
   }
@@ -73,34 +69,11 @@ public final class JsonBatch implements RowSource {
   @Override
   public Optional<ColumnBatch> readBatch(TableSchema schema) {
     Optional<ColumnBatch> batch = ColumnBatch.allocate(schema, rowCount);
-    batch.ifPresent(target -> copyValues(schema, target.getBuffers()));
-    return batch;
-  }
-
-  private void copyValues(TableSchema schema, List<ColumnBuffer> buffers) {
-    ColumnMatcher matcher = new ColumnMatcher(schema);
-    ValueConverter converter = new ValueConverter(schema, InputOptions.DEFAULT);
-    List<String> matchedNames = List.of();
-    int[] columnIndexes = {};
-    int rowIndex = 0;
-    for (JsonPage page : pages) {
-      int valueIndex = 0;
-      for (List<String> names : page.getNamesByRow()) {
-        if (!names.equals(matchedNames)) {
-          columnIndexes = matcher.matchColumns(names);
-          matchedNames = names;
-        }
-        for (int columnIndex : columnIndexes) {
-          if (columnIndex != ColumnMatcher.IGNORED) {
-            ColumnBuffer buffer = buffers.get(columnIndex);
-            buffer.padWithNulls(rowIndex);
-            page.copyValue(valueIndex, converter, buffer);
-          }
-          valueIndex++;
-        }
-        rowIndex++;
-      }
+    if (batch.isPresent()) {
+      JsonPageCopier copier = new JsonPageCopier(schema);
+      pages.forEach(page -> copier.copyPage(page, batch.get().getBuffers()));
     }
+    return batch;
   }
 
   @Override
@@ -112,10 +85,10 @@ public final class JsonBatch implements RowSource {
   public void updateFingerprint(Hasher hasher) {
     RowFingerprint fingerprint = new RowFingerprint(hasher);
     for (JsonPage page : pages) {
-      int valueIndex = 0;
-      for (List<String> names : page.getNamesByRow()) {
-        fingerprint.addRow(names, page, valueIndex);
-        valueIndex += names.size();
+      for (JsonPage.Run run : page.getRuns()) {
+        for (int rowIndex = 0; rowIndex < run.getRowCount(); rowIndex++) {
+          fingerprint.addRow(run.getNames(), page, run.getValueIndex(rowIndex, 0));
+        }
       }
     }
     fingerprint.finish();

@@ -1,10 +1,12 @@
 package dev.lockstep.input.json;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.input.reader.RowFingerprint;
 import dev.lockstep.input.value.AsciiValues;
 import dev.lockstep.input.value.JsonText;
@@ -17,8 +19,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The untyped values of consecutive JSON rows, in input order. Integers and ASCII strings, which
- * are most values, take no object.
+ * The untyped values of consecutive JSON rows, in input order. Numbers and strings, which are most
+ * values, take no object.
  */
 final class JsonPage implements RowFingerprint.Values {
 
@@ -26,9 +28,9 @@ final class JsonPage implements RowFingerprint.Values {
   private static final byte INTEGER = 0;
 
   /** The slot holds an offset in {@link #text}, and in its low half a length. */
-  private static final byte ASCII_STRING = 1;
+  private static final byte STRING = 1;
 
-  /** A {@link JsonText} number, stored like an {@link #ASCII_STRING}. */
+  /** A {@link JsonText} number, stored like an {@link #STRING}. */
   private static final byte NUMBER_TEXT = 2;
 
   /** The slot is an index in {@link #objects}. */
@@ -41,7 +43,38 @@ final class JsonPage implements RowFingerprint.Values {
 
   private static final int MICROS_TEXT_LENGTH = "2027-01-07T12:30:00.123456".length();
 
-  private final List<List<String>> namesByRow = new ArrayList<>();
+  // Many small pages, because one growing array would be copied again and again.
+  private static final int MIN_VALUE_CAPACITY = 128;
+  private static final int MAX_VALUE_CAPACITY = 1_024;
+  private static final int MAX_TEXT_BYTES = 64 << 10;
+
+  /** Consecutive rows with the same names. */
+  static final class Run {
+    private final List<String> names;
+    private final int fieldCount;
+    private final int firstValueIndex;
+    private int rowCount;
+
+    private Run(List<String> names, int firstValueIndex) {
+      this.names = names;
+      this.fieldCount = names.size();
+      this.firstValueIndex = firstValueIndex;
+    }
+
+    List<String> getNames() {
+      return names;
+    }
+
+    int getRowCount() {
+      return rowCount;
+    }
+
+    int getValueIndex(int rowIndex, int fieldIndex) {
+      return firstValueIndex + rowIndex * fieldCount + fieldIndex;
+    }
+  }
+
+  private final List<Run> runs = new ArrayList<>();
   private final List<@Nullable Object> objects = new ArrayList<>();
   private byte[] kinds;
   private long[] slots;
@@ -49,7 +82,11 @@ final class JsonPage implements RowFingerprint.Values {
   private int valueCount;
   private int textSize;
 
-  JsonPage(int valueCapacity, int textCapacity) {
+  JsonPage() {
+    this(MIN_VALUE_CAPACITY, MIN_VALUE_CAPACITY);
+  }
+
+  private JsonPage(int valueCapacity, int textCapacity) {
     this.kinds = new byte[valueCapacity];
     this.slots = new long[valueCapacity];
     this.text = new byte[textCapacity];
@@ -63,8 +100,74 @@ final class JsonPage implements RowFingerprint.Values {
     return textSize;
   }
 
-  List<List<String>> getNamesByRow() {
-    return namesByRow;
+  List<Run> getRuns() {
+    return runs;
+  }
+
+  /** Returns whether another row like the last one belongs in the next page. */
+  boolean isFull() {
+    return !runs.isEmpty()
+        && (valueCount + runs.getLast().fieldCount > slots.length || textSize >= MAX_TEXT_BYTES);
+  }
+
+  /** Returns an empty page with room for more rows like those of this one. */
+  JsonPage createSuccessor() {
+    int valueCapacity = Math.min(MAX_VALUE_CAPACITY, 2 * slots.length);
+    long textBytes = (long) textSize * valueCapacity / slots.length;
+    return new JsonPage(valueCapacity, (int) Math.min(MAX_TEXT_BYTES, textBytes + textBytes / 8));
+  }
+
+  /** Ends a row, whose values have just been added. */
+  @SuppressWarnings("ReferenceEquality") // The parser shares one list between such rows.
+  void finishRow(List<String> names) {
+    if (runs.isEmpty() || runs.getLast().names != names) {
+      runs.add(new Run(names, valueCount - names.size()));
+    }
+    runs.getLast().rowCount++;
+  }
+
+  /** Drops the values of an unfinished row. */
+  void truncateValues(int keptValueCount, int keptTextSize) {
+    valueCount = keptValueCount;
+    textSize = keptTextSize;
+  }
+
+  void addNull() {
+    addSlot(NULL, 0);
+  }
+
+  void addBoolean(boolean value) {
+    addSlot(BOOLEAN, value ? 1 : 0);
+  }
+
+  void addInteger(long value) {
+    addSlot(INTEGER, value);
+  }
+
+  /** Adds well-formed UTF-8. */
+  void addString(byte[] source, int offset, int length) {
+    addText(STRING, source, offset, length);
+  }
+
+  void addNumberText(byte[] source, int offset, int length) {
+    addText(NUMBER_TEXT, source, offset, length);
+  }
+
+  private void addText(byte kind, byte[] source, int offset, int length) {
+    reserveText(length);
+    System.arraycopy(source, offset, text, textSize, length);
+    addTextSlot(kind, length);
+  }
+
+  private void reserveText(int length) {
+    if (length > text.length - textSize) {
+      text = Arrays.copyOf(text, Math.max(textSize + length, 2 * text.length));
+    }
+  }
+
+  private void addTextSlot(byte kind, int length) {
+    addSlot(kind, ((long) textSize << Integer.SIZE) | length);
+    textSize += length;
   }
 
   /** Adds the value that starts at the current token. */
@@ -72,11 +175,11 @@ final class JsonPage implements RowFingerprint.Values {
     JsonToken token = parser.currentToken();
     if (token == JsonToken.VALUE_NUMBER_INT
         && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
-      addSlot(INTEGER, parser.getLongValue());
+      addInteger(parser.getLongValue());
     } else if (token == JsonToken.VALUE_NULL) {
-      addSlot(NULL, 0);
+      addNull();
     } else if (token.isBoolean()) {
-      addSlot(BOOLEAN, token == JsonToken.VALUE_TRUE ? 1 : 0);
+      addBoolean(token == JsonToken.VALUE_TRUE);
     } else if (!tryAddText(parser, token)) {
       addSlot(OBJECT, objects.size());
       objects.add(JsonRowParser.parseValue(parser));
@@ -91,9 +194,7 @@ final class JsonPage implements RowFingerprint.Values {
     char[] characters = parser.getTextCharacters();
     int offset = parser.getTextOffset();
     int length = parser.getTextLength();
-    if (length > text.length - textSize) {
-      text = Arrays.copyOf(text, Math.max(textSize + length, 2 * text.length));
-    }
+    reserveText(length);
     int allBits = 0;
     for (int i = 0; i < length; i++) {
       allBits |= characters[offset + i];
@@ -102,8 +203,7 @@ final class JsonPage implements RowFingerprint.Values {
     if (isString ? allBits > Byte.MAX_VALUE : !Character.isDigit(characters[offset + length - 1])) {
       return false;
     }
-    addSlot(isString ? ASCII_STRING : NUMBER_TEXT, ((long) textSize << Integer.SIZE) | length);
-    textSize += length;
+    addTextSlot(isString ? STRING : NUMBER_TEXT, length);
     return true;
   }
 
@@ -121,44 +221,50 @@ final class JsonPage implements RowFingerprint.Values {
     return switch (kinds[index]) {
       case INTEGER -> slots[index];
       case BOOLEAN -> slots[index] == 1;
-      case ASCII_STRING -> getText(index);
+      case STRING -> getText(index);
       case NUMBER_TEXT -> new JsonText(getText(index));
       case OBJECT -> objects.get((int) slots[index]);
       default -> null;
     };
   }
 
-  void copyValue(int index, ValueConverter converter, ColumnBuffer target) {
-    boolean mayBeInexactKey =
-        (int) slots[index] > MICROS_TEXT_LENGTH && converter.isTimestampKey(target.getColumn());
-    if (mayBeInexactKey || !tryCopyValue(index, target)) {
-      Object value = getValue(index);
-      target.addObject(value == null ? null : converter.convertValue(value, target.getColumn()));
+  /** Adds the values of one field of {@code run} to {@code target}. */
+  void copyField(Run run, int fieldIndex, ValueConverter converter, ColumnBuffer target) {
+    Column column = target.getColumn();
+    TypeKind type = column.type().kind();
+    boolean isTimestampKey = converter.isTimestampKey(column);
+    for (int rowIndex = 0; rowIndex < run.rowCount; rowIndex++) {
+      int index = run.getValueIndex(rowIndex, fieldIndex);
+      boolean mayBeInexactKey = isTimestampKey && (int) slots[index] > MICROS_TEXT_LENGTH;
+      if (mayBeInexactKey || !tryCopyValue(index, type, target)) {
+        Object value = getValue(index);
+        target.addObject(value == null ? null : converter.convertValue(value, column));
+      }
     }
   }
 
   /** Copies the common pairs of JSON and column type without an object. */
-  private boolean tryCopyValue(int index, ColumnBuffer target) {
+  private boolean tryCopyValue(int index, TypeKind type, ColumnBuffer target) {
     byte kind = kinds[index];
     long slot = slots[index];
     int start = getTextOffset(index);
     int end = start + (int) slot;
-    return switch (target.getColumn().type().kind()) {
+    return switch (type) {
       case BIGINT -> addLongIf(kind == INTEGER, slot, target);
       case INTEGER -> addLongIf(kind == INTEGER && slot == (int) slot, slot, target);
       case SMALLINT -> addLongIf(kind == INTEGER && slot == (short) slot, slot, target);
       case BOOLEAN -> addLongIf(kind == BOOLEAN, slot, target);
       case DOUBLE -> kind == NUMBER_TEXT && AsciiValues.tryAddNumber(text, start, end, target);
       case DECIMAL ->
-          (kind == NUMBER_TEXT || kind == ASCII_STRING)
+          (kind == NUMBER_TEXT || kind == STRING)
               && AsciiValues.tryAddNumber(text, start, end, target);
       case DATE, TIMESTAMP, TIMESTAMPTZ ->
-          kind == ASCII_STRING && AsciiValues.tryAddTemporal(text, start, end, target);
+          kind == STRING && AsciiValues.tryAddTemporal(text, start, end, target);
       case VARCHAR -> {
-        if (kind == ASCII_STRING) {
+        if (kind == STRING) {
           target.addBytes(text, start, end - start);
         }
-        yield kind == ASCII_STRING;
+        yield kind == STRING;
       }
       default -> false;
     };
@@ -177,17 +283,17 @@ final class JsonPage implements RowFingerprint.Values {
   }
 
   @Override
-  public void writeValue(int index, RowFingerprint target) throws IOException {
+  public void writeValue(int index, RowFingerprint target) {
     switch (kinds[index]) {
       case INTEGER -> target.writeLong(slots[index]);
-      case ASCII_STRING -> target.writeString(text, getTextOffset(index), (int) slots[index]);
+      case STRING -> target.writeString(text, getTextOffset(index), (int) slots[index]);
       case NUMBER_TEXT -> target.writeJsonText(text, getTextOffset(index), (int) slots[index]);
       default -> target.writeValue(requireNonNull(getValue(index)));
     }
   }
 
   private String getText(int index) {
-    return new String(text, getTextOffset(index), (int) slots[index], ISO_8859_1);
+    return new String(text, getTextOffset(index), (int) slots[index], UTF_8);
   }
 
   private int getTextOffset(int index) {

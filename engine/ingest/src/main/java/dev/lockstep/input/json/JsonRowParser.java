@@ -1,5 +1,7 @@
 package dev.lockstep.input.json;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.SerializedString;
@@ -17,7 +19,7 @@ public final class JsonRowParser {
   private static final SerializedString[] NO_NAMES = {};
 
   /** Reads the value that starts at the current token. */
-  interface ValueConsumer {
+  private interface ValueConsumer {
     void readValue(JsonParser parser) throws IOException;
   }
 
@@ -26,6 +28,8 @@ public final class JsonRowParser {
   private final List<@Nullable Object> values = new ArrayList<>();
   private List<String> previousNames = List.of();
   private SerializedString[] expectedNames = NO_NAMES;
+  private @Nullable List<String> scannerNames;
+  private @Nullable RowScanner scanner;
 
   public JsonRowParser(JsonParser parser) {
     this.parser = parser;
@@ -43,8 +47,32 @@ public final class JsonRowParser {
     return new NamedRow(rowNames, values.toArray());
   }
 
-  /** Like {@link #parseRow}, but passes the values to {@code consumer} and returns their names. */
-  List<String> parseFields(ValueConsumer consumer) throws IOException {
+  /** Adds the object that starts at the current token to {@code page}. */
+  @SuppressWarnings("ReferenceEquality") // Consecutive rows of one shape share their list.
+  void parseRow(JsonPage page) throws IOException {
+    List<String> earlierNames = previousNames;
+    List<String> rowNames = parseFields(page::addValue);
+    page.finishRow(rowNames);
+    // A single row of another shape does not replace the scanner.
+    if (scannerNames == null || (rowNames == earlierNames && !rowNames.equals(scannerNames))) {
+      scannerNames = rowNames;
+      scanner = RowScanner.tryCreate(rowNames);
+    }
+  }
+
+  /** Adds the object after the last row to {@code page}, if a {@link RowScanner} can read it. */
+  boolean tryScanRow(JsonPage page) {
+    if (scanner != null
+        && parser instanceof ScanningJsonParser scanning
+        && scanning.tryScanRow(scanner, page)) {
+      page.finishRow(requireNonNull(scannerNames));
+      return true;
+    }
+    return false;
+  }
+
+  /** Passes the values of the current object to {@code consumer}, and returns their names. */
+  private List<String> parseFields(ValueConsumer consumer) throws IOException {
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       throw new InvalidInputException(
           "a row must be a JSON object that maps column names to values");

@@ -3,7 +3,6 @@ package dev.lockstep.input.reader;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.parquet.InvalidInputException;
-import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,7 @@ public record NamedRow(List<String> names, @Nullable Object[] values)
   }
 
   @Override
-  public void writeValue(int index, RowFingerprint target) throws IOException {
+  public void writeValue(int index, RowFingerprint target) {
     target.writeValue(requireNonNull(values[index]));
   }
 }

@@ -2,29 +2,39 @@ package dev.lockstep.input.reader;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.input.value.ArrowUuid;
 import dev.lockstep.input.value.ExtensionNumber;
 import dev.lockstep.input.value.JsonText;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.util.Comparator;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Objects;
 
 /** Hashes rows regardless of column order, letter case of names, and explicit NULLs. */
 public final class RowFingerprint {
   private static final long END_OF_ROW = 0;
   private static final long END_OF_ROWS = 1;
-  private static final int STRING_FIELD = 2;
-  private static final int JSON_TEXT_FIELD = 3;
-  private static final int OTHER_FIELD = 6;
+
+  // A value is encoded as a Protocol Buffers field, whose number keeps different kinds apart.
+  private static final byte LONG_TAG = 1 << 3 | WireFormat.WIRETYPE_VARINT;
+  private static final byte STRING_TAG = 2 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final byte JSON_TEXT_TAG = 3 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final byte BYTES_TAG = 4 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final byte DOUBLE_TAG = 5 << 3 | WireFormat.WIRETYPE_FIXED64;
+  private static final byte OTHER_TAG = 6 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final int MAX_VARINT_BYTES = 10;
+  private static final VarHandle FIXED_64 =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private static final int BUFFER_BYTES = 1024;
   private static final byte[] TRUE_TEXT = "true".getBytes(UTF_8);
   private static final byte[] FALSE_TEXT = "false".getBytes(UTF_8);
@@ -34,39 +44,39 @@ public final class RowFingerprint {
     boolean isNull(int index);
 
     /** Passes a non-null value to one of the {@code write} methods of {@code target}. */
-    void writeValue(int index, RowFingerprint target) throws IOException;
+    void writeValue(int index, RowFingerprint target);
   }
 
-  private final CodedOutputStream output;
+  private interface Sink {
+    void writeBytes(byte[] bytes, int offset, int length);
+  }
+
+  private final Sink sink;
+
+  // A hasher is slow for single values.
+  private final byte[] buffer = new byte[BUFFER_BYTES];
+  private int size;
   private List<String> names = List.of();
   private long[] nameHashes = new long[0];
   private int[] sortedIndexes = new int[0];
 
   public RowFingerprint(Hasher hasher) {
-    this(Funnels.asOutputStream(hasher));
+    this.sink = hasher::putBytes;
   }
 
-  /** Writes the bytes that would be hashed to {@code sink}. */
-  public RowFingerprint(OutputStream sink) {
-    // A hasher is slow for single values, so they go through a buffer.
-    this.output = CodedOutputStream.newInstance(sink, BUFFER_BYTES);
+  /** Writes the bytes that would be hashed to {@code output}. */
+  public RowFingerprint(ByteString.Output output) {
+    this.sink = output::write;
   }
 
-  /** Adds rows that another instance has written to its sink. */
+  /** Adds rows that another instance has written to its output. */
   public void addEncodedRows(ByteString rows) {
-    try {
-      output.writeRawBytes(rows);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    writeRawBytes(rows.toByteArray(), 0, rows.size());
   }
 
   public void flush() {
-    try {
-      output.flush();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    sink.writeBytes(buffer, 0, size);
+    size = 0;
   }
 
   public void addRow(NamedRow row) {
@@ -75,74 +85,109 @@ public final class RowFingerprint {
 
   /** Adds the row whose first value is at {@code offset} of {@code values}. */
   public void addRow(List<String> rowNames, Values values, int offset) {
-    if (!rowNames.equals(names)) {
+    if (!Objects.equals(rowNames, names)) {
       setNames(rowNames);
     }
-    try {
-      for (int index : sortedIndexes) {
-        if (!values.isNull(offset + index)) {
-          output.writeFixed64NoTag(nameHashes[index]);
-          values.writeValue(offset + index, this);
-        }
+    names = rowNames;
+    for (int index : sortedIndexes) {
+      if (!values.isNull(offset + index)) {
+        writeFixed64(nameHashes[index]);
+        values.writeValue(offset + index, this);
       }
-      output.writeFixed64NoTag(END_OF_ROW);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
+    writeFixed64(END_OF_ROW);
   }
 
   public void finish() {
-    try {
-      output.writeFixed64NoTag(END_OF_ROWS);
-      output.flush();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    writeFixed64(END_OF_ROWS);
+    flush();
   }
 
   private void setNames(List<String> newNames) {
-    names = newNames;
-    nameHashes =
-        names.stream()
-            .mapToLong(
-                name ->
-                    Hashing.farmHashFingerprint64()
-                        .hashString(Identifiers.normalize(name), UTF_8)
-                        .asLong())
-            .toArray();
-    sortedIndexes =
-        IntStream.range(0, names.size())
-            .boxed()
-            .sorted(Comparator.comparingLong(index -> nameHashes[index]))
-            .mapToInt(index -> index)
-            .toArray();
+    nameHashes = new long[newNames.size()];
+    List<Integer> indexes = new ArrayList<>(nameHashes.length);
+    for (int index = 0; index < nameHashes.length; index++) {
+      nameHashes[index] =
+          Hashing.farmHashFingerprint64()
+              .hashString(Identifiers.normalize(newNames.get(index)), UTF_8)
+              .asLong();
+      indexes.add(index);
+    }
+    indexes.sort((left, right) -> Long.compare(nameHashes[left], nameHashes[right]));
+    sortedIndexes = Ints.toArray(indexes);
   }
 
-  public void writeLong(long value) throws IOException {
-    output.writeSInt64(1, value);
+  public void writeLong(long value) {
+    writeTagAndVarint(LONG_TAG, CodedOutputStream.encodeZigZag64(value));
   }
 
-  public void writeString(byte[] utf8, int offset, int length) throws IOException {
-    output.writeByteArray(STRING_FIELD, utf8, offset, length);
+  public void writeString(byte[] utf8, int offset, int length) {
+    writeBytes(STRING_TAG, utf8, offset, length);
   }
 
-  public void writeJsonText(byte[] utf8, int offset, int length) throws IOException {
-    output.writeByteArray(JSON_TEXT_FIELD, utf8, offset, length);
+  public void writeJsonText(byte[] utf8, int offset, int length) {
+    writeBytes(JSON_TEXT_TAG, utf8, offset, length);
   }
 
-  // The field numbers keep values of different kinds apart.
-  public void writeValue(Object value) throws IOException {
+  public void writeValue(Object value) {
     switch (value) {
       case Long number -> writeLong(number);
-      case String text -> output.writeString(STRING_FIELD, text);
-      case JsonText json -> output.writeString(JSON_TEXT_FIELD, json.text());
-      case byte[] bytes -> output.writeByteArray(4, bytes);
+      case String text -> writeBytes(STRING_TAG, text.getBytes(UTF_8));
+      case JsonText json -> writeBytes(JSON_TEXT_TAG, json.text().getBytes(UTF_8));
+      case byte[] bytes -> writeBytes(BYTES_TAG, bytes);
       // Stored outcomes have the fingerprint of its bytes.
       case ArrowUuid uuid -> writeValue(uuid.bytes().toByteArray());
       case ExtensionNumber number -> writeValue(number.storedValue());
-      case Double number -> output.writeDouble(5, number);
-      case Boolean flag -> output.writeByteArray(OTHER_FIELD, flag ? TRUE_TEXT : FALSE_TEXT);
-      default -> output.writeString(OTHER_FIELD, value.toString());
+      case Double number -> {
+        reserveBytes(1);
+        buffer[size++] = DOUBLE_TAG;
+        writeFixed64(Double.doubleToRawLongBits(number));
+      }
+      case Boolean flag -> writeBytes(OTHER_TAG, flag ? TRUE_TEXT : FALSE_TEXT);
+      default -> writeBytes(OTHER_TAG, value.toString().getBytes(UTF_8));
+    }
+  }
+
+  private void writeBytes(byte tag, byte[] bytes) {
+    writeBytes(tag, bytes, 0, bytes.length);
+  }
+
+  private void writeBytes(byte tag, byte[] bytes, int offset, int length) {
+    writeTagAndVarint(tag, length);
+    writeRawBytes(bytes, offset, length);
+  }
+
+  private void writeRawBytes(byte[] bytes, int offset, int length) {
+    reserveBytes(length);
+    if (length > buffer.length) {
+      sink.writeBytes(bytes, offset, length);
+    } else {
+      System.arraycopy(bytes, offset, buffer, size, length);
+      size += length;
+    }
+  }
+
+  private void writeTagAndVarint(byte tag, long value) {
+    reserveBytes(1 + MAX_VARINT_BYTES);
+    int offset = size;
+    buffer[offset++] = tag;
+    long rest = value;
+    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+      buffer[offset++] = (byte) (rest | 0x80);
+    }
+    buffer[offset] = (byte) rest;
+    size = offset + 1;
+  }
+
+  private void writeFixed64(long value) {
+    reserveBytes(Long.BYTES);
+    FIXED_64.set(buffer, size, value);
+    size += Long.BYTES;
+  }
+
+  private void reserveBytes(int length) {
+    if (length > buffer.length - size) {
+      flush();
     }
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
@@ -18,6 +19,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.input.json.ScanningJsonFactory;
 import dev.lockstep.server.service.Limits;
 import java.io.ByteArrayInputStream;
 import java.io.CharConversionException;
@@ -29,19 +31,19 @@ import java.io.UncheckedIOException;
 /** The shared Jackson configuration, and the entry point for parsing a request. */
 public final class Json {
   private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNestingDepth((int) Limits.MAX_JSON_DEPTH.getValue())
-                  .maxStringLength((int) Limits.MAX_JSON_BODY_BYTES.getValue())
-                  .build())
-          // The default pool is thread-local, and each connection has its own virtual thread.
-          .recyclerPool(JsonRecyclerPools.newBoundedPool(64))
-          .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
-          .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
-          .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
-          .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
-          .build();
+      new ScanningJsonFactory(
+          new JsonFactoryBuilder()
+              .streamReadConstraints(
+                  StreamReadConstraints.builder()
+                      .maxNestingDepth((int) Limits.MAX_JSON_DEPTH.getValue())
+                      .maxStringLength((int) Limits.MAX_JSON_BODY_BYTES.getValue())
+                      .build())
+              // The default pool is thread-local, and each connection has its own virtual thread.
+              .recyclerPool(JsonRecyclerPools.newBoundedPool(64))
+              .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
+              .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
+              .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+              .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT));
 
   /** Writes the small responses. Query results use a generator directly. */
   public static final ObjectMapper MAPPER =
