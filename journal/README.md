@@ -64,6 +64,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 ## Serving queries
 
 - [witnesses](witnesses.md): Confirming the latest version
+- [speculative-reads](speculative-reads.md): Running a statement during its version check
 - [change-feed](change-feed.md): Routing, the change feed and file push
 - [following](following.md): A replica's cost of following commits
 - [replicas](replicas.md): How many replicas a dataset gets

@@ -8,6 +8,7 @@ import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.commit.warehouse.RootLowerBound;
 import dev.lockstep.commit.witness.ConfirmedRoot;
+import dev.lockstep.commit.witness.PendingRead;
 import dev.lockstep.commit.witness.WitnessQuorum;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
@@ -56,14 +57,25 @@ public final class HeadTracker {
 
   /** Like {@link #readLatest()}, with what the witnesses know of {@code datasets}. */
   public ConfirmedRoot readLatest(List<String> datasets) {
+    Optional<PendingRead<ConfirmedRoot>> read = startLatestRead(datasets);
+    return read.isPresent()
+        ? read.get().awaitResult()
+        : new ConfirmedRoot(readFromCatalog(), Map.of());
+  }
+
+  /** Like {@link #readLatest(List)}, without blocking. Empty unless {@link #hasWitnesses}. */
+  Optional<PendingRead<ConfirmedRoot>> startLatestRead(List<String> datasets) {
     long startNanos = scheduler.getNanos();
     CachedHead known = getSupportedHead();
-    Optional<ConfirmedRoot> root = witnesses.readLatest(datasets);
-    if (root.isEmpty()) {
-      return new ConfirmedRoot(readFromCatalog(), Map.of());
-    }
-    confirm(checkNotOlder(root.get().pointer(), known), startNanos);
-    return root.get();
+    return witnesses
+        .startLatestRead(datasets)
+        .map(
+            read ->
+                read.mapResult(
+                    root -> {
+                      confirm(checkNotOlder(root.pointer(), known), startNanos);
+                      return root;
+                    }));
   }
 
   /**

@@ -38,7 +38,9 @@ public final class LazyTimeouts {
   public static void awaitFuture(CompletableFuture<?> future, Duration timeout)
       throws ExecutionException, InterruptedException, TimeoutException {
     long startNanos = System.nanoTime();
-    if (Thread.currentThread().isVirtual() && timeout.compareTo(MIN_LAZY_TIMEOUT) >= 0) {
+    if (!future.isDone()
+        && Thread.currentThread().isVirtual()
+        && timeout.compareTo(MIN_LAZY_TIMEOUT) >= 0) {
       CompletableFuture<Boolean> tick = new CompletableFuture<>();
       AWAITED_TICKS.add(tick);
       try {

@@ -34,6 +34,16 @@ public interface QueryEngine extends AutoCloseable {
       QueryContext context, String sql, List<? extends @Nullable Object> parameters);
 
   /**
+   * Like {@link #execute}, but computes the whole result, so the snapshot is not read afterwards.
+   * Returns empty unless the Java executor can run the statement.
+   */
+  Optional<QueryResult> computeResult(
+      QueryContext context, String sql, List<? extends @Nullable Object> parameters);
+
+  /** Writes what {@link #computeResult} has returned as an Arrow IPC stream. */
+  void writeArrow(QueryResult result, OutputStream output) throws IOException;
+
+  /**
    * Like {@link #execute}, but writes an Arrow IPC stream and leaves {@code output} open. Nothing
    * is written before the first batch is ready. After a later failure the caller must abort its
    * transport, because Arrow readers accept a stream without an end marker.

@@ -87,8 +87,18 @@ public final class SnapshotResolver implements AutoCloseable {
 
   /** Opens a pointer that the caller has just confirmed to be the latest, without I/O. */
   public SnapshotLease openConfirmed(RootPointer pointer) {
+    return openConfirmed(pointer, Duration.ZERO);
+  }
+
+  /** Like {@link #openConfirmed(RootPointer)}, for a confirmation that began {@code age} ago. */
+  public SnapshotLease openConfirmed(RootPointer pointer, Duration age) {
     return new SnapshotLease(
-        Snapshot.open(reader, pointer), createLease(VersionSet.of(pointer.version())));
+        Snapshot.open(reader, pointer), holdVersions(VersionSet.of(pointer.version()), age));
+  }
+
+  /** Keeps whichever version a later read confirms to be the latest. It rarely does I/O. */
+  public VersionLease holdLatest() {
+    return holdHistory(getRecentPointer(0).version());
   }
 
   /**

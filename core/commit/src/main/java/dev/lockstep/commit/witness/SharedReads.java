@@ -3,12 +3,15 @@ package dev.lockstep.commit.witness;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.warehouse.WitnessSet;
 import dev.lockstep.commit.witness.QuorumRound.Result;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,6 +41,7 @@ final class SharedReads {
   private final Scheduler scheduler;
   private final Queue<Read> queuedReads = new ConcurrentLinkedQueue<>();
   private final Semaphore roundPermits = new Semaphore(MAX_ROUNDS_IN_FLIGHT);
+  private final Map<Object, Long> startNanosByRound = new ConcurrentHashMap<>();
   private volatile boolean isRoundDue;
 
   /** {@code roundStarter} must not block: it also runs on the threads that deliver responses. */
@@ -48,7 +52,7 @@ final class SharedReads {
     this.scheduler = scheduler;
   }
 
-  /** A round may never end, so the caller must cancel the result when it stops waiting. */
+  /** A round may never end, so a caller whose wait times out must call {@link #abandonRounds}. */
   CompletableFuture<Result> startRead(WitnessSet witnesses, List<String> datasetKeys) {
     Read read =
         new Read(witnesses, datasetKeys, new CompletableFuture<>(), new AtomicBoolean(true));
@@ -60,6 +64,23 @@ final class SharedReads {
       startRounds();
     }
     return read.result();
+  }
+
+  /** Replaces the rounds that are older than {@code timeout}. Their callers may not be waiting. */
+  void abandonRounds(Duration timeout) {
+    startNanosByRound.forEach(
+        (round, startNanos) -> {
+          if (scheduler.hasElapsed(startNanos, timeout)) {
+            endRound(round);
+          }
+        });
+  }
+
+  private void endRound(Object round) {
+    if (startNanosByRound.remove(round) != null) {
+      roundPermits.release();
+      startRounds();
+    }
   }
 
   private void startRounds() {
@@ -101,22 +122,15 @@ final class SharedReads {
   }
 
   private void startRound(List<Read> reads, List<String> datasetKeys) {
-    // The first read that is answered or cancelled returns the round's permit.
-    AtomicBoolean holdsPermit = new AtomicBoolean(true);
-    for (Read read : reads) {
-      var _ =
-          read.result()
-              .whenComplete(
-                  (_, _) -> {
-                    if (holdsPermit.getAndSet(false)) {
-                      roundPermits.release();
-                      startRounds();
-                    }
-                  });
-    }
+    Object round = new Object();
+    startNanosByRound.put(round, scheduler.getNanos());
     var _ =
         roundStarter
             .apply(reads.getFirst().witnesses(), datasetKeys)
-            .thenAccept(result -> reads.forEach(read -> read.result().complete(result)));
+            .thenAccept(
+                result -> {
+                  reads.forEach(read -> read.result().complete(result));
+                  endRound(round);
+                });
   }
 }

@@ -100,11 +100,9 @@ public final class WitnessQuorum {
   public RootPointer revealPointer(RootEntry root) {
     WitnessSet witnesses = root.witnesses();
     if (witnesses != null) {
-      var _ =
-          runRounds(
-              () ->
-                  QuorumRound.startMerge(
-                      transport, witnesses, admission, root.pointer().toBytes()));
+      Supplier<CompletableFuture<QuorumRound.Result>> starter =
+          () -> QuorumRound.startMerge(transport, witnesses, admission, root.pointer().toBytes());
+      var _ = runRounds(starter.get(), starter);
       activeSet = witnesses;
       activation.complete(true);
     }
@@ -113,12 +111,29 @@ public final class WitnessQuorum {
 
   /** Returns a root at or after every revealed one, or empty unless {@link #isActive}. */
   public Optional<ConfirmedRoot> readLatest(List<String> datasetNames) {
+    return startLatestRead(datasetNames).map(PendingRead::awaitResult);
+  }
+
+  /** Like {@link #readLatest}, without blocking. */
+  public Optional<PendingRead<ConfirmedRoot>> startLatestRead(List<String> datasetNames) {
     WitnessSet witnesses = activeSet;
     if (witnesses == null) {
       return Optional.empty();
     }
     List<String> keys = toKeys(datasetNames);
-    List<WitnessResponse> responses = runRounds(() -> sharedReads.startRead(witnesses, keys));
+    Supplier<CompletableFuture<QuorumRound.Result>> starter =
+        () -> sharedReads.startRead(witnesses, keys);
+    CompletableFuture<QuorumRound.Result> firstRound = starter.get();
+    return Optional.of(
+        new PendingRead<>(
+            timeout ->
+                scheduler.waitFor(firstRound, timeout)
+                    && firstRound.resultNow() instanceof QuorumRound.Confirmed,
+            () -> decodeRoot(witnesses, keys, runRounds(firstRound, starter))));
+  }
+
+  private ConfirmedRoot decodeRoot(
+      WitnessSet witnesses, List<String> keys, List<WitnessResponse> responses) {
     RootPointer pointer = RootPointer.fromBytes(responses.getFirst().getPointer());
     List<String> unknownKeys = new ArrayList<>(keys);
     Map<String, Dataset> datasets = new HashMap<>();
@@ -134,7 +149,7 @@ public final class WitnessQuorum {
     if (!unknownKeys.isEmpty() && refillPermits.tryAcquire()) {
       scheduler.execute(() -> refillDatasets(witnesses, pointer, unknownKeys));
     }
-    return Optional.of(new ConfirmedRoot(pointer, datasets));
+    return new ConfirmedRoot(pointer, datasets);
   }
 
   /** Returns the monotonic clock of each witness that answers promptly, by its start id. */
@@ -186,10 +201,12 @@ public final class WitnessQuorum {
     return result;
   }
 
-  private List<WitnessResponse> runRounds(Supplier<CompletableFuture<QuorumRound.Result>> starter) {
+  private List<WitnessResponse> runRounds(
+      CompletableFuture<QuorumRound.Result> firstRound,
+      Supplier<CompletableFuture<QuorumRound.Result>> starter) {
     Deadline deadline = Deadline.createAfter(scheduler, TIMEOUT);
     for (int retryCount = 0; ; retryCount++) {
-      switch (waitForRound(starter.get())) {
+      switch (waitForRound(retryCount == 0 ? firstRound : starter.get())) {
         case QuorumRound.Confirmed(List<WitnessResponse> responses) -> {
           return responses;
         }
@@ -213,9 +230,11 @@ public final class WitnessQuorum {
 
   private QuorumRound.Result waitForRound(CompletableFuture<QuorumRound.Result> round) {
     try {
-      return scheduler.waitFor(round, RESEND_TIMEOUT)
-          ? round.resultNow()
-          : new QuorumRound.Failed("no response within " + RESEND_TIMEOUT);
+      if (scheduler.waitFor(round, RESEND_TIMEOUT)) {
+        return round.resultNow();
+      }
+      sharedReads.abandonRounds(RESEND_TIMEOUT);
+      return new QuorumRound.Failed("no response within " + RESEND_TIMEOUT);
     } finally {
       round.cancel(false);
     }

@@ -85,6 +85,18 @@ class ConcurrentReadTest implements WitnessTransport {
     assertThat(reads).map(CompletableFuture::join).containsOnly(2L);
   }
 
+  @Test
+  void continuesAfterLostRoundsThatNobodyAwaits() {
+    waitTimeout = Duration.ofMillis(10);
+    var _ = delayResponses();
+    for (int index = 0; index < SharedReads.MAX_ROUNDS_IN_FLIGHT; index++) {
+      var _ = node.startLatestRead(List.of());
+    }
+    delivery = CompletableFuture.completedFuture(true);
+
+    assertThat(readVersion("dataset")).isEqualTo(2);
+  }
+
   @Override
   public int discoverWitnesses() {
     return 1;

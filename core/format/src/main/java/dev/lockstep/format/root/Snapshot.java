@@ -35,6 +35,7 @@ public final class Snapshot {
   private final boolean provisional;
   private final Function<String, @Nullable Dataset> hints;
   private final Consumer<Definition> observer;
+  private final Runnable rootObserver;
 
   /** Consecutive tables are nearly always in one dataset. */
   private volatile @Nullable DatasetLookup lastLookup;
@@ -46,7 +47,8 @@ public final class Snapshot {
       NodeRef root,
       boolean provisional,
       Function<String, @Nullable Dataset> hints,
-      Consumer<Definition> observer) {
+      Consumer<Definition> observer,
+      Runnable rootObserver) {
     this.reader = reader;
     this.version = version;
     this.baseVersion = baseVersion;
@@ -54,10 +56,11 @@ public final class Snapshot {
     this.provisional = provisional;
     this.hints = hints;
     this.observer = observer;
+    this.rootObserver = rootObserver;
   }
 
   public static Snapshot open(NodeReader reader, long version, NodeRef root) {
-    return new Snapshot(reader, version, version, root, false, _ -> null, _ -> {});
+    return new Snapshot(reader, version, version, root, false, _ -> null, _ -> {}, () -> {});
   }
 
   public static Snapshot open(NodeReader reader, RootPointer pointer) {
@@ -67,12 +70,13 @@ public final class Snapshot {
 
   /** Opens a root that is not published, and may never be. */
   public static Snapshot openProvisional(NodeReader reader, long version, NodeRef root) {
-    return new Snapshot(reader, version, version, root, true, _ -> null, _ -> {});
+    return new Snapshot(reader, version, version, root, true, _ -> null, _ -> {}, () -> {});
   }
 
   /** Opens {@code layerRoot}, which is this snapshot with a transaction's own writes. */
   public Snapshot openLayer(NodeReader layerReader, NodeRef layerRoot) {
-    return new Snapshot(layerReader, version + 1, baseVersion, layerRoot, true, _ -> null, _ -> {});
+    return new Snapshot(
+        layerReader, getVersion() + 1, baseVersion, layerRoot, true, _ -> null, _ -> {}, () -> {});
   }
 
   /**
@@ -81,20 +85,33 @@ public final class Snapshot {
    * know.
    */
   public Snapshot withDatasetHints(Function<String, @Nullable Dataset> datasetHints) {
-    return new Snapshot(reader, version, baseVersion, root, provisional, datasetHints, observer);
+    return new Snapshot(
+        reader, version, baseVersion, root, provisional, datasetHints, observer, rootObserver);
   }
 
   /** Returns this snapshot, reporting each definition that is looked up to {@code newObserver}. */
   public Snapshot withObserver(Consumer<Definition> newObserver) {
-    return new Snapshot(reader, version, baseVersion, root, provisional, hints, newObserver);
+    return new Snapshot(
+        reader, version, baseVersion, root, provisional, hints, newObserver, rootObserver);
+  }
+
+  /**
+   * Returns this snapshot, running {@code newObserver} at each use of its version number or root.
+   * All other results depend only on the datasets that the hints return.
+   */
+  public Snapshot withRootObserver(Runnable newObserver) {
+    return new Snapshot(
+        reader, version, baseVersion, root, provisional, hints, observer, newObserver);
   }
 
   public long getVersion() {
+    rootObserver.run();
     return version;
   }
 
   /** Returns the version below any layers of a transaction's own writes. */
   public long getBaseVersion() {
+    rootObserver.run();
     return baseVersion;
   }
 
@@ -110,11 +127,12 @@ public final class Snapshot {
   }
 
   public NodeRef getRootRef() {
+    rootObserver.run();
     return root;
   }
 
   public RootManifest getRootManifest() {
-    return reader.read(root, RootManifest.CODEC);
+    return reader.read(getRootRef(), RootManifest.CODEC);
   }
 
   public List<Dataset> listDatasets() {
@@ -247,7 +265,7 @@ public final class Snapshot {
             () ->
                 new LockstepException(
                     ErrorCode.TABLE_NOT_FOUND,
-                    "table %s does not exist at version %d".formatted(name, version)));
+                    "table %s does not exist at version %d".formatted(name, getVersion())));
   }
 
   /**

@@ -75,11 +75,7 @@ final class ResolvedStatement {
     checkSupported(!template.slots().isVolatile(), "volatile function or sample");
     Arguments arguments =
         new Arguments(
-            parsed.literals(),
-            parameters,
-            now,
-            defaultDataset,
-            context.snapshot().getBaseVersion());
+            parsed.literals(), parameters, now, defaultDataset, context.snapshot()::getBaseVersion);
     arguments.checkParameterCount(template.parameterCount());
     Query query =
         new Query(template, arguments, values.size(), new ArrayList<>(), new ArrayList<>());

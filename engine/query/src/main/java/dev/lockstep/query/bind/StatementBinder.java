@@ -150,11 +150,7 @@ public final class StatementBinder {
     }
     Arguments arguments =
         new Arguments(
-            parsed.literals(),
-            parameters,
-            now,
-            defaultDataset,
-            context.snapshot().getBaseVersion());
+            parsed.literals(), parameters, now, defaultDataset, context.snapshot()::getBaseVersion);
     arguments.checkParameterCount(template.parameterCount());
     Arguments escaped = adaptLiterals(template, arguments, findings);
     List<BoundStatement.Renderer> relations = bindScans(template, escaped, inherited, findings);

@@ -149,6 +149,17 @@ public final class DuckDbQueryEngine implements QueryEngine {
     }
   }
 
+  @Override
+  public Optional<QueryResult> computeResult(
+      QueryContext context, String sql, List<? extends @Nullable Object> parameters) {
+    if (Explain.parse(sql).isPresent()) {
+      return Optional.empty();
+    }
+    try (LazyExecution execution = new LazyExecution(components, context)) {
+      return createRun(execution, context, sql, parameters).computeResult();
+    }
+  }
+
   private JavaRun createRun(
       LazyExecution execution,
       QueryContext context,
@@ -157,6 +168,11 @@ public final class DuckDbQueryEngine implements QueryEngine {
     statementCount.increment();
     return new JavaRun(
         components, executorResources, execution, context, sql, SqlLiterals.renderAll(parameters));
+  }
+
+  @Override
+  public void writeArrow(QueryResult result, OutputStream output) throws IOException {
+    ArrowRowWriter.writeRows(result.getColumns(), result::readRow, output);
   }
 
   @Override
@@ -176,7 +192,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
       JavaRun run = createRun(execution, context, sql, parameters);
       try (QueryResult result = run.computeResult().orElse(null)) {
         if (result != null) {
-          ArrowRowWriter.writeRows(result.getColumns(), result::readRow, output);
+          writeArrow(result, output);
           return result.getStats();
         }
       }

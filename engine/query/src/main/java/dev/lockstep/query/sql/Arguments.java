@@ -3,6 +3,7 @@ package dev.lockstep.query.sql;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,14 +12,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param literals the statement's literals, as SQL
  * @param parameters the request's parameters, as SQL
- * @param version the version that the statement reads
+ * @param version the version that the statement reads; a call makes the result depend on it
  */
 public record Arguments(
     List<String> literals,
     List<String> parameters,
     Instant now,
     @Nullable String defaultDataset,
-    long version) {
+    LongSupplier version) {
 
   public void checkParameterCount(int expectedCount) {
     if (parameters.size() != expectedCount) {

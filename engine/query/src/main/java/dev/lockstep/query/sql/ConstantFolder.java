@@ -106,7 +106,7 @@ public final class ConstantFolder {
       return Optional.empty();
     }
     Arguments arguments =
-        new Arguments(List.of(), List.of(), now == null ? Instant.EPOCH : now, null, 0);
+        new Arguments(List.of(), List.of(), now == null ? Instant.EPOCH : now, null, () -> 0);
     return Optional.of(slots.split(Ast.formatExpression(execution, expression)).render(arguments));
   }
 }

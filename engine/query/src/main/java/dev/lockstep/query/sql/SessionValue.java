@@ -83,7 +83,7 @@ enum SessionValue {
       case TIME -> SqlLiterals.cast(SqlLiterals.render(arguments.now()), "TIMETZ");
       case LOCAL_TIME -> SqlLiterals.cast(SqlLiterals.render(now), "TIME");
       case SCHEMA -> SqlLiterals.cast(SqlLiterals.render(arguments.defaultDataset()), "VARCHAR");
-      case VERSION -> SqlLiterals.cast(Long.toString(arguments.version()), "BIGINT");
+      case VERSION -> SqlLiterals.cast(Long.toString(arguments.version().getAsLong()), "BIGINT");
       case CATALOG -> SqlLiterals.cast(SqlLiterals.quote(Scan.CATALOG_NAME), "VARCHAR");
     };
   }

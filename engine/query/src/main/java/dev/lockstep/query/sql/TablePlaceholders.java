@@ -131,7 +131,7 @@ final class TablePlaceholders {
             Collections.nCopies(template.parameterCount(), ""),
             Instant.EPOCH,
             null,
-            0);
+            () -> 0);
     return !template.body().render(arguments, _ -> "").contains(DATASET_PREFIX)
         && template.slots().getPartsOfNames().stream().noneMatch(part -> part.startsWith(PREFIX));
   }

@@ -60,7 +60,7 @@ public final class FeedFollower {
     this.rpcClient = rpcClient;
     this.sequencerAddress = sequencerAddress;
     this.clock = clock;
-    this.receiver = new FeedReceiver(heads, nodeCache);
+    this.receiver = new FeedReceiver(heads, nodeCache, clock);
   }
 
   /** Starts to serve the feed's calls. {@code prefetcher} hears of each pushed change. */
@@ -111,6 +111,14 @@ public final class FeedFollower {
   /** Lets {@code snapshot} skip the root manifest for the datasets that the feed has described. */
   public Snapshot addHints(Snapshot snapshot) {
     return receiver.addHints(snapshot);
+  }
+
+  public boolean hasWitnesses() {
+    return heads.hasWitnesses();
+  }
+
+  public FeedReceiver getReceiver() {
+    return receiver;
   }
 
   /** Returns how often this node read the catalog itself instead of through the sequencer. */

@@ -5,9 +5,11 @@ import static java.util.stream.Collectors.toMap;
 import com.google.common.base.Strings;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.proto.DatasetState;
 import dev.lockstep.server.proto.ExpectedSchema;
 import dev.lockstep.server.proto.ForwardedQuery;
 import dev.lockstep.server.proto.ForwardedStatement;
@@ -59,6 +61,17 @@ final class ForwardedQueries {
       case ReadSource.Uncommitted _ ->
           throw new IllegalArgumentException("uncommitted writes cannot be forwarded");
     };
+  }
+
+  static DatasetState encodeDataset(Dataset dataset) {
+    return DatasetState.newBuilder()
+        .setName(dataset.name())
+        .addAllRelations(NodeRef.encode(dataset.relations()))
+        .build();
+  }
+
+  static Dataset decodeDataset(DatasetState dataset) {
+    return new Dataset(dataset.getName(), NodeRef.decode(dataset.getRelationsList()));
   }
 
   static Principal decodePrincipal(ForwardedQuery query) {

@@ -67,12 +67,18 @@ public final class ForwardedQueryHandler {
         && warmer.isWarming(datasets.getFirst())) {
       throw new LockstepException(ErrorCode.UNAVAILABLE, "the replica is warming up");
     }
+    if (query.hasLeasedDataset() && request.source() instanceof ReadSource.Leased leased) {
+      executor
+          .getSnapshots()
+          .getFeed()
+          .addHint(leased.root(), ForwardedQueries.decodeDataset(query.getLeasedDataset()));
+    }
     try (var _ = admission.admitRequest();
         var _ = MDC.putCloseable(Admission.REQUEST_ID_KEY, query.getRequestId());
-        PageSource page = executor.openPage(caller, request, datasets)) {
+        PageSource page =
+            executor.openPage(caller, request, datasets, query.getIsConfirmedBySender())) {
       BatchOutput output = new BatchOutput(page, sink);
       if (request.format() == ResultFormat.ROWS) {
-        output.batch.addAllRoot(NodeRef.encode(page.getRoot()));
         writeRows(page, CodedOutputStream.newInstance(output, BUFFER_BYTES));
       } else {
         page.writeResults(output);
@@ -99,11 +105,13 @@ public final class ForwardedQueryHandler {
     private final ResponseSink<ResultBatch> sink;
 
     BatchOutput(PageSource page, ResponseSink<ResultBatch> sink) {
-      this.batch =
-          ResultBatch.newBuilder()
-              .setVersion(page.getVersion())
-              .setSnapshotNanos(page.getSnapshotTime().toNanos());
+      this.batch = ResultBatch.newBuilder().setSnapshotNanos(page.getSnapshotTime().toNanos());
       this.sink = sink;
+      page.findUnconfirmedInput()
+          .map(ForwardedQueries::encodeDataset)
+          .ifPresentOrElse(
+              batch::setUnconfirmedInput,
+              () -> batch.setVersion(page.getVersion()).addAllRoot(NodeRef.encode(page.getRoot())));
     }
 
     @Override

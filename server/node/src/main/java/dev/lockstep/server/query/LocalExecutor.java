@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import dev.lockstep.cluster.membership.Membership;
+import dev.lockstep.commit.UnconfirmedSnapshot;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
@@ -31,6 +33,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +54,7 @@ public final class LocalExecutor {
   private final ShapeHistory slotTimes = new ShapeHistory();
   private final ShapeHistory successes = new ShapeHistory();
   private final PortableQueries portableQueries = new PortableQueries();
+  private final SpeculationPolicy speculation = new SpeculationPolicy();
   private final LongAdder openPageCount = new LongAdder();
   private final LongAdder clientPageCount = new LongAdder();
 
@@ -73,6 +77,14 @@ public final class LocalExecutor {
 
   long getClientPageCount() {
     return clientPageCount.sum();
+  }
+
+  SpeculationPolicy getSpeculationPolicy() {
+    return speculation;
+  }
+
+  SnapshotSource getSnapshots() {
+    return snapshots;
   }
 
   WorkingSets getWorkingSets() {
@@ -102,7 +114,12 @@ public final class LocalExecutor {
 
   /** Opens the version of {@code request}, and waits for a slot. */
   PageSource openPage(Caller caller, QueryRequest request, List<String> datasets) {
+    return openPage(caller, request, datasets, /* isConfirmedByCaller= */ false);
+  }
 
+  /** With {@code isConfirmedByCaller}, see {@link PageSource#findUnconfirmedInput}. */
+  PageSource openPage(
+      Caller caller, QueryRequest request, List<String> datasets, boolean isConfirmedByCaller) {
     caller.cancellation().checkActive();
     long shape = ShapeHistory.computeShape(request.listSqlTexts());
     Duration expectedTime =
@@ -117,6 +134,19 @@ public final class LocalExecutor {
       scheduler.checkAdmissible(expectedTime);
       page.cleanups.push(
           SqlCost.openLease(engine.getMemoryBudget(), request.getSqlLength())::close);
+      // A busy node shares version checks instead, and its feed may lag.
+      if ((isConfirmedByCaller
+              || (!isBusy()
+                  && snapshots.hasWitnesses()
+                  && speculation.allowsRequest(request, datasets)))
+          && speculation.allowsShape(shape, expectedTime)) {
+        Optional<UnconfirmedSnapshot> recent =
+            snapshots.getFeed().openUnconfirmed(datasets.getFirst());
+        if (recent.isPresent()) {
+          page.runSpeculatively(recent.get(), expectedTime, isConfirmedByCaller);
+          return page;
+        }
+      }
       QueryContext context =
           switch (request.source()) {
             case ReadSource.Selected(VersionSelector selector) -> {
@@ -134,7 +164,9 @@ public final class LocalExecutor {
       // Waiting for the latest policies must not hold a slot.
       var _ = context.accessPolicy().findTenant().map(tenant -> tenant.latestSnapshot().get());
       page.snapshotTime = MonotonicClock.SYSTEM.getElapsedSince(startNanos);
-      page.admitPage(context, expectedTime);
+      page.admitPage(expectedTime);
+      page.setContext(context);
+      page.checkSchemas();
       return page;
     } catch (RuntimeException e) {
       page.close();
@@ -154,6 +186,12 @@ public final class LocalExecutor {
     private Duration snapshotTime = Duration.ZERO;
     private @Nullable QueryContext context;
     private @Nullable QueryResult result;
+    private SlotScheduler.@Nullable Slot slot;
+
+    /** Returns or throws the outcome of the first statement, if that has already run. */
+    private @Nullable Supplier<QueryResult> speculativeOutcome;
+
+    private @Nullable Dataset unconfirmedInput;
     private boolean isRefusedAfterStart;
     private int statementIndex;
     private long statementStartNanos;
@@ -175,8 +213,80 @@ public final class LocalExecutor {
       return !caller.connection().equals(ReplicaWarmer.CONNECTION);
     }
 
-    void admitPage(QueryContext baseContext, Duration expectedTime) {
+    /** Runs the first statement on {@code recent}, and keeps its outcome if that is up to date. */
+    void runSpeculatively(
+        UnconfirmedSnapshot recent, Duration expectedTime, boolean isConfirmedByCaller) {
+      admitPage(expectedTime);
+      try (var check = isConfirmedByCaller ? null : snapshots.startVersionCheck(datasets)) {
+        Supplier<QueryResult> outcome = computeOutcome(recent.getSnapshot());
+        Dataset input = outcome == null ? null : recent.findOnlyInput().orElse(null);
+        if (isConfirmedByCaller && input != null && result != null) {
+          speculativeOutcome = outcome;
+          unconfirmedInput = input;
+          return;
+        }
+        if (input == null && result != null) {
+          speculation.excludeShape(shape);
+        }
+        long startNanos = MonotonicClock.SYSTEM.getNanos();
+        var latest =
+            requireNonNull(slot)
+                .waitWithoutCore(
+                    () ->
+                        check == null
+                            ? snapshots.openSnapshot(new VersionSelector.Latest(), datasets)
+                            : check.awaitSnapshot());
+        cleanups.push(latest::close);
+        snapshotTime = MonotonicClock.SYSTEM.getElapsedSince(startNanos);
+        setLatestSnapshot(latest.snapshot());
+        if (input != null) {
+          boolean isConfirmed = snapshots.getFeed().hasDataset(getRoot(), input);
+          speculation.recordOutcome(isConfirmed);
+          speculativeOutcome = isConfirmed ? outcome : null;
+        }
+        if (speculativeOutcome == null) {
+          closeResult();
+          checkSchemas();
+        }
+      }
+    }
+
+    /** Returns null if the first statement has not run. */
+    private @Nullable Supplier<QueryResult> computeOutcome(Snapshot snapshot) {
+      setLatestSnapshot(snapshot);
+      try {
+        request.expectedSchemas().checkSnapshot(engine, requireNonNull(context));
+      } catch (LockstepException _) {
+        return null; // The check is repeated at the confirmed version.
+      }
+      SqlStatement statement = request.statements().getFirst();
+      try {
+        QueryResult computed =
+            engine
+                .computeResult(requireNonNull(context), statement.sql(), statement.parameters())
+                .orElse(null);
+        if (computed == null) {
+          speculation.excludeShape(shape);
+          return null;
+        }
+        result = computed;
+        return () -> computed;
+      } catch (LockstepException e) {
+        return () -> {
+          throw e;
+        };
+      }
+    }
+
+    private void setLatestSnapshot(Snapshot snapshot) {
+      setContext(
+          QueryContext.of(snapshot, caller.principal().grants().toAccessPolicy(() -> snapshot)));
+    }
+
+    void admitPage(Duration expectedTime) {
       SlotScheduler.Slot slot = scheduler.admitStatement(caller.cancellation(), expectedTime);
+      this.slot = slot;
+      statementStartNanos = MonotonicClock.SYSTEM.getNanos();
       cleanups.push(
           () -> {
             slot.close();
@@ -193,19 +303,29 @@ public final class LocalExecutor {
                   datasets.getFirst(), slot.getUsedTime().plus(duckDbCpuTime));
             }
           });
+    }
+
+    void setContext(QueryContext baseContext) {
       context =
           baseContext
               .withDefaultDataset(request.defaultDataset())
               .withTimeout(request.timeout())
               .withNow(request.now() != null ? request.now() : baseContext.now())
               .withCancellation(caller.cancellation())
-              .withYieldPoint(slot::yieldIfDue);
+              .withYieldPoint(requireNonNull(slot)::yieldIfDue);
+    }
+
+    void checkSchemas() {
       try {
-        request.expectedSchemas().checkSnapshot(engine, context);
+        request.expectedSchemas().checkSnapshot(engine, requireNonNull(context));
       } catch (RuntimeException e) {
         throw translateFailure(e);
       }
-      statementStartNanos = MonotonicClock.SYSTEM.getNanos();
+    }
+
+    @Override
+    public Optional<Dataset> findUnconfirmedInput() {
+      return Optional.ofNullable(unconfirmedInput);
     }
 
     @Override
@@ -230,6 +350,12 @@ public final class LocalExecutor {
       if (request.format() == ResultFormat.ARROW) {
         SqlStatement statement = request.statements().getFirst();
         try {
+          if (speculativeOutcome != null) {
+            QueryResult computed = speculativeOutcome.get();
+            engine.writeArrow(computed, output);
+            finishStatement(computed.getStats());
+            return;
+          }
           finishStatement(
               engine.writeArrow(
                   requireNonNull(context), statement.sql(), statement.parameters(), output));
@@ -252,13 +378,16 @@ public final class LocalExecutor {
 
     @Override
     public List<ResultColumn> readColumns() {
-      closeResult();
       if (statementIndex > 0) {
+        closeResult();
         requireNonNull(context).runCheckpoint();
       }
       SqlStatement statement = request.statements().get(statementIndex);
       try {
-        result = engine.execute(requireNonNull(context), statement.sql(), statement.parameters());
+        result =
+            statementIndex == 0 && speculativeOutcome != null
+                ? speculativeOutcome.get()
+                : engine.execute(requireNonNull(context), statement.sql(), statement.parameters());
       } catch (RuntimeException e) {
         throw translateFailure(e);
       }

@@ -1,11 +1,13 @@
 package dev.lockstep.server.query;
 
 import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.root.Dataset;
 import dev.lockstep.sql.ResultColumn;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A page that this node or another one executes. {@link Page} describes the methods. */
@@ -15,6 +17,12 @@ interface PageSource extends AutoCloseable {
   NodeRef getRoot();
 
   Duration getSnapshotTime();
+
+  /**
+   * Returns the dataset that the latest version must have for the result to be valid, if the
+   * executing node has left the version check to the entry node. It then names no version.
+   */
+  Optional<Dataset> findUnconfirmedInput();
 
   void writeResults(OutputStream output) throws IOException;
 

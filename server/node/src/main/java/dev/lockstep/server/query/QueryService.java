@@ -1,5 +1,7 @@
 package dev.lockstep.server.query;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.cluster.membership.Member;
@@ -9,6 +11,7 @@ import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.root.Dataset;
 import dev.lockstep.server.metrics.NodeMetrics;
 import dev.lockstep.server.proto.ForwardedQuery;
 import java.time.Duration;
@@ -54,9 +57,14 @@ public final class QueryService {
   /** A hedge of a slower page costs too much, unless its replica is silent. */
   private static final Duration MAX_HEDGE_DELAY = Duration.ofMillis(50);
 
+  /** This node may be cut off from the witnesses, while the replica is not. */
+  private static final Duration VERSION_CHECK_TIMEOUT = Duration.ofMillis(100);
+
   private static final MonotonicClock CLOCK = MonotonicClock.SYSTEM;
 
   private final LocalExecutor executor;
+  private final SpeculationPolicy speculation;
+  private final SnapshotSource snapshots;
   private final ReplicaWarmer warmer;
   private final StatementRegistry registry;
   private final QueryRouter router;
@@ -87,6 +95,8 @@ public final class QueryService {
       BooleanSupplier hasQueuedQueries) {
     this.hasQueuedQueries = hasQueuedQueries;
     this.executor = executor;
+    this.speculation = executor.getSpeculationPolicy();
+    this.snapshots = executor.getSnapshots();
     this.warmer = warmer;
     this.registry = registry;
     this.router = router;
@@ -99,6 +109,7 @@ public final class QueryService {
     metrics.addCounter(
         "failed_forwards", "Pages that a replica did not answer", failedForwardCount::sum);
     metrics.addCounter("hedged_queries", "Pages also sent to a second replica", hedgeCount::sum);
+    speculation.registerMetrics(metrics);
   }
 
   public ReplicaWarmer getWarmer() {
@@ -121,7 +132,7 @@ public final class QueryService {
         return new Page(executor.openPage(caller, request, datasets), statement, List::of);
       }
       return new Page(
-          new Dispatch(statement, request, datasets).openPage(),
+          dispatchPage(statement, request, datasets),
           statement,
           () -> router.getPreferredUrls(datasets.getFirst()));
     } catch (RuntimeException e) {
@@ -134,6 +145,22 @@ public final class QueryService {
       statement.close();
       throw e;
     }
+  }
+
+  private PageSource dispatchPage(
+      RunningStatement statement, QueryRequest request, List<String> datasets) {
+    speculation.recordPage();
+    // Only the last statement would show whether a page has read anything but its dataset.
+    if (request.statements().size() == 1
+        && snapshots.hasWitnesses()
+        && speculation.allowsRequest(request, datasets)) {
+      Optional<PageSource> page =
+          new Dispatch(statement, request, datasets, /* checksVersion= */ true).openConfirmedPage();
+      if (page.isPresent()) {
+        return page.get();
+      }
+    }
+    return new Dispatch(statement, request, datasets, /* checksVersion= */ false).openPage();
   }
 
   /** Overloaded replicas that exchanged their pages would only add the cost of forwarding. */
@@ -150,6 +177,8 @@ public final class QueryService {
     private final List<String> datasets;
     private final List<RemotePage> calls = new ArrayList<>(MAX_ATTEMPTS);
     private final Semaphore events = new Semaphore(0);
+    private final boolean checksVersion;
+    private SnapshotSource.@Nullable VersionCheck versionCheck;
     private long shape;
     private int lostCount;
     private int lostExecutionCount;
@@ -157,10 +186,53 @@ public final class QueryService {
     private boolean mayBeFatal;
     private @Nullable LockstepException refusal;
 
-    Dispatch(RunningStatement statement, QueryRequest request, List<String> datasets) {
+    Dispatch(
+        RunningStatement statement,
+        QueryRequest request,
+        List<String> datasets,
+        boolean checksVersion) {
+      this.checksVersion = checksVersion;
       this.statement = statement;
       this.request = request;
       this.datasets = datasets;
+    }
+
+    /** Checks the version while a replica runs the page. Empty if the replica was out of date. */
+    Optional<PageSource> openConfirmedPage() {
+      try {
+        PageSource page = openPage();
+        return page instanceof RemotePage remote && !tryConfirmPage(remote)
+            ? Optional.empty()
+            : Optional.of(page);
+      } finally {
+        if (versionCheck != null) {
+          versionCheck.close();
+        }
+      }
+    }
+
+    /** Returns whether {@code page} is valid at the latest version, and closes it if not. */
+    private boolean tryConfirmPage(RemotePage page) {
+      Optional<Dataset> input = page.findUnconfirmedInput();
+      if (input.isEmpty()) {
+        return true;
+      }
+      boolean isConfirmed = false;
+      try {
+        if (requireNonNull(versionCheck).waitForWitnesses(VERSION_CHECK_TIMEOUT)) {
+          try (var latest = versionCheck.awaitSnapshot()) {
+            isConfirmed =
+                snapshots.getFeed().hasDataset(latest.snapshot().getRootRef(), input.get());
+            page.setConfirmedSnapshot(latest.snapshot());
+          }
+        }
+        speculation.recordOutcome(isConfirmed);
+        return isConfirmed;
+      } finally {
+        if (!isConfirmed) {
+          page.close();
+        }
+      }
     }
 
     PageSource openPage() {
@@ -363,21 +435,27 @@ public final class QueryService {
 
     private RemotePage startCall(Member target, boolean isSuspect, boolean acceptsColdReplica) {
       Caller caller = statement.getCaller();
-      ForwardedQuery query = ForwardedQueries.encodeQuery(caller.principal(), request);
-
+      ForwardedQuery.Builder query =
+          ForwardedQueries.encodeQuery(caller.principal(), request).toBuilder()
+              .setMayBeFatal(isSuspect)
+              .setAcceptsColdReplica(acceptsColdReplica)
+              .setIsConfirmedBySender(checksVersion);
+      if (request.source() instanceof ReadSource.Leased leased) {
+        // The replica may not know this root, if only this node has checked the version.
+        snapshots
+            .getFeed()
+            .findHint(leased.root(), datasets.getFirst())
+            .map(ForwardedQueries::encodeDataset)
+            .ifPresent(query::setLeasedDataset);
+      }
       var stream =
           rpcClient.openStream(
-              target.rpcAddress(),
-              ForwardedQueryHandler.STREAM_PAGE,
-              isSuspect || acceptsColdReplica
-                  ? query.toBuilder()
-                      .setMayBeFatal(isSuspect)
-                      .setAcceptsColdReplica(acceptsColdReplica)
-                      .build()
-                  : query,
-              events);
+              target.rpcAddress(), ForwardedQueryHandler.STREAM_PAGE, query.build(), events);
       RemotePage call = new RemotePage(target, stream, events, caller.cancellation(), router);
       calls.add(call);
+      if (checksVersion && versionCheck == null) {
+        versionCheck = snapshots.startVersionCheck(datasets);
+      }
       return call;
     }
 

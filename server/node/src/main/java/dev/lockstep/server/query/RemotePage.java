@@ -11,6 +11,8 @@ import dev.lockstep.cluster.rpc.ResponseStream;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.root.Dataset;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.proto.ResultBatch;
 import dev.lockstep.sql.ResultColumn;
@@ -20,6 +22,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,7 @@ final class RemotePage implements PageSource {
   private final long startNanos = MonotonicClock.SYSTEM.getNanos();
   private ResultBatch batch = ResultBatch.getDefaultInstance();
   private @Nullable CodedInputStream rows;
+  private @Nullable Snapshot confirmedSnapshot;
 
   /** {@code events} is the semaphore that {@code stream} releases. */
   RemotePage(
@@ -98,12 +102,26 @@ final class RemotePage implements PageSource {
 
   @Override
   public long getVersion() {
-    return batch.getVersion();
+    return confirmedSnapshot == null ? batch.getVersion() : confirmedSnapshot.getVersion();
   }
 
   @Override
   public NodeRef getRoot() {
-    return requireNonNull(NodeRef.decode(batch.getRootList()));
+    return confirmedSnapshot == null
+        ? requireNonNull(NodeRef.decode(batch.getRootList()))
+        : confirmedSnapshot.getRootRef();
+  }
+
+  @Override
+  public Optional<Dataset> findUnconfirmedInput() {
+    return batch.hasUnconfirmedInput()
+        ? Optional.of(ForwardedQueries.decodeDataset(batch.getUnconfirmedInput()))
+        : Optional.empty();
+  }
+
+  /** Sets the version of the page to one that has its {@link #findUnconfirmedInput}. */
+  void setConfirmedSnapshot(Snapshot snapshot) {
+    confirmedSnapshot = snapshot;
   }
 
   @Override

@@ -1,19 +1,60 @@
 package dev.lockstep.server.query;
 
 import dev.lockstep.cluster.feed.FeedFollower;
+import dev.lockstep.commit.FeedReceiver;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.SnapshotResolver;
+import dev.lockstep.commit.retention.VersionLease;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.commit.witness.PendingRead;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.server.auth.Grants;
+import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the snapshots of queries, through the change feed where that saves work. Thread-safe. */
 public final class SnapshotSource {
   /** A snapshot that stays readable until it is closed. */
   public record OpenSnapshot(Snapshot snapshot, SnapshotLease lease) implements AutoCloseable {
+    @Override
+    public void close() {
+      lease.close();
+    }
+  }
+
+  /** A read of the latest version, which its caller awaits after other work. */
+  final class VersionCheck implements AutoCloseable {
+    private final VersionLease lease = resolver.holdLatest();
+    private final long startNanos = MonotonicClock.SYSTEM.getNanos();
+    private final List<String> datasets;
+    private final @Nullable PendingRead<RootPointer> read;
+
+    private VersionCheck(List<String> datasets) {
+      this.datasets = datasets;
+      try {
+        this.read = feed.getReceiver().startLatestRead(datasets).orElse(null);
+      } catch (RuntimeException e) {
+        lease.close();
+        throw e;
+      }
+    }
+
+    /** Returns whether the witnesses confirm the version within {@code timeout}. */
+    boolean waitForWitnesses(Duration timeout) {
+      return read != null && read.waitForFirstRound(timeout);
+    }
+
+    OpenSnapshot awaitSnapshot() {
+      RootPointer pointer = read == null ? feed.readLatest(datasets) : read.awaitResult();
+      return addHints(
+          resolver.openConfirmed(pointer, MonotonicClock.SYSTEM.getElapsedSince(startNanos)));
+    }
+
     @Override
     public void close() {
       lease.close();
@@ -36,6 +77,22 @@ public final class SnapshotSource {
         selector instanceof VersionSelector.Latest
             ? resolver.openConfirmed(feed.readLatest(datasets))
             : resolver.openSnapshot(selector);
+    return addHints(lease);
+  }
+
+  boolean hasWitnesses() {
+    return feed.hasWitnesses();
+  }
+
+  VersionCheck startVersionCheck(List<String> datasets) {
+    return new VersionCheck(datasets);
+  }
+
+  FeedReceiver getFeed() {
+    return feed.getReceiver();
+  }
+
+  private OpenSnapshot addHints(SnapshotLease lease) {
     return new OpenSnapshot(feed.addHints(lease.getSnapshot()), lease);
   }
 

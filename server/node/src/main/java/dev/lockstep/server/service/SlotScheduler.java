@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 
@@ -394,6 +395,7 @@ public final class SlotScheduler {
     private long usedNanos;
     private boolean hasStarted;
     private boolean isBypassing;
+    private boolean holdsBypassPermit;
     private boolean isClosed;
     private volatile boolean isRefused;
     private volatile boolean isGranted;
@@ -419,6 +421,15 @@ public final class SlotScheduler {
       }
     }
 
+    /** Gives up the core for {@code wait}, and then runs for one quantum without queueing. */
+    public <T> T waitWithoutCore(Supplier<T> wait) {
+      releaseSlot();
+      T result = wait.get();
+      isBypassing = true;
+      grantNanos = clock.getNanos();
+      return result;
+    }
+
     /**
      * Returns the time for which a closed slot had a core. It approximates CPU time, which the JVM
      * does not report for virtual threads: a wait or a pause adds at most two quanta.
@@ -437,6 +448,7 @@ public final class SlotScheduler {
 
     private void startBypass() {
       isBypassing = true;
+      holdsBypassPermit = true;
       hasStarted = true;
       grantNanos = clock.getNanos();
     }
@@ -444,7 +456,10 @@ public final class SlotScheduler {
     private void endBypass() {
       isBypassing = false;
       recordUse();
-      bypassPermits.release();
+      if (holdsBypassPermit) {
+        holdsBypassPermit = false;
+        bypassPermits.release();
+      }
     }
 
     private void acquire() {
@@ -499,6 +514,10 @@ public final class SlotScheduler {
     @Override
     public void close() {
       isClosed = true;
+      releaseSlot();
+    }
+
+    private void releaseSlot() {
       if (isBypassing) {
         endBypass();
       } else {

@@ -54,7 +54,7 @@ public record Node(
     Retention retention =
         Retention.open(catalog, store, commits.getHeadTracker(), RETENTION, scheduler);
     SnapshotResolver snapshots = SnapshotResolver.start(retention, commits, cache, scheduler);
-    FeedReceiver feed = new FeedReceiver(commits.getHeadTracker(), cache);
+    FeedReceiver feed = new FeedReceiver(commits.getHeadTracker(), cache, scheduler);
     return new Node(scheduler, catalog, store, cache, checker, commits, feed, retention, snapshots);
   }
 

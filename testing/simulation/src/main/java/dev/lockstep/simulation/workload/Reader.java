@@ -1,9 +1,12 @@
 package dev.lockstep.simulation.workload;
 
+import dev.lockstep.commit.UnconfirmedSnapshot;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.commit.witness.PendingRead;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.FileEntry;
@@ -17,6 +20,7 @@ import dev.lockstep.simulation.runtime.EventLoop;
 import dev.lockstep.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /** A client that reads the latest version, and pins and reads old ones, often as they expire. */
@@ -77,6 +81,33 @@ public final class Reader {
             cluster.chooseNode(),
             node -> readDatasets(node, node.feed().readLatest(DATASET_NAMES)));
     Promise.FRESHNESS.checkKept(version >= minVersion, "read %s after %s", version, minVersion);
+  }
+
+  /** Has one node check the version, while any node reads the dataset that it last heard of. */
+  public void readSpeculatively() {
+    long minVersion = history.getFreshness().getRevealedVersion();
+    int entryIndex = cluster.chooseNode();
+    long version =
+        cluster.sendRequest(
+            process, entryIndex, entry -> forwardRead(entry, cluster.getProcess(entryIndex)));
+    Promise.FRESHNESS.checkKept(version >= minVersion, "read %s after %s", version, minVersion);
+  }
+
+  private long forwardRead(Node entry, SimulatedProcess entryProcess) {
+    String name = DATASET_NAMES.get(loop.getRandom().nextInt(DATASET_NAMES.size()));
+    Optional<PendingRead<RootPointer>> check = entry.feed().startLatestRead(List.of(name));
+    Optional<Dataset> input =
+        cluster.sendRequest(
+            entryProcess,
+            cluster.chooseNode(),
+            replica ->
+                replica.feed().openUnconfirmed(name).flatMap(UnconfirmedSnapshot::findOnlyInput));
+    RootPointer latest =
+        check.isPresent() ? check.get().awaitResult() : entry.feed().readLatest(List.of(name));
+    input
+        .filter(dataset -> entry.feed().hasDataset(latest.root(), dataset))
+        .ifPresent(dataset -> history.checkDatasets(latest.version(), List.of(dataset)));
+    return readDatasets(entry, latest);
   }
 
   /** Asks for any version, which a node answers from the last pointer that the feed sent it. */
