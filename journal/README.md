@@ -92,6 +92,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 ## Access control
 
 - [access-log](access-log.md): Tokens in a log in the object store
+- [online-backup](online-backup.md): Online backups from the object ledger
 - [row-policies](row-policies.md): Restricting a tenant to its rows
 - [pins-of-limited-tokens](pins-of-limited-tokens.md): Pins of tokens that read only some datasets
 

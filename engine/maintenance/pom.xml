@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>lockstep-maintenance</artifactId>
-  <description>Compaction, checkpoints, cleanup and verification.</description>
+  <description>Compaction, checkpoints, cleanup, verification and backups.</description>
 
   <dependencies>
     <dependency>
@@ -31,4 +31,13 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
 </project>

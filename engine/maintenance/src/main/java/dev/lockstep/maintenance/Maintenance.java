@@ -1,10 +1,13 @@
 package dev.lockstep.maintenance;
 
 import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.maintenance.backup.BackupLocations;
+import dev.lockstep.maintenance.backup.BackupService;
 import dev.lockstep.maintenance.checkpoint.Checkpointer;
 import dev.lockstep.maintenance.cleanup.CleanupReport;
 import dev.lockstep.maintenance.cleanup.Collector;
@@ -98,6 +101,19 @@ public final class Maintenance implements AutoCloseable {
     return maintenance;
   }
 
+  /** Returns the backup service. Its schedule runs while {@code isDuty} holds. */
+  public BackupService startBackups(
+      BackupLocations locations,
+      Supplier<ByteString> accessReader,
+      Path scratchDirectory,
+      BooleanSupplier isDuty) {
+    BackupService backups = new BackupService(context, locations, accessReader, scratchDirectory);
+    if (!locations.prefixes().isEmpty()) {
+      startLoop("backup", () -> BackupService.POLL_INTERVAL, isDuty, backups::runSchedule);
+    }
+    return backups;
+  }
+
   private Duration getOrphanScanInterval() {
     return context.getIntervalPolicy().period().dividedBy(orphanScanner.isInterrupted() ? 60 : 2);
   }
@@ -161,7 +177,7 @@ public final class Maintenance implements AutoCloseable {
   /** Checks every object that a retained version references. */
   public VerificationReport verify(
       Consumer<VerificationReport> progressListener, Runnable... extraChecks) {
-    return new Verifier(context, progressListener).verify(extraChecks);
+    return Verifier.verifyWarehouse(context, progressListener, extraChecks);
   }
 
   /** Stops the loops. Work in progress either commits or is discarded like any dead writer's. */

@@ -55,6 +55,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -69,9 +70,9 @@ public final class MaintainedWarehouse implements AutoCloseable {
           new Column(2, "customer", ColumnType.of(TypeKind.BIGINT), true),
           new Column(3, "payload", ColumnType.of(TypeKind.VARCHAR), true));
 
-  public final InMemoryObjectStore objects = new InMemoryObjectStore();
-  public final CountingObjectStore countingStore = new CountingObjectStore(objects);
-  public final InterceptingStore store = new InterceptingStore(objects);
+  public final InMemoryObjectStore objects;
+  public final CountingObjectStore countingStore;
+  public final InterceptingStore store;
   public final ShiftedScheduler scheduler = new ShiftedScheduler();
   public final ShiftedScheduler sequencerScheduler = new ShiftedScheduler();
   public final MaintenanceMetrics metrics = new MaintenanceMetrics();
@@ -95,8 +96,30 @@ public final class MaintainedWarehouse implements AutoCloseable {
   }
 
   public MaintainedWarehouse(Path directory, long maxOutputBytes, QueryConfig queryConfig) {
+    this(directory, maxOutputBytes, queryConfig, new InMemoryObjectStore(), new InMemoryCatalog());
+    commit(_ -> List.of(new Change.CreateDataset("fleet")));
+  }
+
+  /** Opens an existing warehouse. */
+  public MaintainedWarehouse(Path directory, InMemoryObjectStore objects, Catalog catalog) {
+    this(
+        directory,
+        DatasetCompactor.DEFAULT_MAX_OUTPUT_BYTES,
+        QueryConfig.createDefault(directory.resolve("query-" + UUID.randomUUID())),
+        objects,
+        catalog);
+  }
+
+  private MaintainedWarehouse(
+      Path directory,
+      long maxOutputBytes,
+      QueryConfig queryConfig,
+      InMemoryObjectStore objects,
+      Catalog catalog) {
     this.directory = directory;
-    Catalog catalog = new InMemoryCatalog();
+    this.objects = objects;
+    countingStore = new CountingObjectStore(objects);
+    store = new InterceptingStore(objects);
     NodeCache nodes = new NodeCache(countingStore::getRange, 256 << 20);
     commits =
         CommitService.start(
@@ -118,7 +141,6 @@ public final class MaintainedWarehouse implements AutoCloseable {
     checkpointer = new Checkpointer(context, metrics);
     collector = new Collector(context, metrics);
     orphanScanner = new OrphanScanner(context, metrics);
-    commit(_ -> List.of(new Change.CreateDataset("fleet")));
   }
 
   public static List<Object> createRow(long id, Long customer, String payload) {
@@ -312,7 +334,7 @@ public final class MaintainedWarehouse implements AutoCloseable {
   }
 
   public VerificationReport verify() {
-    return new Verifier(context, _ -> {}).verify();
+    return Verifier.verifyWarehouse(context, _ -> {});
   }
 
   public List<String> listKeys(String prefix) {

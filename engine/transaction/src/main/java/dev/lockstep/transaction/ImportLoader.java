@@ -17,6 +17,7 @@ import dev.lockstep.input.parquet.ParquetImporter;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.storage.ObjectSummary;
+import dev.lockstep.storage.RestoredImports;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ final class ImportLoader {
     Map<String, String> urisByKey = resolveKeys(table, uris);
     Set<String> keys = urisByKey.keySet();
     checkNotImported(table, keys);
+    checkNotRestored(keys);
     // Extends that check to the commits after the snapshot.
     workspace.getReads().recordKeyRead(table);
     ParquetImporter importer =
@@ -138,6 +140,18 @@ final class ImportLoader {
             "table %s already has rows of '%s'; delete them before importing the file again"
                 .formatted(target.name(), keysById.get((Long) rows.getFirst().getFirst())));
       }
+    }
+  }
+
+  /** Reads of such a key return the backup's copy, and not what the key holds now. */
+  private void checkNotRestored(Set<String> keys) {
+    Optional<String> key =
+        keys.stream().filter(RestoredImports.createCopyFilter(dependencies.store())).findFirst();
+    if (key.isPresent()) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "'%s' was restored from a backup, and reads of it use that copy; import the file under another name"
+              .formatted(key.get()));
     }
   }
 

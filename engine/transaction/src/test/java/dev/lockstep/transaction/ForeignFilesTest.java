@@ -404,7 +404,7 @@ class ForeignFilesTest extends WarehouseTestBase {
   }
 
   private List<String> listProblems() {
-    return new Verifier(warehouse.createMaintenanceContext(), _ -> {}).verify().problems();
+    return Verifier.verifyWarehouse(warehouse.createMaintenanceContext(), _ -> {}).problems();
   }
 
   private void createTables(String columns) {

@@ -123,7 +123,7 @@ final class LatestByModelTest {
     checkDiffs();
     assertThat(rejectedRowCount).isGreaterThan(STEP_COUNT);
     assertThat(compactor.listFailingTableIds()).isEmpty();
-    assertThat(new Verifier(warehouse.createMaintenanceContext(), _ -> {}).verify().problems())
+    assertThat(Verifier.verifyWarehouse(warehouse.createMaintenanceContext(), _ -> {}).problems())
         .isEmpty();
   }
 

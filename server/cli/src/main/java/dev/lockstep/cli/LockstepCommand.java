@@ -1,5 +1,6 @@
 package dev.lockstep.cli;
 
+import dev.lockstep.cli.client.BackupCommand;
 import dev.lockstep.cli.client.CancelCommand;
 import dev.lockstep.cli.client.CommitCommand;
 import dev.lockstep.cli.client.DatasetsCommand;
@@ -69,6 +70,7 @@ public final class LockstepCommand {
           IntentsCommand.class,
           GcCommand.class,
           VerifyCommand.class,
+          BackupCommand.class,
           // Clusters and servers
           ClusterCommand.class,
           NodeCommand.class,

@@ -4,6 +4,7 @@ import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.witness.WitnessTransport;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.maintenance.backup.BackupLocations;
 import dev.lockstep.storage.ObjectStore;
 import java.net.URI;
 import java.util.List;
@@ -23,7 +24,8 @@ public record Backends(
     List<URI> storeEndpoints,
     String storeRegion,
     @Nullable String storeKmsKeyId,
-    Function<List<URI>, ObjectStore> storeFactory) {
+    Function<List<URI>, ObjectStore> storeFactory,
+    BackupLocations backupLocations) {
   static final Function<List<URI>, ObjectStore> NO_STORE_FACTORY =
       endpoints -> {
         throw new LockstepException(ErrorCode.UNAVAILABLE, "no client for " + endpoints);
@@ -36,7 +38,14 @@ public record Backends(
   public Backends(
       Catalog catalog, ObjectStore store, List<URI> storeEndpoints, String storeRegion) {
     this(
-        catalog, WitnessTransport.NONE, store, storeEndpoints, storeRegion, null, NO_STORE_FACTORY);
+        catalog,
+        WitnessTransport.NONE,
+        store,
+        storeEndpoints,
+        storeRegion,
+        null,
+        NO_STORE_FACTORY,
+        BackupLocations.NONE);
   }
 
   public Backends {

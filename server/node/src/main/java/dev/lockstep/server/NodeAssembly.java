@@ -42,6 +42,7 @@ import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.maintenance.Maintenance;
 import dev.lockstep.maintenance.MaintenanceContext;
+import dev.lockstep.maintenance.backup.BackupService;
 import dev.lockstep.maintenance.throttle.BacklogThrottle;
 import dev.lockstep.maintenance.throttle.UpsertThrottle;
 import dev.lockstep.query.QueryConfig;
@@ -67,6 +68,7 @@ import dev.lockstep.server.service.QueryQueue;
 import dev.lockstep.server.service.SlotScheduler;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.RestoredImports;
 import dev.lockstep.transaction.TransactionConfig;
 import dev.lockstep.transaction.TransactionManager;
 import dev.lockstep.transaction.conflict.ExactConflictChecker;
@@ -184,6 +186,7 @@ final class NodeAssembly {
     if (config.duties().contains(Duty.INGEST)) {
       transactions.loadSchemas();
     }
+    ClusterDuties duties = new ClusterDuties(membership, filePusher, rpcClient);
     Maintenance maintenance =
         shutdown.add(
             Maintenance.start(
@@ -198,7 +201,7 @@ final class NodeAssembly {
                     SCHEDULER),
                 engine,
                 createEmptyDirectory("compaction"),
-                new ClusterDuties(membership, filePusher, rpcClient)));
+                duties));
     Admission admission =
         new Admission(
             engine.getMemoryBudget(),
@@ -233,10 +236,27 @@ final class NodeAssembly {
         resolver,
         retention,
         maintenance,
+        startBackups(maintenance, tokens, duties),
         membership,
         backends,
         metrics,
         uploadDirectory);
+  }
+
+  private BackupService startBackups(
+      Maintenance maintenance, TokenStore tokens, ClusterDuties duties) throws IOException {
+    // The owner of the empty name is a maintenance node that no dataset's load displaces.
+    BackupService backups =
+        maintenance.startBackups(
+            backends.backupLocations(),
+            tokens::readSnapshot,
+            createEmptyDirectory("backups"),
+            () -> duties.ownsDataset(""));
+    metrics.addGauge(
+        "last_backup.seconds",
+        "Unix time of the newest scheduled backup that this node has seen",
+        backups::getLastBackupEpochSecond);
+    return backups;
   }
 
   StoreWatch createStoreWatch(Runnable stopAction) {
@@ -301,7 +321,8 @@ final class NodeAssembly {
   }
 
   private RecentPacks createRecentPacks() {
-    CountingObjectStore countingStore = new CountingObjectStore(backends.store());
+    CountingObjectStore countingStore =
+        new CountingObjectStore(new RestoredImports(backends.store()));
     ComponentMetrics.registerStore(metrics, countingStore, feedPublisher);
     RecentPacks recentPacks = new RecentPacks(countingStore, MemoryBudget.SEQUENCER_CACHE_BYTES);
     recentPacks.register(rpcServer);

@@ -6,6 +6,7 @@ import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.maintenance.Maintenance;
+import dev.lockstep.maintenance.backup.BackupService;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.auth.TokenStore;
@@ -46,6 +47,7 @@ public record NodeServices(
     SnapshotResolver resolver,
     Retention retention,
     Maintenance maintenance,
+    BackupService backups,
     Membership membership,
     Backends backends,
     NodeMetrics metrics,

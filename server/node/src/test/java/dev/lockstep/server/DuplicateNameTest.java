@@ -11,6 +11,7 @@ import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.commit.witness.WitnessTransport;
 import dev.lockstep.common.Futures;
+import dev.lockstep.maintenance.backup.BackupLocations;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import java.nio.file.Path;
@@ -82,6 +83,7 @@ class DuplicateNameTest {
             List.of(),
             "region",
             null,
-            Backends.NO_STORE_FACTORY));
+            Backends.NO_STORE_FACTORY,
+            BackupLocations.NONE));
   }
 }

@@ -17,6 +17,7 @@ import dev.lockstep.commit.witness.WitnessTransport;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.maintenance.backup.BackupLocations;
 import dev.lockstep.storage.ConditionalPutProbe;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
@@ -156,7 +157,8 @@ class StoreEndpointCheckTest {
         List.of(endpoints),
         "region",
         null,
-        this::openStore);
+        this::openStore,
+        BackupLocations.NONE);
   }
 
   private ObjectStore openStore(List<URI> endpoints) {

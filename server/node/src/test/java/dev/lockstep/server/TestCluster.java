@@ -11,6 +11,7 @@ import dev.lockstep.commit.witness.WitnessTransport;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.common.TlsFiles;
 import dev.lockstep.format.data.StagingPrefix;
+import dev.lockstep.maintenance.backup.BackupLocations;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
@@ -138,7 +139,8 @@ public final class TestCluster implements AutoCloseable {
                 List.of(),
                 "us-east-1",
                 null,
-                Backends.NO_STORE_FACTORY),
+                Backends.NO_STORE_FACTORY,
+                BackupLocations.NONE),
             services -> {
               if (joinsOnStandby) {
                 services.membership().requestStandby();

@@ -11,6 +11,7 @@ import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.warehouse.CatalogRestore;
 import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.commit.witness.WitnessTransport;
+import dev.lockstep.maintenance.backup.BackupLocations;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import java.io.IOException;
@@ -167,7 +168,8 @@ class WarehouseIdentityTest {
             List.of(endpoint),
             "region",
             null,
-            _ -> store));
+            _ -> store,
+            BackupLocations.NONE));
   }
 
   private TestClient createClient(Node node) {

@@ -9,8 +9,10 @@ import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies of the tags and the period in the object store, so that losing the catalog expires no
@@ -48,6 +50,16 @@ public final class SettingsBackups {
         throw e;
       }
     }
+  }
+
+  /** Stores what the first node of a restored warehouse builds its retention record from. */
+  public static void writeRestored(
+      ObjectStore store,
+      Map<String, Long> tags,
+      @Nullable RetentionPolicy policy,
+      VersionSet retained) {
+    write(store, new RetentionSettings(1, new TreeMap<>(tags), policy, true, List.of()));
+    RetainedBackups.replaceBackups(store, retained);
   }
 
   /** Returns whether the backup of {@code settings} exists and has their content. */

@@ -52,7 +52,7 @@ public record VersionSet(ImmutableRangeSet<Long> ranges) {
     return new VersionSet(ImmutableRangeSet.of(Range.closedOpen(start, end)));
   }
 
-  static VersionSet union(Collection<VersionSet> sets) {
+  public static VersionSet union(Collection<VersionSet> sets) {
     return new VersionSet(
         ImmutableRangeSet.unionOf(
             sets.stream().flatMap(set -> set.ranges.asRanges().stream()).toList()));

@@ -38,7 +38,7 @@ public final class CatalogRestore {
   private static final Duration OBSERVATION_TIME = Duration.ofSeconds(5);
 
   /** Beyond any epoch that the lost catalog handed out without leaving a pack. */
-  private static final long EPOCH_GAP = 1 << 20;
+  static final long EPOCH_GAP = 1 << 20;
 
   /** The restored root pointer, and how it was chosen. */
   public record Result(RootPointer root, RestorePlan plan) {}
@@ -62,14 +62,8 @@ public final class CatalogRestore {
   /** Runs {@code observation} between two listings that must be equal. */
   static Result restoreCatalog(
       Catalog catalog, ObjectStore store, boolean acceptsDataLoss, Runnable observation) {
-    if (catalog.read(Warehouse.PATH).isPresent()) {
-      throw Warehouse.createRefusal(
-          "the catalog holds a warehouse, as it does once a restore has completed; only an empty catalog can be restored");
-    }
-    String id =
-        Warehouse.readMarker(store)
-            .orElseThrow(
-                () -> Warehouse.createRefusal(store.getLocation() + " holds no warehouse"));
+    checkEmpty(catalog);
+    var _ = readId(store);
     StoredPacks packs = new StoredPacks(store);
     checkSingleHistory(store, packs);
     List<PackId> candidates = packs.listCandidates();
@@ -97,22 +91,42 @@ public final class CatalogRestore {
     store.putIfAbsent(marker.getObjectKey(), new byte[0]);
     pack.encodeObjects().forEach(store::putIfAbsent);
 
+    bindCatalog(catalog, store, pack.getPointer());
+    return new Result(pack.getPointer(), plan);
+  }
+
+  /** Throws {@code INVALID_REQUEST} if {@code catalog} holds a warehouse. */
+  public static void checkEmpty(Catalog catalog) {
+    if (catalog.read(Warehouse.PATH).isPresent()) {
+      throw Warehouse.createRefusal(
+          "the catalog holds a warehouse, as it does once a restore has completed; only an empty catalog can be restored");
+    }
+  }
+
+  private static String readId(ObjectStore store) {
+    return Warehouse.readMarker(store)
+        .orElseThrow(() -> Warehouse.createRefusal(store.getLocation() + " holds no warehouse"));
+  }
+
+  /**
+   * Publishes {@code root}, the first of its epoch in {@code store}, in the empty {@code catalog}.
+   */
+  public static void bindCatalog(Catalog catalog, ObjectStore store, RootPointer root) {
     // The time gives this catalog its own id; see Warehouse.findCatalogId.
     WarehouseRecord record =
         WarehouseRecord.newBuilder()
-            .setId(id)
+            .setId(readId(store))
             .setCreatedAtMillis(System.currentTimeMillis())
             .setLocation(store.getLocation().toString())
             .build();
     Operation binding = new Operation.Create(Warehouse.PATH, record.toByteString());
     TransactionResult result =
-        catalog.transact(Warehouse.createInitialEntries(binding, pack.getPointer(), store));
+        catalog.transact(Warehouse.createInitialEntries(binding, root, store));
     if (!(result instanceof TransactionResult.Applied)) {
       throw new LockstepException(
           ErrorCode.UNAVAILABLE,
           "the catalog answered %s; run the restore again".formatted(result));
     }
-    return new Result(pack.getPointer(), plan);
   }
 
   private static void fenceOldCatalog(
@@ -174,17 +188,17 @@ public final class CatalogRestore {
     if (plan.hasDiscardedVersions()) {
       // Placeholders keep the history consecutive, and their numbers from being assigned again.
       while (editor.getVersion() < plan.highestVersion()) {
-        applyEmptyCommit(editor, CommitInfo.DISCARD_MESSAGE);
+        applyEmptyCommit(editor, CommitInfo.DISCARD_MESSAGE, Instant.EPOCH);
       }
-      applyEmptyCommit(editor, "restore the catalog");
+      applyEmptyCommit(editor, "restore the catalog", Instant.EPOCH);
     }
     editor.setPublishedVersion(editor.getVersion());
     return editor.seal();
   }
 
-  /** The commit gets the timestamp of its predecessor, because timestamps never decrease. */
-  private static void applyEmptyCommit(HeadEditor editor, String message) {
+  /** The commit gets the timestamp of its predecessor if that is after {@code time}. */
+  static void applyEmptyCommit(HeadEditor editor, String message, Instant time) {
     Change noChange = new Change.Expire(List.of(), List.of());
-    editor.apply(new ChangeSet(List.of(noChange), ReadSet.EMPTY, message), "", Instant.EPOCH);
+    editor.apply(new ChangeSet(List.of(noChange), ReadSet.EMPTY, message), "", time);
   }
 }

@@ -36,6 +36,9 @@ public final class Warehouse {
   /** The object that holds the warehouse id. Cleanup never deletes it. */
   public static final String MARKER_KEY = "warehouse-id";
 
+  /** Marks a location as holding backups, on which no node may start. */
+  public static final String BACKUP_INDEX_PREFIX = "backup-index/";
+
   static final String PATH = "/warehouse";
 
   private static final int MAX_STEP_COUNT = 10;
@@ -97,10 +100,14 @@ public final class Warehouse {
         Lease.readLatest(catalog).createRevocation());
   }
 
+  public static String readId(Catalog catalog) {
+    return Messages.parse(WarehouseRecord.parser(), catalog.read(PATH).orElseThrow().value())
+        .getId();
+  }
+
   /** Throws {@code DATA_CORRUPTED} unless the marker holds the id in {@code catalog}. */
   public static void verifyMarker(Catalog catalog, ObjectStore store) {
-    String id =
-        Messages.parse(WarehouseRecord.parser(), catalog.read(PATH).orElseThrow().value()).getId();
+    String id = readId(catalog);
     if (!readMarker(store).equals(Optional.of(id))) {
       throw new LockstepException(
           ErrorCode.DATA_CORRUPTED,
@@ -148,6 +155,11 @@ public final class Warehouse {
   }
 
   private static void proposeId(Catalog catalog, ObjectStore store, Scheduler scheduler) {
+    if (!store.listObjects(BACKUP_INDEX_PREFIX, null).objects().isEmpty()) {
+      throw createRefusal(
+          "%s holds backups; run `lockstep backup restore` into an empty prefix"
+              .formatted(store.getLocation()));
+    }
     boolean isUsed =
         Stream.of(MARKER_KEY, PackId.ROOT, StagingPrefix.ROOT)
             .anyMatch(prefix -> !store.listObjects(prefix, null).objects().isEmpty());
@@ -156,7 +168,7 @@ public final class Warehouse {
       WarehouseRecord record =
           WarehouseRecord.newBuilder()
               .setId(id.toString())
-              .setCreatedAtMillis(chooseCreationTime(store, scheduler).toEpochMilli())
+              .setCreatedAtMillis(chooseEarlierTime(store, scheduler).toEpochMilli())
               .build();
       catalog.transact(new Operation.Create(PATH, record.toByteString()));
     } else if (catalog.read(PATH).isEmpty()) {
@@ -169,11 +181,10 @@ public final class Warehouse {
   }
 
   /**
-   * Returns the time of version 0, before any other node has reported its clock. Version times
-   * never decrease, so a time in the future would label every version until then. An early time
-   * affects only the empty version 0.
+   * Returns the earlier of the local time and the store's, for decisions that a time in the future
+   * would harm: version times never decrease, and pruning deletes.
    */
-  private static Instant chooseCreationTime(ObjectStore store, Scheduler scheduler) {
+  public static Instant chooseEarlierTime(ObjectStore store, Scheduler scheduler) {
     Instant ownTime = scheduler.getWallTime();
     return store
         .estimateServerTime()

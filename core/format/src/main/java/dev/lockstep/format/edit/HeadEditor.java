@@ -293,6 +293,11 @@ public final class HeadEditor {
     conflictIndex = root;
   }
 
+  /** Makes {@code version} the next one. The skipped ones read as expired. */
+  public void skipVersionsBefore(long version) {
+    state = state.withRoot(version - 1, state.root());
+  }
+
   /** Records in the pack that a catalog restore must not discard {@code version}. */
   public void setPublishedVersion(long version) {
     publishedVersion = OptionalLong.of(version);

@@ -1,10 +1,12 @@
 package dev.lockstep.format.ledger;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.pack.Node;
 import dev.lockstep.format.pack.NodeCodec;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
@@ -14,7 +16,10 @@ import dev.lockstep.format.tree.TreeType;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +39,8 @@ public final class ObjectLedger {
               LedgerSummary.CODEC,
               LedgerSummary::of,
               summaries -> summaries.stream().reduce(LedgerSummary::merge).orElseThrow()));
+
+  private static final int NODES_PER_READ = 64;
 
   private final NodeReader reader;
   private final @Nullable NodeRef root;
@@ -59,6 +66,31 @@ public final class ObjectLedger {
    */
   public List<ObjectRecord> listAfter(@Nullable ObjectRecord previous, int limit) {
     return list(previous, _ -> true, _ -> true, limit);
+  }
+
+  /** Returns this ledger's record of the object that {@code other} describes. */
+  public Optional<ObjectRecord> findRecordOf(ObjectRecord other) {
+    return TREE.find(reader, root, toKey(other.firstVersion(), other.objectKey()));
+  }
+
+  /**
+   * Visits, in pages, the records of the leaves that were written after the pack {@code sequence}.
+   */
+  public void visitLeavesAfter(long sequence, Consumer<List<ObjectRecord>> visitor) {
+    visitLeavesAfter(Stream.ofNullable(root), sequence, visitor);
+  }
+
+  private void visitLeavesAfter(
+      Stream<NodeRef> refs, long sequence, Consumer<List<ObjectRecord>> visitor) {
+    List<NodeRef> changed = refs.filter(ref -> ref.pack().sequence() > sequence).toList();
+    for (List<NodeRef> batch : Lists.partition(changed, NODES_PER_READ)) {
+      List<Node> nodes = reader.readNodes(batch);
+      visitor.accept(nodes.stream().flatMap(node -> TREE.getValues(node).stream()).toList());
+      visitLeavesAfter(
+          nodes.stream().flatMap(node -> TREE.getSubtrees(node).keySet().stream()),
+          sequence,
+          visitor);
+    }
   }
 
   /** Returns all records whose first version is {@code version} or later. */

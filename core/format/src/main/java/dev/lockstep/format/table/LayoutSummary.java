@@ -21,6 +21,7 @@ import java.util.function.Predicate;
  * @param levelBytes the stored bytes of the sealed files, from {@link DataFile#level} 1 up to the
  *     highest level that has a file
  * @param mayLackChecksums false only if every imported file has block checksums
+ * @param mayHaveImports false only if no file is outside the warehouse
  * @param rollupDigest the XOR of the ids of the partial aggregates, if that is the same for every
  *     file that is not packed; otherwise negative
  */
@@ -30,6 +31,7 @@ public record LayoutSummary(
     BigInteger columnIds,
     ImmutableLongArray levelBytes,
     boolean mayLackChecksums,
+    boolean mayHaveImports,
     long rollupDigest) {
   private static final int NO_SCHEMA_ID = Integer.MAX_VALUE;
   private static final long NO_DIGEST = -1;
@@ -42,6 +44,7 @@ public record LayoutSummary(
           BigInteger.ZERO,
           ImmutableLongArray.of(),
           /* mayLackChecksums= */ false,
+          /* mayHaveImports= */ false,
           NO_DIGEST);
 
   /** Stands for a subtree of format version 1, whose large files count as compacted. */
@@ -52,6 +55,7 @@ public record LayoutSummary(
           BigInteger.ONE,
           ImmutableLongArray.of(),
           /* mayLackChecksums= */ true,
+          /* mayHaveImports= */ true,
           /* rollupDigest= */ 0);
 
   static LayoutSummary of(FileEntry entry, DataFile file) {
@@ -65,6 +69,7 @@ public record LayoutSummary(
         file.location().isImported() ? BigInteger.ZERO : toBits(file.columnIds()),
         ImmutableLongArray.copyOf(levelBytes),
         file.location().lacksBlockChecksums(),
+        file.location().isImported(),
         file.location().isPacked()
             ? NO_DIGEST
             : computeDigest(Lists.transform(file.partials(), PartialAggregate::rollupId)));
@@ -121,10 +126,12 @@ public record LayoutSummary(
     BigInteger columnIds = BigInteger.ZERO;
     long[] levelBytes = {};
     boolean mayLackChecksums = false;
+    boolean mayHaveImports = false;
     long rollupDigest = NO_DIGEST;
     for (LayoutSummary summary : summaries) {
       uncompactedCount += summary.uncompactedCount;
       mayLackChecksums |= summary.mayLackChecksums;
+      mayHaveImports |= summary.mayHaveImports;
       if (summary.rollupDigest != NO_DIGEST && summary.rollupDigest != rollupDigest) {
         rollupDigest = rollupDigest == NO_DIGEST ? summary.rollupDigest : MIXED_DIGESTS;
       }
@@ -143,6 +150,7 @@ public record LayoutSummary(
         columnIds,
         ImmutableLongArray.copyOf(levelBytes),
         mayLackChecksums,
+        mayHaveImports,
         rollupDigest);
   }
 
@@ -151,6 +159,7 @@ public record LayoutSummary(
         TableProtos.LayoutSummary.newBuilder()
             .setUncompactedCount(uncompactedCount)
             .setHasAllChecksums(!mayLackChecksums)
+            .setLacksImports(!mayHaveImports)
             .setRollupDigest(rollupDigest)
             .setColumnIds(ByteString.copyFrom(columnIds.toByteArray()))
             .addAllLevelBytes(levelBytes.asList());
@@ -167,6 +176,7 @@ public record LayoutSummary(
         new BigInteger(1, proto.getColumnIds().toByteArray()),
         ImmutableLongArray.copyOf(proto.getLevelBytesList()),
         !proto.getHasAllChecksums(),
+        !proto.getLacksImports(),
         proto.getRollupDigest());
   }
 }

@@ -15,7 +15,7 @@ import dev.lockstep.maintenance.MaintenanceContext;
  * record that is added after version V has a first version of at least V, and the ledger is in that
  * order, so each update reads only new records.
  */
-final class LedgerKeys {
+public final class LedgerKeys {
   private static final int PAGE_SIZE = 10_000;
 
   /** Above this, the filter takes 10 bits per key instead of 43. */
@@ -25,7 +25,7 @@ final class LedgerKeys {
   private final BloomFilter<String> filter;
   private long nextVersion;
 
-  LedgerKeys(MaintenanceContext context) {
+  public LedgerKeys(MaintenanceContext context) {
     this.context = context;
     long objectCount =
         context.openLedger(context.heads().readFromCatalog()).getSummary().objectCount();
@@ -38,7 +38,7 @@ final class LedgerKeys {
   }
 
   /** Adds the keys of the latest ledger, and returns its pointer. After an error, it continues. */
-  RootPointer updateKeys() {
+  public RootPointer updateKeys() {
     RootPointer pointer = context.heads().readFromCatalog();
     // The lease keeps this head's packs for the whole walk. The walk bypasses the cache, which it
     // would flush.
@@ -57,7 +57,7 @@ final class LedgerKeys {
     return pointer;
   }
 
-  boolean mayContain(String objectKey) {
+  public boolean mayContain(String objectKey) {
     return filter.mightContain(objectKey);
   }
 }

@@ -13,16 +13,24 @@ import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSuffix;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /** Checks data files against their checksums. */
-final class FileVerifier {
+public final class FileVerifier {
   private static final int READ_BYTES = 2 * ParquetTail.MAX_BLOCK_BYTES;
 
   private FileVerifier() {}
 
-  /** Checks {@code files}, which share one object, and throws if one is missing or corrupt. */
-  static void verifyObject(ObjectStore store, Collection<FileLocation> files) {
+  /**
+   * Checks {@code files}, which share one object, and throws if one is missing or corrupt.
+   *
+   * @param importResolver returns the key that holds an imported file
+   */
+  public static void verifyObject(
+      ObjectStore store,
+      Collection<FileLocation> files,
+      Function<FileLocation, String> importResolver) {
     FileLocation first = files.iterator().next();
     if (first.isPacked()) {
       byte[] pack = store.getObject(first.objectKey());
@@ -35,7 +43,7 @@ final class FileVerifier {
       }
     } else if (first.isImported()) {
       // One URI can have been imported with different contents.
-      files.forEach(file -> verifyImported(store, file));
+      files.forEach(file -> verifyImported(store, file, importResolver.apply(file)));
     } else {
       verifyStandalone(store, first);
     }
@@ -53,8 +61,8 @@ final class FileVerifier {
     }
   }
 
-  private static void verifyImported(ObjectStore store, FileLocation file) {
-    ObjectSuffix suffix = store.getSuffix(file.objectKey(), requireNonNull(file.tail()).length());
+  private static void verifyImported(ObjectStore store, FileLocation file, String key) {
+    ObjectSuffix suffix = store.getSuffix(key, requireNonNull(file.tail()).length());
     if (suffix.objectSize() != file.length()) {
       throw new LockstepException(
           ErrorCode.DATA_CORRUPTED,
@@ -69,7 +77,7 @@ final class FileVerifier {
             suffix.bytes());
     for (long offset = 0; offset < tail.getBodyLength(); offset += READ_BYTES) {
       int length = (int) Math.min(READ_BYTES, tail.getBodyLength() - offset);
-      tail.verifyBlocks(offset, ByteBuffer.wrap(store.getRange(file.objectKey(), offset, length)));
+      tail.verifyBlocks(offset, ByteBuffer.wrap(store.getRange(key, offset, length)));
     }
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.commit.retention.VersionSet;
+import dev.lockstep.commit.runtime.ConcurrentRangeReader;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
@@ -23,6 +24,7 @@ import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.maintenance.MaintenanceContext;
+import dev.lockstep.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,6 +37,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Walks the metadata of all retained versions and checks every node and file, reading the store and
@@ -60,7 +64,10 @@ public final class Verifier {
     }
   }
 
-  private final MaintenanceContext context;
+  private final ObjectStore store;
+  private final Scheduler scheduler;
+  private final Supplier<VersionSet> retainedReader;
+  private final Function<FileLocation, String> importResolver;
   private final Consumer<VerificationReport> progressListener;
 
   /** A pack precedes the checkpoint with the same sequence, which it references. */
@@ -78,8 +85,22 @@ public final class Verifier {
   private long byteCount;
   private long problemCount;
 
-  public Verifier(MaintenanceContext context, Consumer<VerificationReport> progressListener) {
-    this.context = context;
+  /**
+   * Creates a verifier.
+   *
+   * @param retainedReader returns the versions whose objects must still exist
+   * @param importResolver returns the key that holds an imported file
+   */
+  public Verifier(
+      ObjectStore store,
+      Scheduler scheduler,
+      Supplier<VersionSet> retainedReader,
+      Function<FileLocation, String> importResolver,
+      Consumer<VerificationReport> progressListener) {
+    this.store = store;
+    this.scheduler = scheduler;
+    this.retainedReader = retainedReader;
+    this.importResolver = importResolver;
     this.progressListener = progressListener;
   }
 
@@ -87,16 +108,27 @@ public final class Verifier {
    * Holds only the latest version, which stands for all later ones. Holding the older ones too
    * would let frequent runs keep them from ever expiring.
    */
-  public VerificationReport verify(Runnable... extraChecks) {
+  public static VerificationReport verifyWarehouse(
+      MaintenanceContext context,
+      Consumer<VerificationReport> progressListener,
+      Runnable... extraChecks) {
+    Verifier verifier =
+        new Verifier(
+            context.store(),
+            context.scheduler(),
+            context.retention()::readRetainedVersions,
+            FileLocation::objectKey,
+            progressListener);
     VersionSet retained = context.retention().readRetainedVersions();
     RootPointer pointer = context.heads().readFromCatalog();
     try (var _ = context.snapshots().openConfirmed(pointer)) {
       Range<Long> latest = Range.singleton(pointer.version());
-      checkReference(latest, () -> Warehouse.verifyMarker(context.catalog(), context.store()));
-      checkReference(latest, context.retention()::verifyBackup);
-      checkReference(latest, context.retention()::verifyRetainedBackup);
-      List.of(extraChecks).forEach(check -> checkReference(latest, check));
-      verifyVersions(pointer, retained);
+      verifier.checkReference(
+          latest, () -> Warehouse.verifyMarker(context.catalog(), context.store()));
+      verifier.checkReference(latest, context.retention()::verifyBackup);
+      verifier.checkReference(latest, context.retention()::verifyRetainedBackup);
+      List.of(extraChecks).forEach(check -> verifier.checkReference(latest, check));
+      verifier.verifyVersions(Map.of(pointer, retained));
       if (!context.retention().readRetainedVersions().contains(pointer.version())) {
         throw new LockstepException(
             ErrorCode.VERSION_EXPIRED,
@@ -104,13 +136,17 @@ public final class Verifier {
                 .formatted(pointer.version()));
       }
     }
-    return createReport();
+    return verifier.createReport();
   }
 
-  private void verifyVersions(RootPointer pointer, VersionSet retained) {
-    Range<Long> latest = Range.singleton(pointer.version());
-    enqueue(pointer.head(), new Visit(NodeKind.OTHER, latest));
-    checkReference(latest, () -> enqueueVersions(pointer, retained));
+  /** Checks each head, and the given versions of its index. */
+  public void verifyVersions(Map<RootPointer, VersionSet> versionsByHead) {
+    versionsByHead.forEach(
+        (pointer, versions) -> {
+          Range<Long> latest = Range.singleton(pointer.version());
+          enqueue(pointer.head(), new Visit(NodeKind.OTHER, latest));
+          checkReference(latest, () -> enqueueVersions(pointer, versions));
+        });
     while (!frontier.isEmpty()) {
       frontier.keySet().stream().limit(MAX_CONCURRENT_READS).forEach(this::startPackRead);
       var pack = requireNonNull(frontier.firstEntry());
@@ -129,18 +165,22 @@ public final class Verifier {
   }
 
   private void enqueueVersions(RootPointer pointer, VersionSet retained) {
-    NodeReader reader = new NodeFetcher(context.createRangeReader());
+    NodeReader reader = new NodeFetcher(new ConcurrentRangeReader(store::getRange, scheduler));
     VersionIndex index = new VersionIndex(reader, Head.read(reader, pointer));
-    for (List<Snapshot> page = index.listSnapshots(0, VERSION_PAGE_SIZE);
-        !page.isEmpty();
-        page = index.listSnapshots(page.getLast().getVersion() + 1, VERSION_PAGE_SIZE)) {
-      for (Snapshot snapshot : page) {
-        if (retained.contains(snapshot.getVersion())) {
-          versionCount++;
-          enqueue(
-              snapshot.getRootRef(),
-              new Visit(NodeKind.ROOT, Range.singleton(snapshot.getVersion())));
+    for (Range<Long> range : retained.ranges().asRanges()) {
+      long nextVersion = range.lowerEndpoint();
+      while (range.contains(nextVersion) && nextVersion <= pointer.version()) {
+        int limit = (int) Math.min(VERSION_PAGE_SIZE, range.upperEndpoint() - nextVersion);
+        List<Snapshot> page = index.listSnapshots(nextVersion, limit);
+        for (Snapshot snapshot : page) {
+          if (range.contains(snapshot.getVersion())) {
+            versionCount++;
+            enqueue(
+                snapshot.getRootRef(),
+                new Visit(NodeKind.ROOT, Range.singleton(snapshot.getVersion())));
+          }
         }
+        nextVersion = page.getLast().getVersion() + 1;
       }
     }
   }
@@ -159,13 +199,12 @@ public final class Verifier {
 
   private void startPackRead(PackId pack) {
     packReads.computeIfAbsent(
-        pack,
-        _ -> context.scheduler().startTask(() -> context.store().getObject(pack.getObjectKey())));
+        pack, _ -> scheduler.startTask(() -> store.getObject(pack.getObjectKey())));
   }
 
   // Children precede their parents in a pack, so descending offsets visit each node once.
   private void verifyPack(PackId pack, NavigableMap<NodeRef, Visit> nodes) {
-    byte[] content = context.scheduler().getResult(requireNonNull(packReads.remove(pack)));
+    byte[] content = scheduler.getResult(requireNonNull(packReads.remove(pack)));
     PackTrailer.read(pack.getObjectKey(), content);
     byteCount += content.length;
     for (var next = nodes.pollLastEntry(); next != null; next = nodes.pollLastEntry()) {
@@ -197,7 +236,6 @@ public final class Verifier {
   }
 
   private void verifyPendingFiles() {
-    Scheduler scheduler = context.scheduler();
     for (List<DataObject> objects :
         Iterables.partition(pendingObjects.values(), MAX_CONCURRENT_READS)) {
       var checks =
@@ -205,7 +243,7 @@ public final class Verifier {
               .map(
                   object ->
                       CompletableFuture.runAsync(
-                          () -> FileVerifier.verifyObject(context.store(), object.files),
+                          () -> FileVerifier.verifyObject(store, object.files, importResolver),
                           scheduler))
               .toList();
       for (int i = 0; i < objects.size(); i++) {
@@ -224,21 +262,21 @@ public final class Verifier {
    * Runs {@code check} on an object that the ends of {@code versions} need. Cleanup may delete it
    * only once that whole span has expired.
    */
-  private void checkReference(Range<Long> versions, Runnable check) {
+  public void checkReference(Range<Long> versions, Runnable check) {
     try {
       check.run();
     } catch (LockstepException e) {
       if (e.getCode() != ErrorCode.DATA_CORRUPTED) {
         throw e;
       }
-      if (context.retention().readRetainedVersions().ranges().intersects(versions)
+      if (retainedReader.get().ranges().intersects(versions)
           && ++problemCount <= MAX_REPORTED_PROBLEMS) {
         problems.add("version %d: %s".formatted(versions.upperEndpoint(), e.getMessage()));
       }
     }
   }
 
-  private VerificationReport createReport() {
+  public VerificationReport createReport() {
     return new VerificationReport(
         versionCount,
         metadataObjectCount,

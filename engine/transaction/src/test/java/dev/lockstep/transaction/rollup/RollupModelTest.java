@@ -108,7 +108,7 @@ final class RollupModelTest {
         .containsExactlyInAnyOrderElementsOf(
             RollupCases.QUERIES.stream().filter(query -> !query.expectedView().isEmpty()).toList());
     assertThat(compactor.listFailingTableIds()).isEmpty();
-    assertThat(new Verifier(warehouse.createMaintenanceContext(), _ -> {}).verify().problems())
+    assertThat(Verifier.verifyWarehouse(warehouse.createMaintenanceContext(), _ -> {}).problems())
         .isEmpty();
   }
 

@@ -12,9 +12,13 @@ import java.util.stream.Collectors;
 
 /** A command that runs a long task on a node, and prints its progress. */
 abstract class TaskCommand extends ClientCommand {
-  /** Returns the task's result. A stream that ends without one is a failure. */
   final ObjectNode runTask(ApiClient client, String path) throws IOException {
-    try (InputStream body = client.openStream("POST", path, ApiClient.JSON.createObjectNode());
+    return runTask(client, path, ApiClient.JSON.createObjectNode());
+  }
+
+  /** Returns the task's result. A stream that ends without one is a failure. */
+  final ObjectNode runTask(ApiClient client, String path, JsonNode request) throws IOException {
+    try (InputStream body = client.openStream("POST", path, request);
         MappingIterator<JsonNode> lines =
             ApiClient.JSON.readerFor(JsonNode.class).readValues(body)) {
       while (lines.hasNextValue()) {
@@ -34,5 +38,17 @@ abstract class TaskCommand extends ClientCommand {
       }
     }
     throw new LockstepException(ErrorCode.UNAVAILABLE, "the node stopped before the task finished");
+  }
+
+  /** Prints a verification's report, and throws if it has a problem. */
+  final void printVerification(ObjectNode report) {
+    report.remove("remaining_pack_count");
+    report.remove("problems").forEach(problem -> printProgress(problem.asText()));
+    printObject(report);
+    long problemCount = report.required("problem_count").asLong();
+    if (problemCount > 0) {
+      throw new LockstepException(
+          ErrorCode.DATA_CORRUPTED, "%d references are missing or corrupt".formatted(problemCount));
+    }
   }
 }

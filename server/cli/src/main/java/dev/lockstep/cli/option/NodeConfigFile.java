@@ -1,6 +1,7 @@
 package dev.lockstep.cli.option;
 
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalogConfig;
+import dev.lockstep.maintenance.backup.BackupLocations;
 import dev.lockstep.storage.S3Config;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.OptionSpec;
@@ -18,6 +19,10 @@ public record NodeConfigFile(ConfigValues values) {
 
   public S3Config createStoreConfig() {
     return bindOptions(new BackendOptions()).createStoreConfig();
+  }
+
+  public BackupLocations createBackupLocations() {
+    return bindOptions(new BackupOptions()).createLocations(createStoreConfig());
   }
 
   /** Fills {@code options} as the {@code node} command would. */

@@ -1,11 +1,7 @@
 package dev.lockstep.cli.role;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
-import dev.lockstep.cli.cluster.LocalCluster;
-import dev.lockstep.cli.option.ConfigValues;
 import dev.lockstep.cli.option.NodeConfigFile;
 import dev.lockstep.commit.retention.SettingsBackups;
 import dev.lockstep.commit.runtime.SystemScheduler;
@@ -14,12 +10,10 @@ import dev.lockstep.server.StoreEndpoints;
 import dev.lockstep.storage.s3.S3ObjectStore;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -34,17 +28,7 @@ import picocli.CommandLine.Spec;
 final class CatalogRestoreCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
 
-  @Option(
-      names = "--dir",
-      paramLabel = "D",
-      description = "A local cluster. Its store and catalog processes are started if needed.")
-  private @Nullable Path clusterDirectory;
-
-  @Option(
-      names = "--node-config",
-      paramLabel = "FILE",
-      description = "The config file of any node, which names the catalog and the store.")
-  private @Nullable Path nodeConfigFile;
+  @Mixin private final RestoreTargetOptions target = new RestoreTargetOptions();
 
   @Option(
       names = "--accept-data-loss",
@@ -53,7 +37,7 @@ final class CatalogRestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeConfigFile config = loadNodeConfig();
+    NodeConfigFile config = target.loadNodeConfig();
     try (Catalog catalog = ZooKeeperCatalog.connect(config.createCatalogConfig());
         S3ObjectStore store = S3ObjectStore.open(config.createStoreConfig())) {
       store.verifyAllEndpoints();
@@ -83,17 +67,5 @@ final class CatalogRestoreCommand implements Callable<Integer> {
     }
     output.printf(
         "Restored the catalog at version %d. Start the nodes.%n", result.root().version());
-  }
-
-  private NodeConfigFile loadNodeConfig() throws IOException, InterruptedException {
-    checkArgument(
-        (clusterDirectory == null) != (nodeConfigFile == null),
-        "give either --dir or --node-config");
-    if (nodeConfigFile != null) {
-      return new NodeConfigFile(ConfigValues.readFile(nodeConfigFile));
-    }
-    LocalCluster cluster = LocalCluster.open(Objects.requireNonNull(clusterDirectory));
-    cluster.prepareCatalogRestore();
-    return new NodeConfigFile(ConfigValues.of(cluster.getNodeConfig()));
   }
 }

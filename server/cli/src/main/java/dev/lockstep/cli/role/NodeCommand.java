@@ -7,6 +7,7 @@ import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalogConfig;
 import dev.lockstep.catalogserver.WitnessClient;
 import dev.lockstep.cli.option.BackendOptions;
+import dev.lockstep.cli.option.BackupOptions;
 import dev.lockstep.cli.option.ByteSizeConverter;
 import dev.lockstep.cli.option.ConfigFileOption;
 import dev.lockstep.cli.option.TlsOptions;
@@ -50,6 +51,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Mixin final ConfigFileOption config = new ConfigFileOption();
 
   @Mixin private final BackendOptions backends = new BackendOptions();
+  @Mixin private final BackupOptions backups = new BackupOptions();
   @Mixin private final TlsOptions tls = new TlsOptions();
 
   @Option(names = "--name", required = true, description = "Unique within the cluster.")
@@ -162,7 +164,8 @@ public final class NodeCommand implements Callable<Integer> {
                 storeConfig.kmsKeyId(),
                 endpoints ->
                     S3ObjectStore.open(
-                        storeConfig.withEndpoints(endpoints), ENDPOINT_CHECK_TIMEOUT)),
+                        storeConfig.withEndpoints(endpoints), ENDPOINT_CHECK_TIMEOUT),
+                backups.createLocations(storeConfig)),
             services -> List.of(IcebergApi.createRouteGroup(services)));
     postgres.serve(node.getServices());
     ServerProcess.closeOnShutdown(

@@ -7,7 +7,10 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.Messages;
 import dev.lockstep.server.proto.AccessChange;
+import dev.lockstep.server.proto.AccessEntry;
+import dev.lockstep.storage.ObjectStore;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -167,6 +170,25 @@ public final class TokenStore {
   public void enableToken(Principal caller, String id) {
     caller.grants().checkAdmin();
     log.applyChange(state -> getToken(state, id).withDisabled(false).toChange());
+  }
+
+  /** Returns the latest state of the access log, for a backup. */
+  public ByteString readSnapshot() {
+    return log.resolveLatest().toSnapshot().toByteString();
+  }
+
+  /**
+   * Stores a result of {@link #readSnapshot} as a new log. It names no address, so the first node
+   * disables its tokens.
+   */
+  public static void restoreSnapshot(ObjectStore store, ByteString snapshot) {
+    var _ =
+        new AccessObjects(store)
+            .tryWriteEntry(
+                Messages.parse(AccessEntry.parser(), snapshot).toBuilder()
+                    .setSequence(1)
+                    .addChanges(AccessState.createAddressChange(List.of()))
+                    .build());
   }
 
   /** See {@link AccessLog#verifyObjects}. */

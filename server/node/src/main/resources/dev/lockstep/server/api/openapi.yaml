@@ -485,6 +485,114 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Progress"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/backups:
+    post:
+      operationId: createBackup
+      summary: Back up the latest version and the tagged ones.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [uri]
+              additionalProperties: false
+              properties:
+                uri: {type: string}
+      responses:
+        "200": {$ref: "#/components/responses/Progress"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listBackups
+      summary: List the backups at a location, oldest first.
+      parameters:
+        - {name: uri, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The backups.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [backups]
+                additionalProperties: false
+                properties:
+                  backups:
+                    type: array
+                    items:
+                      type: object
+                      required: [version, created_at]
+                      additionalProperties: false
+                      properties:
+                        version: {type: integer}
+                        created_at: {type: string, format: date-time}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backups/verify:
+    post:
+      operationId: verifyBackups
+      summary: Check every object of the backups at a location.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [uri]
+              additionalProperties: false
+              properties:
+                uri: {type: string}
+      responses:
+        "200": {$ref: "#/components/responses/Progress"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backups/prune:
+    post:
+      operationId: pruneBackups
+      summary: Delete the backups that are older than keep_ms, except the newest.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [uri, keep_ms]
+              additionalProperties: false
+              properties:
+                uri: {type: string}
+                keep_ms: {type: integer, minimum: 0}
+      responses:
+        "200": {$ref: "#/components/responses/Progress"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backups/schedule:
+    get:
+      operationId: getBackupSchedule
+      summary: Get the backup schedule.
+      responses:
+        "200": {$ref: "#/components/responses/BackupSchedule"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setBackupSchedule
+      summary: Replace the backup schedule.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [uri, interval_ms, keep_ms]
+              additionalProperties: false
+              properties:
+                uri: {type: string}
+                interval_ms: {type: integer, minimum: 0}
+                keep_ms: {type: integer, minimum: 0}
+      responses:
+        "200": {$ref: "#/components/responses/BackupSchedule"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteBackupSchedule
+      summary: Stop the scheduled backups. Existing ones stay.
+      responses:
+        "204": {description: There is no schedule.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/gc:
     post:
       operationId: previewCleanup
@@ -589,6 +697,17 @@ components:
       content:
         application/json: {schema: {$ref: "#/components/schemas/Selector"}}
   responses:
+    BackupSchedule:
+      description: The schedule, or an empty object if there is none.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            properties:
+              uri: {type: string}
+              interval_ms: {type: integer}
+              keep_ms: {type: integer}
     Retention:
       description: The retention period. While it is null, no version expires.
       content:

@@ -1,0 +1,64 @@
+package dev.lockstep.maintenance.backup;
+
+import dev.lockstep.commit.retention.VersionSet;
+import dev.lockstep.format.ledger.ObjectLedger;
+import dev.lockstep.format.ledger.ObjectRecord;
+import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.root.Head;
+import dev.lockstep.format.root.RootPointer;
+import dev.lockstep.maintenance.proto.BackupManifest;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One version of a warehouse, with its tagged versions. */
+record Backup(BackupManifest manifest) {
+  RootPointer getPointer() {
+    return RootPointer.fromBytes(manifest.getRootPointer());
+  }
+
+  VersionSet getVersions() {
+    return VersionSet.union(
+        Stream.concat(manifest.getTagsMap().values().stream(), Stream.of(getPointer().version()))
+            .map(VersionSet::of)
+            .toList());
+  }
+
+  /** Returns a test for the records of this backup's ledger whose objects it needs. */
+  Predicate<ObjectRecord> createObjectFilter() {
+    VersionSet versions = getVersions();
+    return object ->
+        !object.isDropped()
+            || versions.containsAnyBetween(object.firstVersion(), object.droppedVersion());
+  }
+
+  ObjectLedger openLedger(NodeReader reader) {
+    return new ObjectLedger(reader, Head.read(reader, getPointer()).ledger());
+  }
+
+  /**
+   * Visits the objects that this backup needs, in pages. It skips most of those that {@code base}
+   * needs.
+   */
+  void visitObjects(
+      NodeReader reader, @Nullable Backup base, Consumer<List<ObjectRecord>> visitor) {
+    Predicate<ObjectRecord> filter = createObjectFilter();
+    openLedger(reader)
+        .visitLeavesAfter(
+            base != null && isExtensionOf(base) ? base.getPointer().getSequence() : 0,
+            page -> visitor.accept(page.stream().filter(filter).toList()));
+  }
+
+  /** Returns false if this backup can need an unchanged record that {@code base} does not. */
+  private boolean isExtensionOf(Backup base) {
+    RootPointer basePointer = base.getPointer();
+    VersionSet baseVersions = base.getVersions();
+    // After another epoch, a catalog restore may have discarded the base.
+    return basePointer.head().pack().epoch() == getPointer().head().pack().epoch()
+        && basePointer.getSequence() <= getPointer().getSequence()
+        && manifest.getTagsMap().values().stream()
+            .allMatch(version -> version > basePointer.version() || baseVersions.contains(version));
+  }
+}

@@ -1,0 +1,125 @@
+package dev.lockstep.maintenance.backup;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.lockstep.commit.warehouse.Warehouse;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.Messages;
+import dev.lockstep.format.pack.PackTrailer;
+import dev.lockstep.maintenance.proto.BackupIndex;
+import dev.lockstep.maintenance.proto.BackupManifest;
+import dev.lockstep.maintenance.proto.IndexedBackup;
+import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.StoreLocation;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/**
+ * The backups of one warehouse at one location, which share their objects. A backup exists once the
+ * index names it. See journal/online-backup.md.
+ */
+public final class BackupRepository implements AutoCloseable {
+  /**
+   * Manifests and imported files. The next segment is the id of the backup that their writer built
+   * on.
+   */
+  static final String ATTACHMENT_PREFIX = "attachments/";
+
+  private final ObjectStore store;
+  private final ObjectStore objects;
+  private final StoredRegister index;
+
+  private BackupRepository(ObjectStore store, ObjectStore objects) {
+    this.store = store;
+    this.objects = objects;
+    this.index = new StoredRegister(store, Warehouse.BACKUP_INDEX_PREFIX);
+  }
+
+  public static BackupRepository open(
+      StoreLocation location, Function<StoreLocation, ObjectStore> storeFactory) {
+    return new BackupRepository(
+        storeFactory.apply(location),
+        storeFactory.apply(new StoreLocation(location.bucket(), location.prefix() + "objects/")));
+  }
+
+  /** Returns the store of the index and the attachments. */
+  ObjectStore getStore() {
+    return store;
+  }
+
+  /** Returns the copies of the warehouse's objects, under their own keys. */
+  ObjectStore getObjects() {
+    return objects;
+  }
+
+  BackupIndex readIndex() {
+    return Messages.parse(BackupIndex.parser(), index.readLatest().value());
+  }
+
+  /** Returns at least one backup, oldest first, or throws {@code INVALID_REQUEST}. */
+  List<IndexedBackup> requireBackups() {
+    List<IndexedBackup> backups = readIndex().getBackupsList();
+    if (backups.isEmpty()) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST, store.getLocation() + " holds no backup");
+    }
+    return backups;
+  }
+
+  /** Applies {@code change}, which may run several times and must be idempotent. */
+  @CanIgnoreReturnValue
+  BackupIndex updateIndex(UnaryOperator<BackupIndex> change) {
+    while (true) {
+      StoredRegister.Revision current = index.readLatest();
+      BackupIndex next = change.apply(Messages.parse(BackupIndex.parser(), current.value()));
+      if (index.tryReplace(current, next.toByteString())) {
+        return next;
+      }
+    }
+  }
+
+  /** Returns the index, once it is bound to {@code warehouseId}. */
+  BackupIndex bindWarehouse(String warehouseId) {
+    BackupIndex bound = readIndex();
+    if (bound.getWarehouseId().isEmpty()) {
+      // Pruning deletes what it does not know. The second read rules out a concurrent first backup.
+      if (!store.listObjects("", null).objects().isEmpty() && readIndex().equals(bound)) {
+        throw new LockstepException(
+            ErrorCode.INVALID_REQUEST,
+            "%s holds objects that are no backup; choose an empty prefix"
+                .formatted(store.getLocation()));
+      }
+      bound =
+          updateIndex(
+              current ->
+                  current.getWarehouseId().isEmpty()
+                      ? current.toBuilder().setWarehouseId(warehouseId).build()
+                      : current);
+    }
+    if (!bound.getWarehouseId().equals(warehouseId)) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "%s holds the backups of warehouse %s, but this is warehouse %s; choose an empty prefix, also after a restore"
+              .formatted(store.getLocation(), bound.getWarehouseId(), warehouseId));
+    }
+    return bound;
+  }
+
+  Backup readBackup(IndexedBackup backup) {
+    String key = backup.getManifestKey();
+    return new Backup(
+        Messages.parse(BackupManifest.parser(), PackTrailer.read(key, store.getObject(key))));
+  }
+
+  static String formatAttachmentKey(long baseId, String name) {
+    return ATTACHMENT_PREFIX + HexFormat.of().toHexDigits(baseId) + "/" + name;
+  }
+
+  @Override
+  public void close() {
+    store.close();
+    objects.close();
+  }
+}

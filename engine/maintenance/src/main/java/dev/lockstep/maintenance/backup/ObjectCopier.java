@@ -1,0 +1,77 @@
+package dev.lockstep.maintenance.backup;
+
+import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSuffix;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.UUID;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+
+/** Copies objects between stores with bounded concurrency, and reports its progress. */
+final class ObjectCopier {
+  private static final int MAX_CONCURRENT_COPIES = 16;
+
+  /** A larger object passes through the scratch disk. */
+  private static final int MAX_BUFFERED_BYTES = 4 << 20;
+
+  private final long version;
+  private final Path scratchDirectory;
+  private final Consumer<BackupProgress> progressListener;
+  private final LongAdder objectCount = new LongAdder();
+  private final LongAdder byteCount = new LongAdder();
+
+  ObjectCopier(long version, Path scratchDirectory, Consumer<BackupProgress> progressListener) {
+    this.version = version;
+    this.scratchDirectory = scratchDirectory;
+    this.progressListener = progressListener;
+  }
+
+  /** Applies {@code task} concurrently. The listener runs on the caller's thread. */
+  <T> void runAll(Collection<T> inputs, Consumer<T> task) {
+    runConcurrently(inputs, task, () -> progressListener.accept(getProgress()));
+  }
+
+  static <T> void runConcurrently(
+      Collection<T> inputs, Consumer<T> task, Runnable completionListener) {
+    inputs.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_COPIES,
+                input -> {
+                  task.accept(input);
+                  return input;
+                }))
+        .forEach(_ -> completionListener.run());
+  }
+
+  void copyObject(ObjectStore source, String sourceKey, ObjectStore target, String targetKey) {
+    // An interrupted run leaves complete objects.
+    if (target.findSize(targetKey).isPresent()) {
+      return;
+    }
+    ObjectSuffix suffix = source.getSuffix(sourceKey, MAX_BUFFERED_BYTES);
+    if (suffix.bytes().length == suffix.objectSize()) {
+      target.putIfAbsent(targetKey, suffix.bytes());
+    } else {
+      Path file = scratchDirectory.resolve("lockstep-" + UUID.randomUUID());
+      try (Closeable _ = () -> Files.deleteIfExists(file)) {
+        source.downloadRange(sourceKey, 0, suffix.objectSize(), file);
+        target.putFileIfAbsent(targetKey, file);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    objectCount.increment();
+    byteCount.add(suffix.objectSize());
+  }
+
+  BackupProgress getProgress() {
+    return new BackupProgress(version, objectCount.sum(), byteCount.sum());
+  }
+}

@@ -1,0 +1,66 @@
+package dev.lockstep.maintenance.backup;
+
+import com.google.protobuf.ByteString;
+import dev.lockstep.format.pack.PackTrailer;
+import dev.lockstep.storage.ObjectAlreadyExistsException;
+import dev.lockstep.storage.ObjectNotFoundException;
+import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSummary;
+import java.util.HexFormat;
+import java.util.List;
+
+/** A value with compare-and-swap, as write-once objects of which the highest number counts. */
+final class StoredRegister {
+  /** Revision 0 is the empty value of a register that was never written. */
+  record Revision(long number, ByteString value) {}
+
+  private final ObjectStore store;
+  private final String prefix;
+
+  StoredRegister(ObjectStore store, String prefix) {
+    this.store = store;
+    this.prefix = prefix;
+  }
+
+  Revision readLatest() {
+    List<String> keys = listKeys();
+    if (keys.isEmpty()) {
+      return new Revision(0, ByteString.EMPTY);
+    }
+    String key = keys.getLast();
+    try {
+      return new Revision(
+          HexFormat.fromHexDigitsToLong(key.substring(prefix.length())),
+          PackTrailer.read(key, store.getObject(key)));
+    } catch (ObjectNotFoundException e) {
+      if (listKeys().equals(keys)) {
+        throw e;
+      }
+      return readLatest();
+    }
+  }
+
+  /**
+   * Returns true only if {@code value} directly succeeded {@code expected}. After false it may have
+   * too, so the caller's change must be idempotent.
+   */
+  boolean tryReplace(Revision expected, ByteString value) {
+    String key = prefix + HexFormat.of().toHexDigits(expected.number + 1);
+    try {
+      store.putIfAbsent(key, PackTrailer.encode(value));
+    } catch (ObjectAlreadyExistsException _) {
+      return false;
+    }
+    // A paused writer can create a number again that its successors have deleted.
+    List<String> keys = listKeys();
+    if (!keys.getLast().equals(key)) {
+      return false;
+    }
+    var _ = store.deleteObjects(keys.subList(0, keys.size() - 1));
+    return true;
+  }
+
+  private List<String> listKeys() {
+    return store.streamObjects(prefix).map(ObjectSummary::key).toList();
+  }
+}

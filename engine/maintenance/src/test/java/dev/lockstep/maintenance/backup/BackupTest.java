@@ -1,0 +1,313 @@
+package dev.lockstep.maintenance.backup;
+
+import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
+import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import dev.lockstep.catalog.InMemoryCatalog;
+import dev.lockstep.commit.retention.Retention;
+import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.commit.runtime.SystemScheduler;
+import dev.lockstep.commit.warehouse.Warehouse;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.maintenance.MaintainedWarehouse;
+import dev.lockstep.storage.ForwardingObjectStore;
+import dev.lockstep.storage.InMemoryObjectStore;
+import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSummary;
+import dev.lockstep.storage.StoreLocation;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backups of a warehouse that is compacted and cleaned up meanwhile. */
+class BackupTest {
+  private static final String LOCATION = "s3://backups/fleet";
+
+  @TempDir private Path directory;
+  private final Map<StoreLocation, InMemoryObjectStore> stores = new ConcurrentHashMap<>();
+  private volatile Consumer<String> putListener = _ -> {};
+  private MaintainedWarehouse warehouse;
+  private BackupService backups;
+  private TableName table;
+
+  @BeforeEach
+  void createWarehouse() {
+    warehouse = new MaintainedWarehouse(directory);
+    backups =
+        new BackupService(
+            warehouse.context,
+            new BackupLocations(
+                List.of(StoreLocation.parse("s3://backups"), StoreLocation.parse("s3://memory")),
+                this::openStore),
+            () -> ByteString.EMPTY,
+            directory);
+    table = warehouse.createTable("events", /* keyed= */ true);
+  }
+
+  @AfterEach
+  void closeWarehouse() {
+    warehouse.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void restoresEveryRemainingBackupOfARandomHistory(long seed) {
+    Random random = new Random(seed);
+    Map<Long, List<Object>> model = new TreeMap<>();
+    NavigableMap<Long, List<List<Object>>> rowsByVersion = new TreeMap<>();
+    Map<Long, Map<String, Long>> tagsByBackup = new HashMap<>();
+    long deletedObjectCount = 0;
+    for (int step = 0; step < 120; step++) {
+      List<Object> row = createRow(random.nextInt(20), 1L, "step " + step);
+      model.put((Long) row.getFirst(), row);
+      if (random.nextBoolean()) {
+        warehouse.writeRows(table, List.of(row));
+      } else {
+        warehouse.writeAttachedRows(table, List.of(row));
+      }
+      rowsByVersion.put(warehouse.getLatest().getVersion(), List.copyOf(model.values()));
+      switch (random.nextInt(8)) {
+        case 0 -> warehouse.compactFully();
+        case 1, 2 -> warehouse.passTime(RETENTION.dividedBy(2));
+        case 3 -> moveTag("tag" + random.nextInt(2), rowsByVersion.keySet(), random);
+        case 4, 5, 6 ->
+            tagsByBackup.put(createBackup().version(), warehouse.context.retention().listTags());
+        default -> deletedObjectCount += pruneToNewest(6).deletedObjectCount();
+      }
+    }
+
+    assertThat(deletedObjectCount).isPositive();
+    assertThat(backups.verifyBackups(LOCATION, _ -> {}).problems()).isEmpty();
+    assertThat(backups.listBackups(LOCATION)).hasSizeBetween(1, tagsByBackup.size() - 1);
+    for (var backup : backups.listBackups(LOCATION)) {
+      try (MaintainedWarehouse restored =
+          restoreBackup(backup.getVersion(), new InMemoryObjectStore())) {
+        assertThat(restored.verify().problems()).isEmpty();
+        restored.compactFully();
+        restored.passTime(RETENTION.multipliedBy(2));
+        assertThat(restored.verify().problems()).isEmpty();
+        assertThat(restored.readRows(table))
+            .containsExactlyInAnyOrderElementsOf(
+                rowsByVersion.floorEntry(backup.getVersion()).getValue());
+        Map<String, Long> tags = restored.context.retention().listTags();
+        assertThat(tags).isEqualTo(tagsByBackup.get(backup.getVersion()));
+        tags.forEach(
+            (name, version) ->
+                assertThat(restored.readRowsCold(new VersionSelector.Tagged(name), table))
+                    .containsExactlyInAnyOrderElementsOf(rowsByVersion.get(version)));
+      }
+    }
+  }
+
+  @Test
+  void copiesOnlyNewObjects() {
+    IntStream.range(0, 30).forEach(this::writeRow);
+    assertThat(createBackup().copiedObjectCount()).isGreaterThanOrEqualTo(60);
+    assertThat(createBackup().copiedObjectCount()).isZero();
+
+    writeRow(30);
+
+    assertThat(createBackup().copiedObjectCount()).isEqualTo(2);
+  }
+
+  @Test
+  void keepsEarlierBackupsWhenOneIsInterruptedAtAnyPut() {
+    writeRow(0);
+    createBackup();
+    writeRow(1);
+    // Each attempt resumes after the objects of the previous one.
+    for (String failingKey : List.of("metadata/", "attachments/", "backup-index/")) {
+      putListener = key -> failIf(key.startsWith(failingKey));
+      assertThatThrownBy(this::createBackup).hasMessage("injected failure");
+      putListener = _ -> {};
+      assertRestoredRowCount(1);
+    }
+
+    createBackup();
+
+    assertRestoredRowCount(2);
+  }
+
+  @Test
+  void refusesABackupThatPausedWhileItsBaseWasPruned() {
+    writeRow(0);
+    createBackup();
+    writeRow(1);
+    putListener =
+        key -> {
+          if (key.startsWith("backup-index/")) {
+            putListener = _ -> {};
+            writeRow(2);
+            createBackup();
+            warehouse.passTime(RETENTION);
+            assertThat(backups.pruneBackups(LOCATION, Duration.ZERO).removedBackupCount()).isOne();
+          }
+        };
+
+    assertThatThrownBy(this::createBackup).hasMessageContaining("was pruned meanwhile");
+
+    assertThat(backups.listBackups(LOCATION)).hasSize(1);
+    assertRestoredRowCount(3);
+  }
+
+  @Test
+  void reportsEachMissingObject() {
+    writeRow(0);
+    warehouse.compactFully();
+    createBackup();
+    InMemoryObjectStore objects = stores.get(StoreLocation.parse(LOCATION + "/objects"));
+
+    assertThat(objects.streamObjects("").map(ObjectSummary::key))
+        .isNotEmpty()
+        .allSatisfy(
+            key -> {
+              byte[] content = objects.getObject(key);
+              var _ = objects.deleteObjects(List.of(key));
+              assertThat(backups.verifyBackups(LOCATION, _ -> {}).problems())
+                  .anyMatch(problem -> problem.contains(key));
+              objects.putIfAbsent(key, content);
+            });
+  }
+
+  @Test
+  void resumesAnInterruptedRestoreAndReusesNoVersion() {
+    writeRow(0);
+    long version = createBackup().version();
+    long lostVersion = writeRow(1);
+    InMemoryObjectStore target = new InMemoryObjectStore();
+    for (String failingKey : List.of("data/", "retained/", "warehouse-id")) {
+      putListener = key -> failIf(key.startsWith(failingKey));
+      assertThatThrownBy(() -> restoreBackup(version, target)).hasMessage("injected failure");
+      assertThatThrownBy(
+              () -> Warehouse.openWarehouse(new InMemoryCatalog(), target, warehouse.scheduler))
+          .hasMessageContaining("already holds data");
+    }
+    putListener = _ -> {};
+
+    try (MaintainedWarehouse restored = restoreBackup(version, target)) {
+      assertThat(restored.writeRows(table, List.of(createRow(2, 1L, "new"))))
+          .isGreaterThan(1L << 32);
+      assertThat(restored.readRows(table)).hasSize(2);
+      assertThat(restored.readRowsCold(new VersionSelector.Exact(version), table)).hasSize(1);
+      assertThatThrownBy(() -> restored.context.snapshots().pinHistory(lostVersion))
+          .hasMessageContaining("older than the retained history");
+    }
+    assertThatThrownBy(() -> restoreBackup(version, target)).hasMessageContaining("is not empty");
+  }
+
+  @Test
+  void refusesUnsafeLocations() {
+    openStore(StoreLocation.parse("s3://backups/used"))
+        .putIfAbsent("objects/report.csv", new byte[1]);
+    createBackup();
+
+    assertThatThrownBy(() -> backups.createBackup("s3://backups-2/a", _ -> {}))
+        .hasMessageContaining("backup-prefixes");
+    assertThatThrownBy(() -> backups.createBackup("s3://memory/lockstep/a", _ -> {}))
+        .hasMessageContaining("overlaps");
+    assertThatThrownBy(() -> backups.createBackup("s3://backups/used", _ -> {}))
+        .hasMessageContaining("no backup");
+    assertThatThrownBy(
+            () ->
+                BackupRepository.open(StoreLocation.parse(LOCATION), this::openStore)
+                    .bindWarehouse("other"))
+        .hasMessageContaining("holds the backups of warehouse");
+    assertThatThrownBy(
+            () ->
+                Warehouse.openWarehouse(
+                    new InMemoryCatalog(),
+                    openStore(StoreLocation.parse(LOCATION)),
+                    warehouse.scheduler))
+        .hasMessageContaining("holds backups");
+  }
+
+  private PruneReport pruneToNewest(int backupCount) {
+    long nowMillis = warehouse.scheduler.getWallTime().toEpochMilli();
+    long ageMillis =
+        backups.listBackups(LOCATION).reversed().stream()
+            .limit(backupCount)
+            .mapToLong(backup -> nowMillis - backup.getCreatedAtMillis())
+            .max()
+            .orElse(0);
+    return backups.pruneBackups(LOCATION, Duration.ofMillis(ageMillis));
+  }
+
+  private void moveTag(String name, Set<Long> versions, Random random) {
+    Retention retention = warehouse.context.retention();
+    if (retention.listTags().containsKey(name)) {
+      retention.deleteTag(name);
+    }
+    List<Long> retained =
+        versions.stream().filter(retention.readRetainedVersions()::contains).toList();
+    retention.createTag(name, retained.get(random.nextInt(retained.size())));
+  }
+
+  @CanIgnoreReturnValue
+  private long writeRow(long id) {
+    return warehouse.writeRows(table, List.of(createRow(id, 1L, "row")));
+  }
+
+  @CanIgnoreReturnValue
+  private BackupProgress createBackup() {
+    return backups.createBackup(LOCATION, _ -> {});
+  }
+
+  private void assertRestoredRowCount(int expectedCount) {
+    try (MaintainedWarehouse restored = restoreBackup(null, new InMemoryObjectStore())) {
+      assertThat(restored.readRows(table)).hasSize(expectedCount);
+    }
+  }
+
+  private MaintainedWarehouse restoreBackup(Long version, InMemoryObjectStore target) {
+    InMemoryCatalog catalog = new InMemoryCatalog();
+    var _ =
+        new BackupRestore(
+                BackupRepository.open(StoreLocation.parse(LOCATION), this::openStore),
+                catalog,
+                interceptPuts(target),
+                SystemScheduler.INSTANCE)
+            .restoreBackup(version, _ -> {}, directory, _ -> {});
+    return new MaintainedWarehouse(directory, target, catalog);
+  }
+
+  private ObjectStore openStore(StoreLocation location) {
+    return interceptPuts(stores.computeIfAbsent(location, _ -> new InMemoryObjectStore()));
+  }
+
+  private ObjectStore interceptPuts(ObjectStore store) {
+    return new ForwardingObjectStore(store) {
+      @Override
+      public void putIfAbsent(String key, byte[] content) {
+        putListener.accept(key);
+        super.putIfAbsent(key, content);
+      }
+    };
+  }
+
+  private static void failIf(boolean fails) {
+    if (fails) {
+      throw new LockstepException(ErrorCode.UNAVAILABLE, "injected failure");
+    }
+  }
+}
