@@ -51,7 +51,7 @@ public final class HistoryChecker {
   private final SequencedSet<Ticket> readsInFlight = new LinkedHashSet<>();
 
   private long nextTicketId;
-  private long acknowledgedVersion;
+  private volatile long acknowledgedVersion;
   private long observedVersion;
   private long appliedVersion;
   private boolean hasUnresolvedCommit;
@@ -69,6 +69,11 @@ public final class HistoryChecker {
   /** Returns the highest version in any response so far. */
   public synchronized long getObservedVersion() {
     return observedVersion;
+  }
+
+  /** Returns the highest acknowledged version. Takes no lock. */
+  public long getAcknowledgedVersion() {
+    return acknowledgedVersion;
   }
 
   /** Call before a commit is first sent. */
@@ -118,13 +123,15 @@ public final class HistoryChecker {
   /**
    * Calls {@code inspection}, possibly later, with the model at {@code version}. Calls {@code
    * onSkip} instead if the read is stale or the dataset has an unresolved commit.
+   *
+   * @param minVersion the {@link #getAcknowledgedVersion} at any time from the ticket to the send
    */
   public synchronized void finishRead(
-      Ticket ticket, long version, Consumer<DatasetModel> inspection, Runnable onSkip) {
-    if (version < ticket.floorVersion()) {
+      Ticket ticket, long minVersion, long version, Consumer<DatasetModel> inspection, Runnable onSkip) {
+    if (version < minVersion) {
       findings.addViolation(
           "stale read: %s was read at version %d after version %d was acknowledged"
-              .formatted(dataset.name(), version, ticket.floorVersion()));
+              .formatted(dataset.name(), version, minVersion));
       onSkip.run();
     } else {
       observedVersion = Math.max(observedVersion, version);
@@ -135,6 +142,10 @@ public final class HistoryChecker {
 
   public void finishRead(Ticket ticket, long version, Consumer<DatasetModel> inspection) {
     finishRead(ticket, version, inspection, () -> {});
+  }
+
+  public void finishRead(Ticket ticket, long version, Consumer<DatasetModel> inspection, Runnable onSkip) {
+    finishRead(ticket, ticket.floorVersion(), version, inspection, onSkip);
   }
 
   /** Ends a request. Call it directly for a request that failed without any effect. */

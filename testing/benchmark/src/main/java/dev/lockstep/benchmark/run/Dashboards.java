@@ -1,5 +1,7 @@
 package dev.lockstep.benchmark.run;
 
+import dev.lockstep.benchmark.targets.RequestTimer;
+import dev.lockstep.benchmark.targets.SocketPoller;
 import dev.lockstep.benchmark.report.Measurements;
 import dev.lockstep.benchmark.targets.Probe;
 import dev.lockstep.benchmark.targets.Target;
@@ -42,15 +44,17 @@ final class Dashboards implements AutoCloseable {
   private final RunSettings settings;
   private final RunClock clock;
   private final Recorder recorder;
+ private final boolean usesTimedSockets;
+private final SocketPoller poller = SocketPoller.start(Runtime.getRuntime().availableProcessors());
 
   /** Platform threads, which the kernel wakes directly when a response arrives. */
   private final ExecutorService executor =
       Executors.newCachedThreadPool(
-          TimeSlices.createShortSliceFactory(Thread.ofPlatform().name("query-", 0).factory()));
+          Thread.ofPlatform().name("query-", 0).factory());
 
   private final Semaphore permits = new Semaphore(MAX_QUERIES_IN_FLIGHT);
 
-  Dashboards(RunSettings settings, RunClock clock, Recorder recorder) {
+  Dashboards(RunSettings settings, RunClock clock, Recorder recorder, boolean usesTimedSockets) {this.usesTimedSockets = usesTimedSockets;
     this.settings = settings;
     this.clock = clock;
     this.recorder = recorder;
@@ -127,7 +131,7 @@ final class Dashboards implements AutoCloseable {
   /** Waits for the queries in flight. */
   @Override
   public void close() {
-    executor.close();
+    executor.close(); poller.close();
   }
 
   private void runPoissonProcess(
@@ -157,16 +161,14 @@ final class Dashboards implements AutoCloseable {
     executor.execute(
         () -> {
           try {
-            clock.waitPreciselyUntil(scheduledOffset);
-            long sendOffset = clock.getOffset();
-            Target.QueryResult result =
-                sender.apply(() -> recorder.recordSuccess(scheduledOffset, series));
+            RequestTimer timer = new RequestTimer(clock.toNanoTime(scheduledOffset), poller);
+Target.QueryResult result = timer.timeRequest(usesTimedSockets, () -> sender.apply(() -> recorder.recordSuccess(scheduledOffset, series, timer.getLatencyNanos())));
             if (result.fetchedBytes() > 0) {
-              recorder.recordSuccess(scheduledOffset, List.of(series.getFirst() + ".cache_miss"));
+              recorder.recordSuccess(scheduledOffset, List.of(series.getFirst() + ".cache_miss"), timer.getLatencyNanos());
             }
             if (series.contains(Measurements.QUERY)) {
               recorder.recordLatency(
-                  scheduledOffset, List.of("query.send_delay"), sendOffset - scheduledOffset);
+                  scheduledOffset, List.of("query.generator_delay"), timer.getGeneratorDelayNanos());
               recordStatistics(scheduledOffset, result);
             }
           } catch (RuntimeException e) {

@@ -37,9 +37,13 @@ final class Recorder {
 
   /** Records the time since {@code scheduledOffset} in each of {@code series}. */
   void recordSuccess(long scheduledOffset, List<String> series) {
+    recordSuccess(scheduledOffset, series, clock.getOffset() - scheduledOffset);
+  }
+
+  void recordSuccess(long scheduledOffset, List<String> series, long latencyNanos) {
     long offset = clock.getOffset();
     synchronized (this) {
-      recordLatency(scheduledOffset, series, offset - scheduledOffset);
+      recordLatency(scheduledOffset, series, latencyNanos);
       series.forEach(name -> closeGap(name, offset));
     }
   }

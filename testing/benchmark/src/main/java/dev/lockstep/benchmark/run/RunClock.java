@@ -7,8 +7,6 @@ import java.util.random.RandomGenerator;
 
 /** The time of a run, as an offset in nanoseconds that is negative during the warm-up. */
 final class RunClock {
-  /** A parked thread wakes up about this late, because of the kernel's timer slack. */
-  private static final long SPIN_NANOS = 150_000;
 
   private final boolean hasRamp;
   private final long originNanos;
@@ -45,13 +43,9 @@ final class RunClock {
     }
   }
 
-  /** Like {@link #waitUntil}, but spins at the end, so that it returns within microseconds. */
-  void waitPreciselyUntil(long offset) {
-    waitUntil(offset - SPIN_NANOS);
-    while (getOffset() < offset) {
-      Thread.onSpinWait();
-    }
-  }
+  long toNanoTime(long offset) {
+ return originNanos + offset;
+}
 
   /** Decides whether to skip a request, so that a ramp rises linearly over half of the warm-up. */
   boolean isSkippedByRamp(long offset, RandomGenerator random) {

@@ -37,7 +37,7 @@ final class HttpEndpoint implements AutoCloseable {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(25);
 
   /** A body of this size fits in the socket's buffer, so writing it cannot block. */
-  private static final int MAX_BUFFERED_BYTES = 8_192;
+  static final int MAX_BUFFERED_BYTES = 8_192;
 
   private record Channel(Socket socket, DefaultBHttpClientConnection http)
       implements AutoCloseable {
@@ -139,7 +139,7 @@ final class HttpEndpoint implements AutoCloseable {
     boolean usesTls = "https".equals(url.getScheme());
     int defaultPort = usesTls ? 443 : 80;
     int port = url.getPort() < 0 ? defaultPort : url.getPort();
-    Socket socket = new Socket();
+    Socket socket = new TimedSocket();
     try {
       socket.setTcpNoDelay(true);
       socket.connect(

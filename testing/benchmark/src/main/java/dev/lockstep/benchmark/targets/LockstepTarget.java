@@ -193,6 +193,11 @@ public final class LockstepTarget implements Target {
   }
 
   @Override
+  public boolean usesTimedSockets() {
+ return true;
+}
+
+  @Override
   public void createDataset(Dataset dataset) {
     sendCommit(UUID.randomUUID().toString(), ApiJson.encodeDataset(dataset), _ -> {})
         .getSuccessBody();

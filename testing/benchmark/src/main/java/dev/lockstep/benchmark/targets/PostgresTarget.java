@@ -60,6 +60,11 @@ public final class PostgresTarget implements Target {
   }
 
   @Override
+  public boolean usesTimedSockets() {
+ return true;
+}
+
+  @Override
   public void createDataset(Dataset dataset) {
     String versions =
         """

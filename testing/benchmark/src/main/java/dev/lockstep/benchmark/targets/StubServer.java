@@ -31,10 +31,7 @@ public final class StubServer implements AutoCloseable {
 
   public StubServer() {
     HttpRequestHandler handler =
-        (_, response, _) -> {
-          TimeSlices.requestShortSlice();
-          response.setEntity(new ByteArrayEntity(RESPONSE, ContentType.APPLICATION_JSON));
-        };
+        (_, response, _) -> response.setEntity(new ByteArrayEntity(RESPONSE, ContentType.APPLICATION_JSON));
     server =
         ServerBootstrap.bootstrap()
             .setLocalAddress(InetAddress.ofLiteral(HOST))

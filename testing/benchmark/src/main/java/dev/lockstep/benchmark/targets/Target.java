@@ -40,6 +40,11 @@ public interface Target extends AutoCloseable {
 
   String getName();
 
+  /** Returns whether every query goes through a {@link TimedSocket}. */
+  default boolean usesTimedSockets() {
+    return false;
+  }
+
   void createDataset(Dataset dataset);
 
   /** Does what an operator would do after a bulk load. */
