@@ -3,9 +3,13 @@ package dev.lockstep.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -27,6 +31,36 @@ class HttpFramingTest extends SingleNodeTest {
 
     assertThat(findMatches("\\[\\[(\\d+)]]", sendRequests(requests + LAST_REQUEST)))
         .isEqualTo(values);
+  }
+
+  @Test
+  void continuesAResponseThatFillsTheSocketBuffer() throws IOException {
+    int responseCount = 60;
+    String request = formatQuery("{\"sql\": \"SELECT repeat('x', 200000)\"}");
+    try (Socket socket = new Socket()) {
+      socket.setReceiveBufferSize(4096);
+      socket.setSoTimeout(60_000);
+      socket.connect(new InetSocketAddress(client.url().getHost(), client.url().getPort()));
+      socket
+          .getOutputStream()
+          .write((request.repeat(responseCount) + LAST_REQUEST).getBytes(UTF_8));
+      // The node starts no further statement once the buffers are full.
+      AtomicLong statementCount = new AtomicLong(-1);
+      TestCluster.waitUntil(
+          () -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(300));
+            long currentCount =
+                cluster.getNode(0).getServices().engine().getMetrics().statementCount();
+            return statementCount.getAndSet(currentCount) == currentCount;
+          });
+
+      String responses = new String(socket.getInputStream().readAllBytes(), UTF_8);
+
+      assertThat(findMatches("\"(x+)\"", responses))
+          .map(String::length)
+          .hasSize(responseCount)
+          .containsOnly(200_000);
+    }
   }
 
   @Test

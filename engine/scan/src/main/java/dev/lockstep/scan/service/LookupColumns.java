@@ -28,10 +28,14 @@ public final class LookupColumns {
   }
 
   private final Cache<Long, Vote> votesByTableId =
-      Caffeine.newBuilder().maximumSize(MAX_TABLES).build();
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TABLES).build();
 
   void recordScan(Table table, Filter filter) {
-    votesByTableId.asMap().merge(table.getId(), new Vote(findLookup(filter), 1), Vote::add);
+    Optional<Integer> columnId = findLookup(filter);
+    // Nearly every scan confirms a vote that is already at its maximum.
+    if (!new Vote(columnId, MAX_LEAD).equals(votesByTableId.getIfPresent(table.getId()))) {
+      votesByTableId.asMap().merge(table.getId(), new Vote(columnId, 1), Vote::add);
+    }
   }
 
   /** Returns the id of the column, 0 if most scans have no lookup, or empty without a majority. */

@@ -196,7 +196,7 @@ final class Dispatcher {
       metrics.recordRequest(operation, response.getStatus(), System.nanoTime() - startNanos);
       LOG.debug("request finished: operation=\"{}\" status={}", operation, response.getStatus());
       // A draining node keeps its connections until their responses are sent.
-      response.finishResponse(admission.getQueryQueue().trackUnsentResponse(), ticket::close);
+      response.finishResponse(admission.getQueryQueue()::trackUnsentResponse, ticket::close);
     }
   }
 }

@@ -4,18 +4,27 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.common.MonotonicClock;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.AbstractEventExecutor;
+import java.io.IOException;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +47,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(10);
 
   private final Channel channel;
+
+  /** Null with TLS. */
+  private final @Nullable SocketChannel plainSocket;
+
   private final BiConsumer<Request, Response> dispatcher;
 
   /** The messages of the requests behind {@link #request}. Reading pauses while there are any. */
-  private final Queue<HttpObject> pipelinedMessages = new ArrayDeque<>(2);
+  private final Queue<HttpObject> pipelinedMessages = new ConcurrentLinkedQueue<>();
 
   private @Nullable Request request;
   private boolean isDispatched;
@@ -53,6 +66,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   /** {@code dispatcher} runs on the event loop, and must finish each response from any thread. */
   HttpConnection(Channel channel, BiConsumer<Request, Response> dispatcher) {
     this.channel = channel;
+    this.plainSocket =
+        channel.pipeline().get(SslHandler.class) == null
+            ? (SocketChannel) ((AbstractNioChannel) channel).unsafe().ch()
+            : null;
     this.dispatcher = dispatcher;
   }
 
@@ -123,27 +140,68 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   }
 
   /**
+   * Writes a whole response on the handler's thread, which saves a wake-up of the event loop. The
+   * request must be complete, and nothing else may have been written for it. Thread-safe.
+   *
+   * @return false if {@link #finishRequest} must send the bytes that are still readable
+   */
+  boolean tryFinishDirectly(Response response, ByteBuf bytes) {
+    if (plainSocket == null || channel.eventLoop().inEventLoop()) {
+      return false;
+    }
+    try {
+      if (bytes.skipBytes(plainSocket.write(bytes.nioBuffer())).isReadable()) {
+        return false;
+      }
+      // The loop runs its tasks after each read, so only input from before needs a wake-up.
+      ((AbstractEventExecutor) channel.eventLoop())
+          .lazyExecute(
+              () -> {
+                requireNonNull(request).getBody().discardRest();
+                startNextRequest(response);
+              });
+      if (!pipelinedMessages.isEmpty() || !isInputOpen) {
+        channel.eventLoop().execute(() -> {});
+      }
+      return true;
+    } catch (IOException | RejectedExecutionException _) {
+      return false;
+    }
+  }
+
+  /**
    * Ends the current request, whose handler has returned.
    *
-   * @param lastMessage null to close the connection in the middle of {@code response}
+   * @param lastMessage encoded bytes, the last chunk, or null to close the connection in the middle
+   *     of {@code response}
    */
-  void finishRequest(Response response, @Nullable HttpObject lastMessage, Runnable listener) {
+  void finishRequest(Response response, @Nullable Object lastMessage, Runnable listener) {
     requireNonNull(request).getBody().discardRest();
     startTimeout(Response.WRITE_TIMEOUT);
+    ChannelFuture write =
+        switch (lastMessage) {
+          case null -> channel.close();
+          case ByteBuf bytes ->
+              channel.pipeline().context(HttpResponseEncoder.class).writeAndFlush(bytes);
+          default -> channel.writeAndFlush(lastMessage);
+        };
     var _ =
-        (lastMessage == null ? channel.close() : channel.writeAndFlush(lastMessage))
-            .addListener(
-                result -> {
-                  listener.run();
-                  if (!result.isSuccess()) {
-                    closeChannel();
-                  }
-                  sentResponse = response;
-                  startTimeout(LINGER_TIMEOUT);
-                  consumeMessages();
-                  dispatchRequest();
-                });
+        write.addListener(
+            result -> {
+              listener.run();
+              if (!result.isSuccess()) {
+                closeChannel();
+              }
+              startNextRequest(response);
+            });
     updateReading();
+  }
+
+  private void startNextRequest(Response response) {
+    sentResponse = response;
+    startTimeout(LINGER_TIMEOUT);
+    consumeMessages();
+    dispatchRequest();
   }
 
   private void consumeMessages() {

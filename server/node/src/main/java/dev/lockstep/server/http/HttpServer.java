@@ -123,7 +123,7 @@ public final class HttpServer implements AutoCloseable {
           response,
           new LockstepException(ErrorCode.UNAVAILABLE, "the node is starting"),
           ApiException::toJson);
-      response.finishResponse(() -> {}, () -> {});
+      response.finishResponse(() -> () -> {}, () -> {});
     } else {
       current.dispatchRequest(request, response);
     }

@@ -4,18 +4,17 @@ import static com.google.common.net.HttpHeaders.CONTENT_LENGTH;
 import static com.google.common.net.HttpHeaders.CONTENT_TYPE;
 import static com.google.common.net.HttpHeaders.TRANSFER_ENCODING;
 
+import com.google.common.primitives.Bytes;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.query.Cancellation;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -24,8 +23,10 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class Response {
   static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
 
+  private static final int EXPECTED_HEAD_LENGTH = 256;
   private static final byte[] NO_CONTENT = {};
 
   private final Request request;
@@ -108,11 +110,21 @@ final class Response {
   /**
    * Sends the rest without blocking, or closes the connection if a stream was not closed.
    *
-   * @param startListener runs when the event loop takes the response
+   * @param waitTracker is called if the response must wait for the event loop, and its result runs
+   *     when the loop takes it
    * @param endListener runs when the write has succeeded or failed
    */
-  void finishResponse(Runnable startListener, Runnable endListener) {
-    HttpObject lastMessage = createLastMessage();
+  void finishResponse(Supplier<Runnable> waitTracker, Runnable endListener) {
+    Object lastMessage = createLastMessage();
+    if (lastMessage instanceof ByteBuf bytes
+        && keepsAlive
+        && request.getBody().isComplete()
+        && !HttpUtil.is100ContinueExpected(request.getHead())
+        && connection.tryFinishDirectly(this, bytes)) {
+      endListener.run();
+      return;
+    }
+    Runnable startListener = waitTracker.get();
     try {
       connection
           .getChannel()
@@ -129,22 +141,39 @@ final class Response {
     }
   }
 
-  private @Nullable HttpObject createLastMessage() {
+  private @Nullable Object createLastMessage() {
     if (output != null) {
+      if (output.isClosed() && !output.hasStarted()) {
+        content = output.getUnsentBytes();
+      }
       output.releaseBuffer();
       if (output.hasStarted()) {
         return output.isClosed() ? LastHttpContent.EMPTY_LAST_CONTENT : null;
       }
     }
-    headers.remove(TRANSFER_ENCODING).setInt(CONTENT_LENGTH, content.length);
+    headers.remove(TRANSFER_ENCODING);
+    if (!status.equals(HttpResponseStatus.NO_CONTENT)) {
+      headers.setInt(CONTENT_LENGTH, content.length);
+    }
     setConnectionHeader();
+    return encodeWholeResponse();
+  }
+
+  /** Netty's encoder runs only on the event loop. {@link #headers} has validated each value. */
+  private ByteBuf encodeWholeResponse() {
+    StringBuilder head = new StringBuilder(EXPECTED_HEAD_LENGTH);
+    head.append("HTTP/1.1 ").append(status.code()).append(' ').append(status.reasonPhrase());
+    headers
+        .iteratorCharSequence()
+        .forEachRemaining(
+            header ->
+                head.append("\r\n")
+                    .append(header.getKey().toString())
+                    .append(": ")
+                    .append(header.getValue()));
+    byte[] headBytes = head.append("\r\n\r\n").toString().getBytes(StandardCharsets.ISO_8859_1);
     boolean isHead = request.getHead().method().equals(HttpMethod.HEAD);
-    return new DefaultFullHttpResponse(
-        HttpVersion.HTTP_1_1,
-        status,
-        Unpooled.wrappedBuffer(isHead ? NO_CONTENT : content),
-        headers,
-        EmptyHttpHeaders.INSTANCE);
+    return Unpooled.wrappedBuffer(isHead ? headBytes : Bytes.concat(headBytes, content));
   }
 
   private OutputStream openOutput(

@@ -4,6 +4,7 @@ import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.service.WriteTimeouts;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -80,8 +81,15 @@ final class ResponseOutput extends OutputStream {
 
   @Override
   public synchronized void close() throws IOException {
-    flush();
+    if (hasStarted()) {
+      flush();
+    }
     isClosed = true;
+  }
+
+  /** Returns the whole body of a stream that was closed before it started. */
+  synchronized byte[] getUnsentBytes() {
+    return ByteBufUtil.getBytes(buffer);
   }
 
   synchronized boolean hasStarted() {

@@ -127,7 +127,11 @@ public final class HistoryChecker {
    * @param minVersion the {@link #getAcknowledgedVersion} at any time from the ticket to the send
    */
   public synchronized void finishRead(
-      Ticket ticket, long minVersion, long version, Consumer<DatasetModel> inspection, Runnable onSkip) {
+      Ticket ticket,
+      long minVersion,
+      long version,
+      Consumer<DatasetModel> inspection,
+      Runnable onSkip) {
     if (version < minVersion) {
       findings.addViolation(
           "stale read: %s was read at version %d after version %d was acknowledged"
@@ -144,7 +148,8 @@ public final class HistoryChecker {
     finishRead(ticket, version, inspection, () -> {});
   }
 
-  public void finishRead(Ticket ticket, long version, Consumer<DatasetModel> inspection, Runnable onSkip) {
+  public void finishRead(
+      Ticket ticket, long version, Consumer<DatasetModel> inspection, Runnable onSkip) {
     finishRead(ticket, ticket.floorVersion(), version, inspection, onSkip);
   }
 

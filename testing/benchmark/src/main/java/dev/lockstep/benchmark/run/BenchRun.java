@@ -107,7 +107,8 @@ public final class BenchRun {
     probes.add(Probes.createProcessProbe("bench", () -> Stream.of(ProcessHandle.current())));
     listener.onPhase("Running ingest and dashboards");
     try (StubServer stub = new StubServer();
-        Dashboards dashboards = new Dashboards(settings, clock, recorder, target.usesTimedSockets());
+        Dashboards dashboards =
+            new Dashboards(settings, clock, recorder, target.usesTimedSockets());
         ExecutorService threads = Executors.newCachedThreadPool()) {
       List<Runnable> tasks = new ArrayList<>();
       tasks.add(() -> dashboards.sendStubQueries(drivers.getFirst(), stub.getTarget()));

@@ -1,9 +1,9 @@
 package dev.lockstep.benchmark.run;
 
-import dev.lockstep.benchmark.targets.RequestTimer;
-import dev.lockstep.benchmark.targets.SocketPoller;
 import dev.lockstep.benchmark.report.Measurements;
 import dev.lockstep.benchmark.targets.Probe;
+import dev.lockstep.benchmark.targets.RequestTimer;
+import dev.lockstep.benchmark.targets.SocketPoller;
 import dev.lockstep.benchmark.targets.Target;
 import dev.lockstep.benchmark.workload.NamedQuery;
 import dev.lockstep.benchmark.workload.Query;
@@ -13,7 +13,6 @@ import dev.lockstep.benchmark.workload.WorkloadSettings;
 import dev.lockstep.benchmark.workload.Zipf;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.TimeSlices;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -44,17 +43,18 @@ final class Dashboards implements AutoCloseable {
   private final RunSettings settings;
   private final RunClock clock;
   private final Recorder recorder;
- private final boolean usesTimedSockets;
-private final SocketPoller poller = SocketPoller.start(Runtime.getRuntime().availableProcessors());
+  private final boolean usesTimedSockets;
+  private final SocketPoller poller =
+      SocketPoller.start(Runtime.getRuntime().availableProcessors());
 
   /** Platform threads, which the kernel wakes directly when a response arrives. */
   private final ExecutorService executor =
-      Executors.newCachedThreadPool(
-          Thread.ofPlatform().name("query-", 0).factory());
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("query-", 0).factory());
 
   private final Semaphore permits = new Semaphore(MAX_QUERIES_IN_FLIGHT);
 
-  Dashboards(RunSettings settings, RunClock clock, Recorder recorder, boolean usesTimedSockets) {this.usesTimedSockets = usesTimedSockets;
+  Dashboards(RunSettings settings, RunClock clock, Recorder recorder, boolean usesTimedSockets) {
+    this.usesTimedSockets = usesTimedSockets;
     this.settings = settings;
     this.clock = clock;
     this.recorder = recorder;
@@ -131,7 +131,8 @@ private final SocketPoller poller = SocketPoller.start(Runtime.getRuntime().avai
   /** Waits for the queries in flight. */
   @Override
   public void close() {
-    executor.close(); poller.close();
+    executor.close();
+    poller.close();
   }
 
   private void runPoissonProcess(
@@ -162,13 +163,25 @@ private final SocketPoller poller = SocketPoller.start(Runtime.getRuntime().avai
         () -> {
           try {
             RequestTimer timer = new RequestTimer(clock.toNanoTime(scheduledOffset), poller);
-Target.QueryResult result = timer.timeRequest(usesTimedSockets, () -> sender.apply(() -> recorder.recordSuccess(scheduledOffset, series, timer.getLatencyNanos())));
+            Target.QueryResult result =
+                timer.timeRequest(
+                    usesTimedSockets,
+                    () ->
+                        sender.apply(
+                            () ->
+                                recorder.recordSuccess(
+                                    scheduledOffset, series, timer.getLatencyNanos())));
             if (result.fetchedBytes() > 0) {
-              recorder.recordSuccess(scheduledOffset, List.of(series.getFirst() + ".cache_miss"), timer.getLatencyNanos());
+              recorder.recordSuccess(
+                  scheduledOffset,
+                  List.of(series.getFirst() + ".cache_miss"),
+                  timer.getLatencyNanos());
             }
             if (series.contains(Measurements.QUERY)) {
               recorder.recordLatency(
-                  scheduledOffset, List.of("query.generator_delay"), timer.getGeneratorDelayNanos());
+                  scheduledOffset,
+                  List.of("query.generator_delay"),
+                  timer.getGeneratorDelayNanos());
               recordStatistics(scheduledOffset, result);
             }
           } catch (RuntimeException e) {

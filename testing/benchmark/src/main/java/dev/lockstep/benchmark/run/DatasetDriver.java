@@ -1,12 +1,12 @@
 package dev.lockstep.benchmark.run;
 
-import dev.lockstep.benchmark.targets.RequestTimer;
 import dev.lockstep.benchmark.data.Commit;
 import dev.lockstep.benchmark.data.Dataset;
 import dev.lockstep.benchmark.model.DatasetModel;
 import dev.lockstep.benchmark.model.Findings;
 import dev.lockstep.benchmark.model.HistoryChecker;
 import dev.lockstep.benchmark.targets.CommitOutcome;
+import dev.lockstep.benchmark.targets.RequestTimer;
 import dev.lockstep.benchmark.targets.Target;
 import dev.lockstep.benchmark.workload.Batch;
 import dev.lockstep.benchmark.workload.BatchGenerator;
@@ -136,8 +136,8 @@ final class DatasetDriver {
       Runnable onResponse,
       Consumer<DatasetModel> inspection) {
     HistoryChecker.Ticket ticket = checker.beginRead();
- AtomicLong minVersion = new AtomicLong(ticket.floorVersion());
- RequestTimer.setSendListener(() -> minVersion.set(checker.getAcknowledgedVersion()));
+    AtomicLong minVersion = new AtomicLong(ticket.floorVersion());
+    RequestTimer.setSendListener(() -> minVersion.set(checker.getAcknowledgedVersion()));
     Target.QueryResult result;
     try {
       result = sender.get();
@@ -147,13 +147,16 @@ final class DatasetDriver {
     }
     onResponse.run();
     checker.finishRead(
-ticket, minVersion.get(), result.version(),
+        ticket,
+        minVersion.get(),
+        result.version(),
         inspection.andThen(
             model ->
                 findings.checkAnswer(
                     query.oracle().apply(model),
                     result.results(),
-                    () -> "at version %d: %s".formatted(result.version(), query.describe()))), () -> {});
+                    () -> "at version %d: %s".formatted(result.version(), query.describe()))),
+        () -> {});
     return result;
   }
 }

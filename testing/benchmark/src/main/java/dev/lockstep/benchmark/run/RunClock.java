@@ -44,8 +44,8 @@ final class RunClock {
   }
 
   long toNanoTime(long offset) {
- return originNanos + offset;
-}
+    return originNanos + offset;
+  }
 
   /** Decides whether to skip a request, so that a ramp rises linearly over half of the warm-up. */
   boolean isSkippedByRamp(long offset, RandomGenerator random) {

@@ -194,8 +194,8 @@ public final class LockstepTarget implements Target {
 
   @Override
   public boolean usesTimedSockets() {
- return true;
-}
+    return true;
+  }
 
   @Override
   public void createDataset(Dataset dataset) {

@@ -44,7 +44,7 @@ final class PostgresEndpoint implements AutoCloseable {
 
     properties.setProperty("prepareThreshold", "1");
     properties.setProperty("connectTimeout", "2");
-properties.setProperty("socketFactory", TimedSocket.Factory.class.getName());
+    properties.setProperty("socketFactory", TimedSocket.Factory.class.getName());
     driverOptions.forEach(properties::setProperty);
   }
 

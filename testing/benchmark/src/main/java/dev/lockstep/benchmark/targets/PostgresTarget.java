@@ -61,8 +61,8 @@ public final class PostgresTarget implements Target {
 
   @Override
   public boolean usesTimedSockets() {
- return true;
-}
+    return true;
+  }
 
   @Override
   public void createDataset(Dataset dataset) {

@@ -1,12 +1,12 @@
 package dev.lockstep.benchmark.targets;
 
-import java.util.Optional;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.util.OptionalLong;
 import java.io.InputStream;
-import java.util.function.Supplier;
+import java.io.OutputStream;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /**
  * Times one request at its {@link TimedSocket}, from the scheduled send to the last byte of the

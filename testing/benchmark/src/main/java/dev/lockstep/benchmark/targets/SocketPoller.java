@@ -1,18 +1,18 @@
 package dev.lockstep.benchmark.targets;
 
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.io.InputStream;
-import java.util.concurrent.Semaphore;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.ArrayList;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
-import java.util.Queue;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests on time and notices their responses, on a thread that spins while it has any. A
@@ -30,7 +30,8 @@ public final class SocketPoller implements AutoCloseable {
 
   private final Queue<Exchange> newExchanges = new ConcurrentLinkedQueue<>();
   private final Semaphore permits;
-  private final Thread thread = Thread.ofPlatform().name("socket-poller").daemon().unstarted(this::pollExchanges);
+  private final Thread thread =
+      Thread.ofPlatform().name("socket-poller").daemon().unstarted(this::pollExchanges);
   private volatile boolean isClosed;
 
   private SocketPoller(int coreCount) {
@@ -44,7 +45,8 @@ public final class SocketPoller implements AutoCloseable {
   }
 
   /** Sends {@code bytes} and waits briefly for the response, or returns false without sending. */
-  boolean tryExchange(RequestTimer timer, OutputStream output, InputStream input, byte[] bytes) throws IOException {
+  boolean tryExchange(RequestTimer timer, OutputStream output, InputStream input, byte[] bytes)
+      throws IOException {
     if (bytes.length > HttpEndpoint.MAX_BUFFERED_BYTES || !permits.tryAcquire()) {
       return false;
     }
@@ -118,7 +120,8 @@ public final class SocketPoller implements AutoCloseable {
           timer.recordArrival(byteCount, lastPollNanos);
         }
         lastPollNanos = nowNanos;
-        return (byteCount > 0 || elapsedNanos > POLL_TIMEOUT_NANOS) && outcome.complete(Optional.empty());
+        return (byteCount > 0 || elapsedNanos > POLL_TIMEOUT_NANOS)
+            && outcome.complete(Optional.empty());
       } catch (IOException e) {
         return outcome.complete(Optional.of(e));
       }

@@ -1,6 +1,5 @@
 package dev.lockstep.benchmark.targets;
 
-import dev.lockstep.common.TimeSlices;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -31,7 +30,8 @@ public final class StubServer implements AutoCloseable {
 
   public StubServer() {
     HttpRequestHandler handler =
-        (_, response, _) -> response.setEntity(new ByteArrayEntity(RESPONSE, ContentType.APPLICATION_JSON));
+        (_, response, _) ->
+            response.setEntity(new ByteArrayEntity(RESPONSE, ContentType.APPLICATION_JSON));
     server =
         ServerBootstrap.bootstrap()
             .setLocalAddress(InetAddress.ofLiteral(HOST))

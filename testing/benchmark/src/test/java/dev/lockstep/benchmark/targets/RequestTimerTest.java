@@ -1,18 +1,20 @@
 package dev.lockstep.benchmark.targets;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.atomic.AtomicLong;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.Futures;
-import java.net.ServerSocket;
-import java.net.InetAddress;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
-import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class RequestTimerTest {
   private static final Duration LEAD_TIME = Duration.ofMillis(100);
 
@@ -26,11 +28,16 @@ class RequestTimerTest {
       long scheduledNanos = System.nanoTime() + LEAD_TIME.toNanos();
       RequestTimer timer = new RequestTimer(scheduledNanos, poller);
       AtomicLong sendNanos = new AtomicLong();
-      CompletableFuture<Long> readEndNanos = CompletableFuture.supplyAsync(
-          () -> timer.timeRequest(/* usesTimedSockets= */ true, () -> {
-            RequestTimer.setSendListener(() -> sendNanos.set(System.nanoTime()));
-            return exchangeTwoBytes(client);
-          }), Futures.VIRTUAL_THREADS);
+      CompletableFuture<Long> readEndNanos =
+          CompletableFuture.supplyAsync(
+              () ->
+                  timer.timeRequest(
+                      /* usesTimedSockets= */ true,
+                      () -> {
+                        RequestTimer.setSendListener(() -> sendNanos.set(System.nanoTime()));
+                        return exchangeTwoBytes(client);
+                      }),
+              Futures.VIRTUAL_THREADS);
 
       try (Socket server = listener.accept()) {
         assertThat(server.getInputStream().readNBytes(2)).containsExactly(1, 2);
@@ -41,7 +48,8 @@ class RequestTimerTest {
         server.getOutputStream().write(4);
 
         long maxLatencyNanos = readEndNanos.join() - scheduledNanos;
-        assertThat(timer.getLatencyNanos()).isBetween(lastByteNanos - scheduledNanos, maxLatencyNanos);
+        assertThat(timer.getLatencyNanos())
+            .isBetween(lastByteNanos - scheduledNanos, maxLatencyNanos);
       }
     }
   }
