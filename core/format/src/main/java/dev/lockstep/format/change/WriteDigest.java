@@ -62,7 +62,7 @@ public final class WriteDigest {
       }
       ColumnBounds range = ColumnBounds.unionAll(parts);
       if (range != null) {
-        ranges.add(range.toProto(rangeColumnId).toByteString());
+        ranges.add(range.toBytes(rangeColumnId));
       }
     }
     boolean hasOnlyFiles =

@@ -5,12 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.WireFormat;
-import dev.lockstep.format.Messages;
-import dev.lockstep.format.pack.MessageWriter;
-import dev.lockstep.format.proto.SchemaProtos;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -31,13 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class Bounds {
   public static final Bounds UNKNOWN = new Bounds(Map.of());
 
-  private static final int COLUMNS_FIELD = SchemaProtos.BoundsList.COLUMNS_FIELD_NUMBER;
-  private static final int COLUMN_ID_TAG =
-      SchemaProtos.ColumnBounds.COLUMN_ID_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
-  private static final int TYPICAL_COLUMN_BYTES = 32;
-
-  /** A {@code BoundsList} message; null if the bounds were created from a map. */
-  private final @Nullable ByteString encoded;
+  /** See {@link BoundsCodec#joinList}; null if the bounds were created from a map. */
+  private final byte @Nullable [] encoded;
 
   private volatile @Nullable Map<Integer, ColumnBounds> columns;
   private volatile @Nullable ColumnEntry decodedColumns;
@@ -50,7 +39,7 @@ public final class Bounds {
     this.columns = ImmutableSortedMap.copyOf(columns);
   }
 
-  private Bounds(ByteString encoded) {
+  private Bounds(byte[] encoded) {
     this.encoded = encoded;
   }
 
@@ -78,42 +67,9 @@ public final class Bounds {
         return column.bounds;
       }
     }
-    ColumnBounds bounds = parseColumn(requireNonNull(encoded), columnId);
+    ColumnBounds bounds = BoundsCodec.decodeColumn(requireNonNull(encoded), columnId);
     decodedColumns = new ColumnEntry(columnId, bounds, first);
     return bounds;
-  }
-
-  private static @Nullable ColumnBounds parseColumn(ByteString message, int columnId) {
-    CodedInputStream input = message.newCodedInput();
-    try {
-      while (input.readTag() != 0) {
-        int length = input.readRawVarint32();
-        int start = input.getTotalBytesRead();
-        int outerLimit = input.pushLimit(length);
-        if (readColumnId(input) == columnId) {
-          return ColumnBounds.fromProto(
-              Messages.parse(
-                  SchemaProtos.ColumnBounds.parser(), message.substring(start, start + length)));
-        }
-        input.popLimit(outerLimit);
-      }
-      return null;
-    } catch (IOException e) {
-      throw Messages.createMalformedError(e);
-    }
-  }
-
-  /** Consumes a {@code ColumnBounds} message. */
-  private static int readColumnId(CodedInputStream input) throws IOException {
-    int columnId = 0;
-    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-      if (tag == COLUMN_ID_TAG) {
-        columnId = input.readUInt32();
-      } else {
-        input.skipField(tag);
-      }
-    }
-    return columnId;
   }
 
   /** Visits the columns without keeping their decoded form. */
@@ -123,11 +79,7 @@ public final class Bounds {
       decoded.forEach(visitor);
       return;
     }
-    for (SchemaProtos.ColumnBounds proto :
-        Messages.parse(SchemaProtos.BoundsList.parser(), requireNonNull(encoded))
-            .getColumnsList()) {
-      visitor.accept(proto.getColumnId(), ColumnBounds.fromProto(proto));
-    }
+    BoundsCodec.decodeColumns(requireNonNull(encoded), visitor);
   }
 
   /** Returns the columns that have bounds. It retains no decoded form. */
@@ -140,7 +92,9 @@ public final class Bounds {
   /** Like {@link #findColumn}, but retains no decoded form, which would be promoted. */
   public @Nullable ColumnBounds decodeColumn(int columnId) {
     Map<Integer, ColumnBounds> decoded = columns;
-    return decoded == null ? parseColumn(requireNonNull(encoded), columnId) : decoded.get(columnId);
+    return decoded == null
+        ? BoundsCodec.decodeColumn(requireNonNull(encoded), columnId)
+        : decoded.get(columnId);
   }
 
   /** Returns bounds that cover the rows of both. */
@@ -182,19 +136,16 @@ public final class Bounds {
   /** Returns one encoded {@code ColumnBounds} message per column. */
   public List<ByteString> toProto() {
     if (encoded != null) {
-      return Messages.parseWithoutCopying(SchemaProtos.EncodedBoundsList.parser(), encoded)
-          .getColumnsList();
+      return BoundsCodec.splitList(encoded);
     }
-    return columns().entrySet().stream()
-        .map(column -> column.getValue().toProto(column.getKey()).toByteString())
-        .toList();
+    List<ByteString> protos = new ArrayList<>();
+    forEachColumn((columnId, bounds) -> protos.add(bounds.toBytes(columnId)));
+    return protos;
   }
 
   /** Reverses {@link #toProto}. Only {@link #columns} detects a malformed message. */
   public static Bounds fromProto(List<ByteString> protos) {
-    MessageWriter message = new MessageWriter((protos.size() + 1) * TYPICAL_COLUMN_BYTES);
-    protos.forEach(proto -> message.writeBytes(COLUMNS_FIELD, proto));
-    return new Bounds(message.toByteString());
+    return new Bounds(BoundsCodec.joinList(protos));
   }
 
   @Override

@@ -1,6 +1,8 @@
 package dev.lockstep.format.filter;
 
-import dev.lockstep.format.proto.SchemaProtos;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -45,11 +47,18 @@ public record ColumnBounds(
    * least one.
    */
   public static ColumnBounds ofValues(Collection<Value> values, boolean hasNulls) {
-    List<Value> sorted = values.stream().sorted().distinct().toList();
+    Value[] all = values.toArray(new Value[0]);
+    Arrays.sort(all);
+    List<Value> sorted = new ArrayList<>(all.length);
+    long byteCount = 0;
+    for (Value value : all) {
+      if (sorted.isEmpty() || !value.equals(sorted.getLast())) {
+        sorted.add(value);
+        byteCount += value.getLength();
+      }
+    }
     boolean listable =
-        sorted.size() > 1
-            && sorted.size() <= MAX_VALUE_COUNT
-            && sorted.stream().mapToInt(value -> value.getLength()).sum() <= MAX_VALUE_LIST_BYTES;
+        sorted.size() > 1 && sorted.size() <= MAX_VALUE_COUNT && byteCount <= MAX_VALUE_LIST_BYTES;
     return listable
         ? new ColumnBounds(sorted.getFirst(), sorted.getLast(), hasNulls, false, sorted)
         : of(sorted.getFirst(), sorted.getLast(), hasNulls);
@@ -155,35 +164,8 @@ public record ColumnBounds(
     return onlyNulls ? isNull : hasNulls ? Filter.or(List.of(range, isNull)) : range;
   }
 
-  public SchemaProtos.ColumnBounds toProto(int columnId) {
-    var proto =
-        SchemaProtos.ColumnBounds.newBuilder()
-            .setColumnId(columnId)
-            .setHasNulls(hasNulls)
-            .setOnlyNulls(onlyNulls);
-    if (!values.isEmpty()) {
-      values.forEach(value -> proto.addValues(value.bytes()));
-      return proto.build();
-    }
-    if (min != null) {
-      proto.setMin(min.bytes());
-    }
-    if (max != null) {
-      proto.setMax(max.bytes());
-    }
-    return proto.build();
-  }
-
-  static ColumnBounds fromProto(SchemaProtos.ColumnBounds proto) {
-    if (proto.getValuesCount() > 0) {
-      List<Value> values = proto.getValuesList().stream().map(Value::new).toList();
-      return new ColumnBounds(
-          values.getFirst(), values.getLast(), proto.getHasNulls(), false, values);
-    }
-    return new ColumnBounds(
-        proto.hasMin() ? new Value(proto.getMin()) : null,
-        proto.hasMax() ? new Value(proto.getMax()) : null,
-        proto.getHasNulls(),
-        proto.getOnlyNulls());
+  /** Returns a {@code ColumnBounds} message. */
+  public ByteString toBytes(int columnId) {
+    return BoundsCodec.encodeColumn(columnId, this);
   }
 }

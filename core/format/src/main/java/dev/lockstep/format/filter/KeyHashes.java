@@ -36,7 +36,7 @@ public final class KeyHashes {
     }
     ByteBuffer encoded = ByteBuffer.allocate(size).order(ByteOrder.LITTLE_ENDIAN);
     for (Value value : key) {
-      value.bytes().copyTo(encoded.putInt(value.getLength()));
+      value.copyTo(encoded.putInt(value.getLength()));
     }
     return Hashing.murmur3_32_fixed().hashBytes(encoded.array()).asInt();
   }

@@ -59,6 +59,17 @@ public final class Value implements Comparable<Value> {
     return overflow != null ? overflow : ByteString.copyFrom(Longs.toByteArray(prefix), 0, length);
   }
 
+  /** Like {@code bytes().copyTo(target)}, without an object. */
+  void copyTo(ByteBuffer target) {
+    if (overflow != null) {
+      overflow.copyTo(target);
+      return;
+    }
+    for (int index = 0; index < length; index++) {
+      target.put((byte) (prefix >>> getShift(index)));
+    }
+  }
+
   /** Returns the size of the encoding in bytes. */
   public int getLength() {
     return length;
@@ -123,7 +134,18 @@ public final class Value implements Comparable<Value> {
   }
 
   public static Value ofBytes(byte[] value) {
-    return new Value(ByteString.copyFrom(value));
+    return ofBytes(value, 0, value.length);
+  }
+
+  public static Value ofBytes(byte[] source, int offset, int length) {
+    if (length > Long.BYTES) {
+      return new Value(ByteString.copyFrom(source, offset, length));
+    }
+    long word = 0;
+    for (int index = 0; index < length; index++) {
+      word |= Byte.toUnsignedLong(source[offset + index]) << getShift(index);
+    }
+    return new Value(word, length);
   }
 
   public static Value ofUuid(UUID value) {
