@@ -19,6 +19,8 @@ final class ByteSink extends OutputStream {
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final int MAX_VARINT_BYTES = 10;
+
   private byte[] bytes;
   private int size;
 
@@ -71,11 +73,14 @@ final class ByteSink extends OutputStream {
   }
 
   void writeVarint(long value) {
+    reserve(MAX_VARINT_BYTES);
+    int offset = size;
     long rest = value;
     for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
-      write((int) rest | 0x80);
+      bytes[offset++] = (byte) (rest | 0x80);
     }
-    write((int) rest);
+    bytes[offset] = (byte) rest;
+    size = offset + 1;
   }
 
   void writeInt(int value) {
@@ -97,6 +102,19 @@ final class ByteSink extends OutputStream {
         .asLongBuffer()
         .put(source, offset, count);
     size += count * Long.BYTES;
+  }
+
+  /** Returns up to 8 bytes of the content as a number. */
+  long readWord(int offset, int length) {
+    if (offset + Long.BYTES <= bytes.length) {
+      long word = (long) LONG.get(bytes, offset);
+      return length < Long.BYTES ? word & ~(-1L << (Byte.SIZE * length)) : word;
+    }
+    long word = 0;
+    for (int index = length - 1; index >= 0; index--) {
+      word = word << Byte.SIZE | Byte.toUnsignedLong(bytes[offset + index]);
+    }
+    return word;
   }
 
   int getSize() {

@@ -2,7 +2,10 @@ package dev.lockstep.parquet;
 
 import com.google.common.collect.Sets;
 import dev.lockstep.format.filter.ColumnBounds;
+import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.TypeKind;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.Statistics;
@@ -98,9 +101,16 @@ final class ChunkStatistics {
     return valueCount <= ColumnBounds.MAX_VALUE_COUNT
             && isListed(kind)
             && (values.isBinary() || getSpan() != valueCount - 1)
-        ? ColumnBounds.ofValues(
-            IntStream.range(0, valueCount).mapToObj(values::getValue).toList(), nullCount > 0)
+        ? ColumnBounds.ofValues(listValues(), nullCount > 0)
         : ColumnBounds.of(values.getValue(minIndex), values.getValue(maxIndex), nullCount > 0);
+  }
+
+  private List<Value> listValues() {
+    Value[] listed = new Value[values.getValueCount()];
+    for (int index = 0; index < listed.length; index++) {
+      listed[index] = values.getValue(index);
+    }
+    return Arrays.asList(listed);
   }
 
   /** Returns whether bounds list the distinct values of this type when they are few. */

@@ -1,6 +1,5 @@
 package dev.lockstep.parquet;
 
-import com.google.protobuf.ByteString;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Timestamps;
@@ -268,7 +267,7 @@ public final class ColumnBuffer {
     if (isBinary) {
       return kind == TypeKind.DECIMAL
           ? Value.ofUnscaled(new BigInteger(copyBytes(index)))
-          : new Value(ByteString.copyFrom(getBytes(), getOffset(index), getLength(index)));
+          : Value.ofBytes(getBytes(), getOffset(index), getLength(index));
     }
     return kind == TypeKind.FLOAT || kind == TypeKind.DOUBLE
         ? Value.ofDouble(getDouble(index))
@@ -318,6 +317,30 @@ public final class ColumnBuffer {
 
   int getMaxLength() {
     return isBinary ? IntStream.range(0, valueCount).map(this::getLength).max().orElse(0) : 0;
+  }
+
+  /**
+   * Returns a number itself, and a hash of a binary value. For a binary value of fewer than 8
+   * bytes, the hash is non-negative and identifies it.
+   */
+  long computeKey(int index) {
+    if (!isBinary) {
+      return numbers[index];
+    }
+    int offset = getOffset(index);
+    int length = (int) numbers[index] - offset;
+    if (length < Long.BYTES) {
+      return bytes.readWord(offset, length) | (1L << (Byte.SIZE * length));
+    }
+    long hash = length;
+    int lastOffset = offset + length - Long.BYTES;
+    for (; offset < lastOffset; offset += Long.BYTES) {
+      hash =
+          Long.rotateLeft(
+              (hash ^ bytes.readWord(offset, Long.BYTES)) * Dictionary.HASH_MULTIPLIER,
+              Integer.SIZE);
+    }
+    return (hash ^ bytes.readWord(lastOffset, Long.BYTES)) | Long.MIN_VALUE;
   }
 
   /** Compares two binary values as unsigned bytes. */

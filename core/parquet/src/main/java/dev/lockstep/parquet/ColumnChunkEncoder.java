@@ -8,14 +8,8 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TypeKind;
 import java.math.RoundingMode;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Optional;
-import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.DataPageHeader;
-import org.apache.parquet.format.DictionaryPageHeader;
 import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.PageType;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes one column of one row group, and computes its statistics. */
@@ -86,33 +80,25 @@ final class ColumnChunkEncoder {
     return statistics.computeBounds();
   }
 
-  ColumnMetaData writeChunk(PageWriter writer) {
-    int chunkOffset = writer.getOffset();
+  EncodedChunk writeChunk(PageWriter writer) {
     if (profile == EncodingProfile.FAST
         && !(values.isBinary() && entries.getDecodedBytes() >= MIN_FAST_COMPRESSED_BYTES)) {
       writer.skipCompression();
     }
     if (entryIndexes != null) {
-      writeDictionaryPage(writer);
+      PlainEncoder.writeValues(entries, 0, entries.getValueCount(), writer.getPage());
+      writer.writeDictionaryPage(entries.getValueCount());
     }
-    int dataOffset = writer.getOffset();
     Encoding encoding = chooseEncoding();
     writeDataPages(encoding, writer);
-    ColumnMetaData metadata =
-        writer
-            .finishChunk()
-            .setType(ParquetTypes.getPhysicalType(column.type()))
-            .setPath_in_schema(List.of(column.getPhysicalName()))
-            .setNum_values(values.getRowCount())
-            .setData_page_offset(dataOffset);
-    if (profile == EncodingProfile.PORTABLE) {
-      metadata.setStatistics(statistics.toParquet());
-    }
-    return entryIndexes == null
-        ? metadata.setEncodings(List.of(encoding, Encoding.RLE))
-        : metadata
-            .setEncodings(List.of(Encoding.PLAIN, Encoding.RLE, encoding))
-            .setDictionary_page_offset(chunkOffset);
+    return new EncodedChunk(
+        column,
+        values.getRowCount(),
+        encoding,
+        writer.finishChunk(),
+        profile == EncodingProfile.PORTABLE ? statistics.toParquet() : null,
+        statistics.computeBounds(),
+        values.getDecodedBytes());
   }
 
   private Encoding chooseEncoding() {
@@ -133,22 +119,15 @@ final class ColumnChunkEncoder {
         : Encoding.PLAIN;
   }
 
-  private void writeDictionaryPage(PageWriter writer) {
-    PlainEncoder.writeValues(entries, 0, entries.getValueCount(), writer.getPage());
-    writer.writePage(
-        new PageHeader()
-            .setType(PageType.DICTIONARY_PAGE)
-            .setDictionary_page_header(
-                new DictionaryPageHeader(entries.getValueCount(), Encoding.PLAIN)),
-        /* isOnlyPage= */ false);
-  }
-
   private void writeDataPages(Encoding encoding, PageWriter writer) {
     ByteSink page = writer.getPage();
     int start = 0;
     for (int firstRow = 0; firstRow < values.getRowCount(); firstRow += MAX_PAGE_ROW_COUNT) {
       int rowCount = Math.min(MAX_PAGE_ROW_COUNT, values.getRowCount() - firstRow);
-      BitSet nullRows = values.getNullRows().get(firstRow, firstRow + rowCount);
+      BitSet nullRows =
+          values.getNullCount() == 0
+              ? values.getNullRows()
+              : values.getNullRows().get(firstRow, firstRow + rowCount);
       int end = start + rowCount - nullRows.cardinality();
       if (column.nullable()) {
         HybridEncoder.writeDefinitionLevels(nullRows, rowCount, page);
@@ -162,12 +141,8 @@ final class ColumnChunkEncoder {
         page.write(bitWidth);
         HybridEncoder.writeRun(entryIndexes, start, end - start, bitWidth, page);
       }
-      writer.writePage(
-          new PageHeader()
-              .setType(PageType.DATA_PAGE)
-              .setData_page_header(
-                  new DataPageHeader(rowCount, encoding, Encoding.RLE, Encoding.RLE)),
-          /* isOnlyPage= */ values.getRowCount() <= MAX_PAGE_ROW_COUNT);
+      writer.writeDataPage(
+          rowCount, encoding, /* isOnlyPage= */ values.getRowCount() <= MAX_PAGE_ROW_COUNT);
       start = end;
     }
   }

@@ -11,7 +11,7 @@ final class Dictionary {
   /** Values that were chosen to collide cost their dictionary, instead of quadratic time. */
   private static final int MAX_PROBE_COUNT = 64;
 
-  private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
+  static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   private final ColumnBuffer values;
 
@@ -21,7 +21,7 @@ final class Dictionary {
   /** For each entry, the index of its first occurrence in {@link #values}. */
   private final int[] firstIndexes;
 
-  /** For each entry, the result of {@link #computeKey}. */
+  /** For each entry, the result of {@link ColumnBuffer#computeKey}. */
   private final long[] keys;
 
   /** An open-addressing table of entry indexes plus one. Zero marks a free slot. */
@@ -46,52 +46,43 @@ final class Dictionary {
 
   private boolean tryAddValues() {
     int shift = Long.numberOfLeadingZeros(slots.length - 1L);
-    for (int index = 0; index < values.getValueCount(); index++) {
-      long key = computeKey(index);
-      long product = key * HASH_MULTIPLIER;
-      int slot = (int) (((product ^ (product >>> Integer.SIZE)) * HASH_MULTIPLIER) >>> shift);
-      for (int probeCount = 0; slots[slot] != 0 && !isEntry(slots[slot] - 1, key, index); ) {
-        if (++probeCount == MAX_PROBE_COUNT) {
+    int valueCount = values.getValueCount();
+    int entryIndex = -1;
+    for (int index = 0; index < valueCount; index++) {
+      long key = values.computeKey(index);
+      // Sorted columns repeat each value.
+      if (entryIndex < 0 || !isEntry(entryIndex, key, index)) {
+        entryIndex = findOrAddEntry(key, index, shift);
+        if (entryIndex < 0) {
           return false;
         }
-        slot = (slot + 1) & (slots.length - 1);
-      }
-      if (slots[slot] == 0) {
-        if (size == keys.length) {
-          return false;
-        }
-        keys[size] = key;
-        firstIndexes[size] = index;
-        slots[slot] = ++size;
       }
       if (entryIndexes.length > 0) {
         if (index == entryIndexes.length) {
-          entryIndexes = Arrays.copyOf(entryIndexes, values.getValueCount());
+          entryIndexes = Arrays.copyOf(entryIndexes, valueCount);
         }
-        entryIndexes[index] = slots[slot] - 1;
+        entryIndexes[index] = entryIndex;
       }
     }
     return true;
   }
 
-  /**
-   * Returns a number itself, and a hash of a binary value. For a binary value of fewer than 8
-   * bytes, the hash is non-negative and identifies it.
-   */
-  private long computeKey(int index) {
-    if (!values.isBinary()) {
-      return values.getNumber(index);
+  /** Returns the entry of the value at {@code index}, or -1 if the dictionary cannot hold it. */
+  private int findOrAddEntry(long key, int index, int shift) {
+    long product = key * HASH_MULTIPLIER;
+    int slot = (int) (((product ^ (product >>> Integer.SIZE)) * HASH_MULTIPLIER) >>> shift);
+    for (int probeCount = 0; slots[slot] != 0 && !isEntry(slots[slot] - 1, key, index); ) {
+      if (++probeCount == MAX_PROBE_COUNT) {
+        return -1;
+      }
+      slot = (slot + 1) & (slots.length - 1);
     }
-    byte[] bytes = values.getBytes();
-    int startOffset = values.getOffset(index);
-    int endOffset = (int) values.getNumber(index);
-    boolean isShort = endOffset - startOffset < Long.BYTES;
-    long multiplier = isShort ? 1 << Byte.SIZE : HASH_MULTIPLIER;
-    long key = 1;
-    for (int offset = startOffset; offset < endOffset; offset++) {
-      key = key * multiplier + Byte.toUnsignedInt(bytes[offset]);
+    if (slots[slot] == 0 && size < keys.length) {
+      keys[size] = key;
+      firstIndexes[size] = index;
+      slots[slot] = ++size;
     }
-    return isShort ? key : key | Long.MIN_VALUE;
+    return slots[slot] - 1;
   }
 
   private boolean isEntry(int entryIndex, long key, int index) {

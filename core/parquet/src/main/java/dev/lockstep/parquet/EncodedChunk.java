@@ -1,27 +1,23 @@
 package dev.lockstep.parquet;
 
 import dev.lockstep.format.filter.ColumnBounds;
-import org.apache.parquet.format.ColumnMetaData;
+import dev.lockstep.format.schema.Column;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.Statistics;
+import org.jspecify.annotations.Nullable;
 
-/** Describes one column of one row group. Offsets in {@code metadata} start at its first page. */
-record EncodedChunk(int columnId, ColumnMetaData metadata, ColumnBounds bounds, long decodedBytes) {
-
+/** Describes one column of one row group. */
+record EncodedChunk(
+    Column column,
+    int rowCount,
+    Encoding encoding,
+    PageWriter.Pages pages,
+    @Nullable Statistics statistics,
+    ColumnBounds bounds,
+    long decodedBytes) {
   static EncodedChunk encodeColumn(
       ColumnBuffer values, EncodingProfile profile, PageWriter writer) {
-    ColumnChunkEncoder encoder = new ColumnChunkEncoder(values, profile);
-    return new EncodedChunk(
-        values.getColumn().id(),
-        encoder.writeChunk(writer),
-        encoder.computeBounds(),
-        values.getDecodedBytes());
-  }
-
-  /** Changes {@code metadata} for a file in which the pages start at {@code offset}. */
-  void shiftOffsets(long offset) {
-    metadata.setData_page_offset(offset + metadata.getData_page_offset());
-    if (metadata.isSetDictionary_page_offset()) {
-      metadata.setDictionary_page_offset(offset + metadata.getDictionary_page_offset());
-    }
+    return new ColumnChunkEncoder(values, profile).writeChunk(writer);
   }
 
   /** A chunk with a buffer of its own, so that columns can be encoded concurrently. */

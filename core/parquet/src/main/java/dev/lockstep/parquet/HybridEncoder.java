@@ -1,5 +1,6 @@
 package dev.lockstep.parquet;
 
+import com.google.protobuf.CodedOutputStream;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -9,19 +10,21 @@ final class HybridEncoder {
 
   /** Writes the levels of a version 1 data page, with their length prefix. */
   static void writeDefinitionLevels(BitSet nullRows, int rowCount, ByteSink output) {
-    ByteSink run = new ByteSink(Long.BYTES);
     if (nullRows.isEmpty() || nullRows.cardinality() == rowCount) {
-      run.writeVarint(rowCount << 1);
-      run.write(nullRows.isEmpty() ? 1 : 0);
+      writeRunHeader(rowCount << 1, 1, output);
+      output.write(nullRows.isEmpty() ? 1 : 0);
     } else {
       BitSet levels = (BitSet) nullRows.clone();
       levels.flip(0, rowCount);
       int groupCount = Math.ceilDiv(rowCount, Byte.SIZE);
-      run.writeVarint(groupCount << 1 | 1);
-      run.write(Arrays.copyOf(levels.toByteArray(), groupCount));
+      writeRunHeader(groupCount << 1 | 1, groupCount, output);
+      output.write(Arrays.copyOf(levels.toByteArray(), groupCount));
     }
-    output.writeInt(run.getSize());
-    output.write(run.getArray(), 0, run.getSize());
+  }
+
+  private static void writeRunHeader(int header, int contentBytes, ByteSink output) {
+    output.writeInt(CodedOutputStream.computeUInt32SizeNoTag(header) + contentBytes);
+    output.writeVarint(header);
   }
 
   /**

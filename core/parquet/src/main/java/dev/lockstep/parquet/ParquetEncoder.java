@@ -2,6 +2,7 @@ package dev.lockstep.parquet;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.ColumnBounds;
@@ -9,18 +10,9 @@ import dev.lockstep.format.schema.Column;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
-import org.apache.parquet.format.ColumnChunk;
-import org.apache.parquet.format.ColumnOrder;
-import org.apache.parquet.format.FileMetaData;
-import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.TypeDefinedOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +34,6 @@ public final class ParquetEncoder {
   /** parquet-java ignores string statistics unless it can parse the writer's name and version. */
   static final String CREATED_BY = "lockstep version 1.0.0";
 
-  private static final ColumnOrder TYPE_ORDER = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
-
   /** A smaller row group is encoded sooner than its columns are handed to other threads. */
   private static final int MIN_PARALLEL_ROW_COUNT = 16_384;
 
@@ -57,8 +47,11 @@ public final class ParquetEncoder {
   private final List<Column> columns;
   private final EncodingProfile profile;
   private final ByteSink output;
-  private final List<RowGroup> rowGroups = new ArrayList<>();
-  private final Map<Integer, ColumnBounds> bounds = new HashMap<>();
+  private final FooterWriter footer;
+
+  /** The bounds of each column, from the first row group on. */
+  private final List<ColumnBounds> bounds = new ArrayList<>();
+
   private long rowCount;
   private long decodedBytes;
   private long drainedBytes;
@@ -71,6 +64,7 @@ public final class ParquetEncoder {
     this.profile = profile;
     this.output = new ByteSink(MAGIC.length);
     this.columns = List.copyOf(columns);
+    this.footer = new FooterWriter(this.columns);
     output.write(MAGIC);
   }
 
@@ -146,24 +140,18 @@ public final class ParquetEncoder {
   }
 
   /** Records the metadata of chunks whose pages were written from {@code offset} on. */
-  private void addRowGroup(List<EncodedChunk> encodedChunks, long offset) {
-    long groupRowCount = encodedChunks.getFirst().metadata().getNum_values();
-    long chunkOffset = offset;
-    List<ColumnChunk> chunks = new ArrayList<>();
-    long uncompressedBytes = 0;
-    for (EncodedChunk chunk : encodedChunks) {
-      chunk.shiftOffsets(chunkOffset);
-      chunks.add(new ColumnChunk(0).setMeta_data(chunk.metadata()));
-      chunkOffset += chunk.metadata().getTotal_compressed_size();
-      uncompressedBytes += chunk.metadata().getTotal_uncompressed_size();
+  private void addRowGroup(List<EncodedChunk> chunks, long offset) {
+    footer.addRowGroup(chunks, offset);
+    for (int index = 0; index < chunks.size(); index++) {
+      EncodedChunk chunk = chunks.get(index);
       decodedBytes += chunk.decodedBytes();
-      bounds.merge(chunk.columnId(), chunk.bounds(), ColumnBounds::union);
+      if (index == bounds.size()) {
+        bounds.add(chunk.bounds());
+      } else {
+        bounds.set(index, bounds.get(index).union(chunk.bounds()));
+      }
     }
-    rowGroups.add(
-        new RowGroup(chunks, uncompressedBytes, groupRowCount)
-            .setFile_offset(offset)
-            .setTotal_compressed_size(getSize() - offset));
-    rowCount += groupRowCount;
+    rowCount += chunks.getFirst().rowCount();
   }
 
   /** Moves the bytes so far to {@code target}, so that they take no memory. */
@@ -175,15 +163,9 @@ public final class ParquetEncoder {
 
   /** Writes the footer and returns the file, without the bytes that were drained. */
   public byte[] finish() {
-    List<SchemaElement> schema = new ArrayList<>();
-    schema.add(new SchemaElement("table").setNum_children(columns.size()));
-    columns.forEach(column -> schema.add(ParquetTypes.createSchemaElement(column)));
-    FileMetaData footer =
-        new FileMetaData(1, schema, rowCount, rowGroups)
-            .setCreated_by(CREATED_BY)
-            .setColumn_orders(Collections.nCopies(columns.size(), TYPE_ORDER));
+
     int footerOffset = output.getSize();
-    new ThriftStructs(output).writeStruct(footer);
+    footer.writeFooter(rowCount, output);
     output.writeInt(output.getSize() - footerOffset);
     output.write(MAGIC);
     return output.toByteArray();
@@ -191,7 +173,7 @@ public final class ParquetEncoder {
 
   /** Returns whether the file should end here, however small it is. */
   public boolean isFooterFull() {
-    return rowGroups.size() * columns.size() >= MAX_CHUNK_COUNT;
+    return footer.getChunkCount() >= MAX_CHUNK_COUNT;
   }
 
   public long getSize() {
@@ -207,6 +189,11 @@ public final class ParquetEncoder {
   }
 
   public Bounds getBounds() {
-    return new Bounds(bounds);
+    ImmutableSortedMap.Builder<Integer, ColumnBounds> boundsById =
+        ImmutableSortedMap.naturalOrder();
+    for (int index = 0; index < bounds.size(); index++) {
+      boundsById.put(columns.get(index).id(), bounds.get(index));
+    }
+    return new Bounds(boundsById.buildOrThrow());
   }
 }

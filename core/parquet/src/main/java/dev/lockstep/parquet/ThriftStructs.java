@@ -11,8 +11,8 @@ import shaded.parquet.org.apache.thrift.transport.TTransport;
 import shaded.parquet.org.apache.thrift.transport.TTransportException;
 
 /**
- * Encodes footers and page headers. parquet-java's {@code Util} reads a stream byte by byte,
- * interns every string, and formats an error message for each valid header.
+ * Reads and writes Parquet's generated structs. parquet-java's {@code Util} reads a stream byte by
+ * byte, interns every string, and formats an error message for each valid header.
  */
 final class ThriftStructs {
   private final TCompactProtocol protocol;

@@ -9,11 +9,15 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.parquet.ByteSource;
 import dev.lockstep.parquet.ChunkLocation;
+import dev.lockstep.parquet.EncodingProfile;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.ParquetColumn;
 import dev.lockstep.parquet.ParquetDecoder;
+import dev.lockstep.parquet.ParquetEncoder;
 import dev.lockstep.parquet.ParquetFooter;
 import dev.lockstep.parquet.VectorDecoder;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -23,6 +27,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -208,5 +216,34 @@ class ParquetRoundTripTest extends StagingTestBase {
         row -> row[1] = row[1] instanceof Integer smallInt ? smallInt.shortValue() : null);
     assertSameRows(decoded, expected);
     assertBoundsCoverRows(adoptFile(SCHEMA, file).file().bounds(), SCHEMA, expected);
+  }
+
+  @Test
+  void writesTheFooterAndPageHeadersAsThriftDoes() throws IOException {
+    TableSchema schema = TestRows.createSchema(TestRows.ALL_TYPES);
+    for (EncodingProfile profile : EncodingProfile.values()) {
+      ParquetEncoder encoder = new ParquetEncoder(schema.columns(), profile);
+      for (int rowCount = 1; rowCount < 3_200; rowCount += 200) {
+        encoder.writeRowGroup(
+            TestRows.generateRows(TestRows.ALL_TYPES, rowCount, 9, new Random(rowCount)));
+      }
+      byte[] file = encoder.finish();
+      int footerOffset = file.length - ParquetFooter.getTailLength(file, file.length);
+      ByteArrayInputStream input = new ByteArrayInputStream(file);
+      ByteArrayOutputStream expected = new ByteArrayOutputStream();
+      expected.write(input.readNBytes(4));
+      while (expected.size() < footerOffset) {
+        PageHeader header = Util.readPageHeader(input);
+        Util.writePageHeader(header, expected);
+        expected.write(input.readNBytes(header.getCompressed_page_size()));
+      }
+      FileMetaData footer = Util.readFileMetaData(input);
+      Util.writeFileMetaData(footer, expected);
+      expected.write(input.readNBytes(8));
+
+      assertThat(file).isEqualTo(expected.toByteArray());
+      assertThat(footer.getRow_groups()).hasSize(16);
+      assertThat(footer.getColumn_orders()).allMatch(ColumnOrder::isSetTYPE_ORDER);
+    }
   }
 }
