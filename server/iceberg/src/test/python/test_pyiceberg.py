@@ -47,9 +47,7 @@ def open_catalog(warehouse, token=CLUSTER["token"]):
         "uri": URLS_BY_ROLE["node"] + "/iceberg",
         "warehouse": str(warehouse),
         "token": token,
-        "s3.access-key-id": STORE_CREDENTIALS["access_key_id"],
-        "s3.secret-access-key": STORE_CREDENTIALS["secret_access_key"],
-        # The catalog also sends these two. Without them, pyarrow would contact Amazon S3.
+        # The catalog also sends these two. Without them, s3fs would contact Amazon S3.
         "s3.endpoint": URLS_BY_ROLE["store"],
         "s3.region": "us-east-1",
     }

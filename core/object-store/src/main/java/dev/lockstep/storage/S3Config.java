@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param credentials null for the AWS default credentials chain
  * @param trustedCertificate a PEM file that replaces the JVM's trust store, or null
  * @param kmsKeyId the key that uploads name for SSE-KMS; null for the bucket's default encryption
+ * @param signer if not null, it signs every request, and no credentials are used
  */
 public record S3Config(
     StoreLocation location,
@@ -19,7 +20,8 @@ public record S3Config(
     String region,
     @Nullable S3Credentials credentials,
     @Nullable Path trustedCertificate,
-    @Nullable String kmsKeyId) {
+    @Nullable String kmsKeyId,
+    @Nullable RequestSigner signer) {
   public static final String DEFAULT_REGION = "us-east-1";
 
   public S3Config {
@@ -36,8 +38,19 @@ public record S3Config(
     }
   }
 
+  public S3Config(
+      StoreLocation location,
+      List<URI> endpoints,
+      String region,
+      @Nullable S3Credentials credentials,
+      @Nullable Path trustedCertificate,
+      @Nullable String kmsKeyId) {
+    this(location, endpoints, region, credentials, trustedCertificate, kmsKeyId, null);
+  }
+
   public S3Config withEndpoints(List<URI> newEndpoints) {
-    return new S3Config(location, newEndpoints, region, credentials, trustedCertificate, kmsKeyId);
+    return new S3Config(
+        location, newEndpoints, region, credentials, trustedCertificate, kmsKeyId, signer);
   }
 
   /** Returns the configuration for a self-hosted store. */

@@ -3,24 +3,31 @@ package dev.lockstep.iceberg;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.common.escape.Escaper;
+import com.google.common.net.UrlEscapers;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.data.ExportPrefix;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.iceberg.export.ExportedFiles;
 import dev.lockstep.iceberg.export.TableExport;
 import dev.lockstep.iceberg.export.TableExporter;
 import dev.lockstep.server.Backends;
 import dev.lockstep.server.NodeServices;
+import dev.lockstep.server.api.StoreRequest;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.http.Route;
 import dev.lockstep.server.http.RouteGroup;
 import dev.lockstep.server.json.Json;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -43,6 +50,7 @@ public final class IcebergApi {
 
   private final NodeServices services;
   private final TableExporter exporter;
+  private final ExportedFiles exportedFiles;
   private final List<Route> readRoutes;
 
   private IcebergApi(NodeServices services) {
@@ -53,6 +61,7 @@ public final class IcebergApi {
             services.backends().store(),
             services.engine(),
             services.maintenance()::expediteDeletes);
+    this.exportedFiles = new ExportedFiles(services.backends().store(), new SecureRandom());
     this.readRoutes =
         List.of(
             createReadRoute("GET", NAMESPACES, IcebergApi::listNamespaces),
@@ -60,6 +69,7 @@ public final class IcebergApi {
             createReadRoute("HEAD", NAMESPACE, IcebergApi::checkNamespaceExists),
             createReadRoute("GET", TABLES, IcebergApi::listTables),
             createReadRoute("GET", TABLE, this::loadTable),
+            createReadRoute("POST", TABLE + "/sign", this::signRequest),
             createReadRoute("HEAD", TABLE, IcebergApi::checkTableExists));
   }
 
@@ -132,6 +142,11 @@ public final class IcebergApi {
     config.putObject("overrides").put("prefix", Long.toString(version));
     Backends backends = services.backends();
     ObjectNode defaults = config.putObject("defaults").put("client.region", backends.storeRegion());
+    // The last two are PyIceberg's, which signs remotely only through fsspec.
+    defaults
+        .put("s3.remote-signing-enabled", "true")
+        .put("s3.signer", "S3V4RestSigner")
+        .put("py-io-impl", "pyiceberg.io.fsspec.FsspecFileIO");
     if (backends.storeEndpoints().isEmpty()) {
       // Nodes follow the bucket's region, so store-region need not name it.
       defaults.put("s3.cross-region-access-enabled", "true");
@@ -190,11 +205,35 @@ public final class IcebergApi {
   }
 
   private void loadTable(Exchange exchange, Snapshot snapshot) throws IOException {
-    TableExport export = exporter.exportTable(snapshot, getRequestedTable(exchange, snapshot));
+    Table table = getRequestedTable(exchange, snapshot);
+    TableExport export = exporter.exportTable(snapshot, table);
+    Escaper escaper = UrlEscapers.urlPathSegmentEscaper();
+    // Iceberg's Java client derives this path itself, but PyIceberg does not.
+    String signerPath =
+        "v1/%d/namespaces/%s/tables/%s/sign"
+            .formatted(
+                snapshot.getVersion(),
+                escaper.escape(table.getName().dataset()),
+                escaper.escape(table.getName().name()));
     exchange.sendJson(
         Json.createObject()
+            .putPOJO("config", Map.of("s3.signer.endpoint", signerPath))
             .put("metadata-location", export.metadataLocation())
             .putRawValue("metadata", new RawValue(export.metadataJson())));
+  }
+
+  private void signRequest(Exchange exchange, Snapshot snapshot) throws IOException {
+    Table table = getRequestedTable(exchange, snapshot);
+    StoreRequest request = StoreRequest.parseBody(exchange, services.backends());
+    StoreRequest.checkAllowed(
+        request.isRead()
+            && exportedFiles.containsKey(
+                new ExportPrefix(snapshot.getVersion(), table.getId()),
+                () -> exporter.exportTable(snapshot, table),
+                request.getKey()),
+        "it does not read a file of the export of %s at version=%d"
+            .formatted(table.getName(), snapshot.getVersion()));
+    request.sendSignature(exchange);
   }
 
   private static void checkTableExists(Exchange exchange, Snapshot snapshot) {

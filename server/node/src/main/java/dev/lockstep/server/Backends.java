@@ -1,5 +1,6 @@
 package dev.lockstep.server;
 
+import dev.lockstep.storage.RequestSigner;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.witness.WitnessTransport;
 import dev.lockstep.common.ErrorCode;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param storeEndpoints told to clients that stage their own files; empty for Amazon S3
  * @param storeFactory opens a client like {@code store}, but for other endpoints
+ * @param storeSigner signs the store requests of clients with the credentials of {@code store}
  */
 public record Backends(
     Catalog catalog,
@@ -25,11 +27,20 @@ public record Backends(
     String storeRegion,
     @Nullable String storeKmsKeyId,
     Function<List<URI>, ObjectStore> storeFactory,
-    BackupLocations backupLocations) {
+    BackupLocations backupLocations, RequestSigner storeSigner) {
+  private static final RequestSigner NO_STORE_SIGNER = _ -> {
+    throw new LockstepException(ErrorCode.INVALID_REQUEST, "the store has no S3 interface");
+  };
+
   static final Function<List<URI>, ObjectStore> NO_STORE_FACTORY =
       endpoints -> {
         throw new LockstepException(ErrorCode.UNAVAILABLE, "no client for " + endpoints);
       };
+
+  /** Creates the backends for a store that clients cannot reach. */
+  Backends(Catalog catalog, WitnessTransport witnesses, ObjectStore store, List<URI> storeEndpoints, String storeRegion, @Nullable String storeKmsKeyId, Function<List<URI>, ObjectStore> storeFactory, BackupLocations backupLocations) {
+    this(catalog, witnesses, store, storeEndpoints, storeRegion, storeKmsKeyId, storeFactory, backupLocations, NO_STORE_SIGNER);
+  }
 
   /**
    * Creates the backends for a catalog without witnesses, a bucket's default encryption, and no

@@ -88,11 +88,7 @@ abstract class SparkTestBase {
             "warehouse",
             warehouse.toString(),
             "token",
-            token,
-            "s3.access-key-id",
-            config.storeCredentials().accessKeyId(),
-            "s3.secret-access-key",
-            config.storeCredentials().secretAccessKey())
+            token)
         .forEach((name, value) -> spark.conf().set(prefix + "." + name, value));
     spark.sql("USE lockstep" + catalogIndex);
   }

@@ -2,7 +2,6 @@ package dev.lockstep.commit.intent;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.commit.outcome.Fingerprint;
-import dev.lockstep.commit.outcome.KeyHash;
 import dev.lockstep.commit.proto.CommitProtos.IntentRecord;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.data.StagingPrefix;
@@ -99,6 +98,6 @@ public record Intent(
 
   /** Returns the catalog path. It depends on the key alone, so a key has one open attempt. */
   public String getPath() {
-    return Intents.DIRECTORY + "/" + KeyHash.of(key);
+    return Intents.getPath(key);
   }
 }

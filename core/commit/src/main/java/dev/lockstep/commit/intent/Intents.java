@@ -1,7 +1,9 @@
 package dev.lockstep.commit.intent;
 
 import dev.lockstep.catalog.Catalog;
+import dev.lockstep.commit.outcome.KeyHash;
 import java.util.List;
+import java.util.Optional;
 
 /** Reads the intents in the catalog. Only the sequencer writes them. */
 public final class Intents {
@@ -14,6 +16,15 @@ public final class Intents {
     return catalog.listEntries(DIRECTORY).stream()
         .map(entry -> Intent.fromBytes(entry.value()))
         .toList();
+  }
+
+  /** Reads the intent of {@code key} linearizably. */
+  public static Optional<Intent> findIntent(Catalog catalog, ScopedKey key) {
+    return catalog.read(getPath(key.encode())).map(entry -> Intent.fromBytes(entry.value()));
+  }
+
+  static String getPath(String encodedKey) {
+    return DIRECTORY + "/" + KeyHash.of(encodedKey);
   }
 
   public static int countIntents(Catalog catalog) {

@@ -19,6 +19,8 @@ public record StagingPrefix(String attemptId) {
   private static final Pattern OBJECT_KEY =
       Pattern.compile(ROOT + "([0-9a-z]{2})/([0-9a-z]{6,62})/[\\w-]+\\.\\w+");
 
+  private static final Pattern GENERATED_NAME = Pattern.compile("[0-9a-f]{16}\\.(pack|parquet)");
+
   public StagingPrefix {
     checkArgument(ATTEMPT_ID.matcher(attemptId).matches(), "malformed attemptId='%s'", attemptId);
   }
@@ -48,6 +50,15 @@ public record StagingPrefix(String attemptId) {
 
   public boolean covers(String objectKey) {
     return findOwner(objectKey).filter(this::equals).isPresent();
+  }
+
+  /**
+   * Returns whether {@link #generatePackKey} or {@link #generateFileKey} can give {@code
+   * objectKey}.
+   */
+  public boolean isGeneratedKey(String objectKey) {
+    return covers(objectKey)
+        && GENERATED_NAME.matcher(objectKey.substring(getPrefix().length())).matches();
   }
 
   /** Returns the key of the data pack that holds the change set and so completes the attempt. */

@@ -1,6 +1,7 @@
 package dev.lockstep.storage.s3;
 
 import dev.lockstep.common.PemFiles;
+import dev.lockstep.storage.RequestSigner;
 import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.S3Credentials;
 import java.nio.file.Path;
@@ -11,6 +12,8 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -89,14 +92,20 @@ final class S3Clients {
                         .addExecutionInterceptor(new SignedRequestInterceptor())
                         .addExecutionInterceptor(interceptor)
                         .addExecutionInterceptor(positionInterceptor));
+    RequestSigner signer = config.signer();
+    return signer == null
+        ? builder.credentialsProvider(createCredentialsProvider(config))
+        : builder
+            .credentialsProvider(DelegatedAuthScheme.UNUSED_CREDENTIALS)
+            .putAuthScheme(new DelegatedAuthScheme(signer));
+  }
+
+  static AwsCredentialsProvider createCredentialsProvider(S3Config config) {
     S3Credentials credentials = config.credentials();
-    if (credentials != null) {
-      builder.credentialsProvider(
-          StaticCredentialsProvider.create(
-              AwsBasicCredentials.create(
-                  credentials.accessKeyId(), credentials.secretAccessKey())));
-    }
-    return builder;
+    return credentials == null
+        ? DefaultCredentialsProvider.builder().build()
+        : StaticCredentialsProvider.create(
+            AwsBasicCredentials.create(credentials.accessKeyId(), credentials.secretAccessKey()));
   }
 
   /** Returns whether a system property or an environment variable gives the clients a proxy. */

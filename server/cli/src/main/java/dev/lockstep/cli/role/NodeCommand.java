@@ -1,5 +1,6 @@
 package dev.lockstep.cli.role;
 
+import dev.lockstep.storage.s3.S3RequestSigner;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -165,7 +166,8 @@ public final class NodeCommand implements Callable<Integer> {
                 endpoints ->
                     S3ObjectStore.open(
                         storeConfig.withEndpoints(endpoints), ENDPOINT_CHECK_TIMEOUT),
-                backups.createLocations(storeConfig)),
+                backups.createLocations(storeConfig),
+                new S3RequestSigner(storeConfig)),
             services -> List.of(IcebergApi.createRouteGroup(services)));
     postgres.serve(node.getServices());
     ServerProcess.closeOnShutdown(

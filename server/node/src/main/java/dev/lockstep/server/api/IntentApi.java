@@ -5,8 +5,14 @@ import com.google.common.collect.Lists;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.OpenResult;
+import dev.lockstep.commit.intent.Intents;
+import dev.lockstep.commit.intent.ScopedKey;
 import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.server.NodeServices;
+import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.http.Route;
 import dev.lockstep.server.json.Json;
@@ -30,6 +36,7 @@ final class IntentApi {
         new Route("GET", "/v1/intents", this::listIntents),
         new Route("POST", "/v1/intents", this::openAttempt),
         new Route("PUT", "/v1/intents/{attempt}", this::renewAttempt),
+        new Route("POST", "/v1/intents/{attempt}/sign", this::signRequest),
         new Route("DELETE", "/v1/intents/{attempt}", this::abandonAttempt));
   }
 
@@ -79,6 +86,30 @@ final class IntentApi {
         .abandonAttempt(OutcomeJson.getKey(exchange), exchange.getPathParameter("attempt"));
     // An attempt whose commit was already submitted stays open until its outcome is published.
     renewAttempt(exchange);
+  }
+
+  /** It does not renew the attempt, which must expire with the process that opened it. */
+  private void signRequest(Exchange exchange) throws IOException {
+    Grants grants = exchange.getPrincipal().grants();
+    grants.checkWriteAny();
+    StoreRequest request = StoreRequest.parseBody(exchange, services.backends());
+    String attemptId = exchange.getPathParameter("attempt");
+    StagingPrefix prefix =
+        Intents.findIntent(
+                services.backends().catalog(),
+                new ScopedKey(grants.principal(), OutcomeJson.getKey(exchange)))
+            .filter(intent -> intent.getAttemptId().equals(attemptId))
+            .filter(intent -> !intent.isDiscarded() && !intent.isRenewedByNode())
+            .orElseThrow(
+                () ->
+                    new LockstepException(
+                        ErrorCode.ATTEMPT_DISCARDED,
+                        "attempt=%s is not open for uploads; begin the transaction again"
+                            .formatted(attemptId)))
+            .stagingPrefix();
+    StoreRequest.checkAllowed(
+        prefix.isGeneratedKey(request.getKey()), "the object is no staged file of the attempt");
+    request.sendSignature(exchange);
   }
 
   private ObjectNode readClosedState(Exchange exchange) {

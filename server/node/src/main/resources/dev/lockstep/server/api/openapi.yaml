@@ -153,6 +153,38 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/State"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/intents/{attempt}/sign:
+    parameters:
+      - {name: attempt, in: path, required: true, schema: {type: string}}
+      - {$ref: "#/components/parameters/IdempotencyKey"}
+    post:
+      operationId: signStoreRequest
+      summary: Sign an S3 request that creates or reads a staged file of an open attempt.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [method, uri, region]
+              properties:
+                method: {type: string}
+                uri: {type: string}
+                region: {type: string}
+                headers: {type: object, additionalProperties: {type: array, items: {type: string}}}
+      responses:
+        "200":
+          description: The headers to add to the request.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [uri, headers]
+                additionalProperties: false
+                properties:
+                  uri: {type: string}
+                  headers: {type: object, additionalProperties: {type: array, items: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/retention:
     get:
       operationId: getRetention

@@ -1,0 +1,51 @@
+package dev.lockstep.storage.s3;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
+import dev.lockstep.storage.RequestSigner;
+import dev.lockstep.storage.S3Config;
+import java.util.List;
+import java.util.Map;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4FamilyHttpSigner;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.http.auth.spi.signer.SignedRequest;
+
+/**
+ * Signs any request, with all of its headers, by the credentials of a configuration. Thread-safe.
+ */
+public final class S3RequestSigner implements RequestSigner {
+  private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
+  private final AwsCredentialsProvider credentials;
+
+  public S3RequestSigner(S3Config config) {
+    this.credentials = S3Clients.createCredentialsProvider(config);
+  }
+
+  @Override
+  public Map<String, List<String>> signRequest(RequestSigner.Request request) {
+    SdkHttpRequest head =
+        SdkHttpRequest.builder()
+            .method(SdkHttpMethod.fromValue(request.method()))
+            .uri(request.uri())
+            .headers(request.headers())
+            .build();
+    SignedRequest signed =
+        signer.sign(
+            builder ->
+                builder
+                    .identity(credentials.resolveCredentials())
+                    .request(head)
+                    .putProperty(AwsV4HttpSigner.REGION_NAME, request.region())
+                    .putProperty(AwsV4FamilyHttpSigner.SERVICE_SIGNING_NAME, "s3")
+                    .putProperty(AwsV4FamilyHttpSigner.PAYLOAD_SIGNING_ENABLED, false)
+                    .putProperty(AwsV4FamilyHttpSigner.DOUBLE_URL_ENCODE, false)
+                    .putProperty(AwsV4FamilyHttpSigner.NORMALIZE_PATH, false));
+    // PyIceberg appends these to its own headers, so none may repeat one.
+    return Maps.filterKeys(
+        signed.request().headers(),
+        name -> !Ascii.equalsIgnoreCase(name, "host") && head.firstMatchingHeader(name).isEmpty());
+  }
+}
