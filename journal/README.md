@@ -94,6 +94,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [access-log](access-log.md): Tokens in a log in the object store
 - [online-backup](online-backup.md): Online backups from the object ledger
 - [row-policies](row-policies.md): Restricting a tenant to its rows
+- [signed-store-requests](signed-store-requests.md): Clients without store credentials
 - [pins-of-limited-tokens](pins-of-limited-tokens.md): Pins of tokens that read only some datasets
 
 ## Maintenance

@@ -7,6 +7,9 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.S3Config;
+import dev.lockstep.storage.s3.S3ObjectStore;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,6 +23,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.arrow.memory.BufferAllocator;
+import org.jspecify.annotations.Nullable;
 
 /** Queries and changes a cluster. Thread-safe; create one per process. */
 public final class LockstepClient implements AutoCloseable {
@@ -37,7 +41,9 @@ public final class LockstepClient implements AutoCloseable {
   private final Transport transport;
   private final MonotonicClock clock;
   private final RandomGenerator random;
-  private final Function<StoreAddress, ObjectStore> storeFactory;
+  private final UploadSigner signer;
+  private final Function<S3Config, ObjectStore> storeFactory;
+  private final @Nullable Path trustedCertificate;
   private final Map<StoreAddress, ObjectStore> stores = new ConcurrentHashMap<>();
   private final WriteHistory history = new WriteHistory();
 
@@ -45,11 +51,13 @@ public final class LockstepClient implements AutoCloseable {
       ClientConfig config,
       MonotonicClock clock,
       RandomGenerator random,
-      Function<StoreAddress, ObjectStore> storeFactory) {
+      Function<S3Config, ObjectStore> storeFactory) {
     this.transport = new Transport(config, clock, random);
     this.clock = clock;
     this.random = random;
+    this.signer = new UploadSigner(transport);
     this.storeFactory = storeFactory;
+    this.trustedCertificate = config.trustedCertificate();
   }
 
   /** Returns a client. It connects on its first request. */
@@ -58,7 +66,7 @@ public final class LockstepClient implements AutoCloseable {
         config,
         MonotonicClock.SYSTEM,
         new SecureRandom(),
-        address -> address.openStore(config.storeCredentials(), config.trustedCertificate()));
+        storeConfig -> S3ObjectStore.open(storeConfig, config.retryTimeout()));
   }
 
   public QueryResult query(Query query) {
@@ -101,15 +109,22 @@ public final class LockstepClient implements AutoCloseable {
             attempt,
             baseVersion.orElse(attempt.getBaseVersion()),
             address,
-            () -> stores.computeIfAbsent(address, this::openStore),
+            () -> getStore(address, key),
             random);
       }
     };
   }
 
+  /** Returns the store through which the open attempt of {@code key} uploads. */
+  ObjectStore getStore(StoreAddress address, String key) {
+    return signer.bindStore(stores.computeIfAbsent(address, this::openStore), key);
+  }
+
   /** The first response may come from a wrong data directory, so only a commit pins one. */
   private ObjectStore openStore(StoreAddress address) {
-    ObjectStore store = storeFactory.apply(address);
+    ObjectStore store =
+        storeFactory.apply(
+            address.toConfig(/* credentials= */ null, trustedCertificate, signer::signRequest));
     store.setDataDirectoryPinned(false);
     return store;
   }

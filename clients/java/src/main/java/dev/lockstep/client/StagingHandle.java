@@ -17,6 +17,7 @@ import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.S3Credentials;
 import dev.lockstep.storage.StoreLocation;
+import dev.lockstep.storage.s3.S3ObjectStore;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -25,22 +26,22 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Lets another process upload rows for one table of an open transaction. It holds no secret, and
- * its user needs access to the object store only.
- */
+/** Lets another process upload rows for one table of an open transaction. It holds no secret. */
 public final class StagingHandle implements Serializable {
-  private static final long serialVersionUID = 1;
+  private static final long serialVersionUID = 2;
 
   private final StoreAddress address;
+  private final String key;
   private final String attemptId;
   private final String table;
   private final long tableId;
   private final byte[] schema;
 
   /** Creates the handle for the table that {@code response} of {@code GET /v1/tables} describes. */
-  StagingHandle(StoreAddress address, String attemptId, String table, JsonNode response) {
+  StagingHandle(
+      StoreAddress address, String key, String attemptId, String table, JsonNode response) {
     this.address = address;
+    this.key = key;
     this.attemptId = attemptId;
     this.table = table;
     this.tableId = response.required("table_id").asLong();
@@ -55,10 +56,19 @@ public final class StagingHandle implements Serializable {
    * Uploads {@code rows}. They become part of the commit only if the result is passed to the
    * transaction, so a task may be retried or run speculatively.
    *
+   * @param client its token needs a right to write, and the principal of the transaction's token
+   */
+  public StagedRows stageRows(RowSource rows, LockstepClient client) {
+    return stageRows(rows, client.getStore(address, key));
+  }
+
+  /**
+   * Like {@link #stageRows(RowSource, LockstepClient)}, for a process that cannot reach a node.
+   *
    * @param credentials null for the AWS default chain
    */
   public StagedRows stageRows(RowSource rows, @Nullable S3Credentials credentials) {
-    try (ObjectStore store = address.openStore(credentials, null)) {
+    try (ObjectStore store = S3ObjectStore.open(address.toConfig(credentials, null, null))) {
       return stageRows(rows, store);
     }
   }

@@ -1,11 +1,10 @@
 package dev.lockstep.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.RequestSigner;
 import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.S3Credentials;
 import dev.lockstep.storage.StoreLocation;
-import dev.lockstep.storage.s3.S3ObjectStore;
 import java.io.Serializable;
 import java.net.URI;
 import java.nio.file.Path;
@@ -31,14 +30,17 @@ record StoreAddress(String location, List<URI> endpoints, String region, @Nullab
         store.path("kms_key_id").textValue());
   }
 
-  ObjectStore openStore(@Nullable S3Credentials credentials, @Nullable Path trustedCertificate) {
-    return S3ObjectStore.open(
-        new S3Config(
-            StoreLocation.parse(location),
-            endpoints,
-            region,
-            credentials,
-            trustedCertificate,
-            kmsKeyId));
+  S3Config toConfig(
+      @Nullable S3Credentials credentials,
+      @Nullable Path trustedCertificate,
+      @Nullable RequestSigner signer) {
+    return new S3Config(
+        StoreLocation.parse(location),
+        endpoints,
+        region,
+        credentials,
+        trustedCertificate,
+        kmsKeyId,
+        signer);
   }
 }

@@ -261,6 +261,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
                 getBaseVersion());
     return new StagingHandle(
         storeAddress,
+        attempt.getKey(),
         attempt.getId(),
         name.toString(),
         transport.sendRequest(Request.forGet(path)));

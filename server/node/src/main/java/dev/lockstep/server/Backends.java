@@ -1,12 +1,12 @@
 package dev.lockstep.server;
 
-import dev.lockstep.storage.RequestSigner;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.witness.WitnessTransport;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.maintenance.backup.BackupLocations;
 import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.RequestSigner;
 import java.net.URI;
 import java.util.List;
 import java.util.function.Function;
@@ -27,10 +27,12 @@ public record Backends(
     String storeRegion,
     @Nullable String storeKmsKeyId,
     Function<List<URI>, ObjectStore> storeFactory,
-    BackupLocations backupLocations, RequestSigner storeSigner) {
-  private static final RequestSigner NO_STORE_SIGNER = _ -> {
-    throw new LockstepException(ErrorCode.INVALID_REQUEST, "the store has no S3 interface");
-  };
+    BackupLocations backupLocations,
+    RequestSigner storeSigner) {
+  private static final RequestSigner NO_STORE_SIGNER =
+      _ -> {
+        throw new LockstepException(ErrorCode.INVALID_REQUEST, "the store has no S3 interface");
+      };
 
   static final Function<List<URI>, ObjectStore> NO_STORE_FACTORY =
       endpoints -> {
@@ -38,8 +40,25 @@ public record Backends(
       };
 
   /** Creates the backends for a store that clients cannot reach. */
-  Backends(Catalog catalog, WitnessTransport witnesses, ObjectStore store, List<URI> storeEndpoints, String storeRegion, @Nullable String storeKmsKeyId, Function<List<URI>, ObjectStore> storeFactory, BackupLocations backupLocations) {
-    this(catalog, witnesses, store, storeEndpoints, storeRegion, storeKmsKeyId, storeFactory, backupLocations, NO_STORE_SIGNER);
+  Backends(
+      Catalog catalog,
+      WitnessTransport witnesses,
+      ObjectStore store,
+      List<URI> storeEndpoints,
+      String storeRegion,
+      @Nullable String storeKmsKeyId,
+      Function<List<URI>, ObjectStore> storeFactory,
+      BackupLocations backupLocations) {
+    this(
+        catalog,
+        witnesses,
+        store,
+        storeEndpoints,
+        storeRegion,
+        storeKmsKeyId,
+        storeFactory,
+        backupLocations,
+        NO_STORE_SIGNER);
   }
 
   /**

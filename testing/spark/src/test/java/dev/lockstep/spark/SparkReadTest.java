@@ -11,6 +11,7 @@ import dev.lockstep.common.Futures;
 import dev.lockstep.input.MemoryRows;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.S3Config;
+import dev.lockstep.storage.S3Credentials;
 import dev.lockstep.storage.s3.S3ObjectStore;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -298,7 +299,7 @@ final class SparkReadTest extends SparkTestBase {
         ObjectStore archive =
             S3ObjectStore.open(
                 S3Config.forEndpoints(
-                    "s3://archive/", List.of(readStoreUrl()), config.storeCredentials()))) {
+                    "s3://archive/", List.of(readStoreUrl()), readStoreCredentials()))) {
       archive.putFileIfAbsent(
           table,
           files.filter(file -> file.toString().endsWith(".parquet")).findFirst().orElseThrow());
@@ -352,6 +353,16 @@ final class SparkReadTest extends SparkTestBase {
     assertSameRows(version, "SELECT count(DISTINCT note) FROM " + table);
     assertThat(client.query(Query.of("SELECT count(*) FROM " + table)).getRows())
         .containsExactly(List.of(80_000L));
+  }
+
+  private static S3Credentials readStoreCredentials() throws Exception {
+    JsonNode credentials =
+        new ObjectMapper()
+            .readTree(clusterDirectory.resolve("cluster.json").toFile())
+            .required("store_credentials");
+    return new S3Credentials(
+        credentials.required("access_key_id").asText(),
+        credentials.required("secret_access_key").asText());
   }
 
   private static URI readStoreUrl() throws Exception {

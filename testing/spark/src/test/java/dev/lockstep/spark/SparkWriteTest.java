@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterators;
 import dev.lockstep.cli.javaclient.FaultyProxy;
+import dev.lockstep.client.ClientConfig;
 import dev.lockstep.client.Committed;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Query;
@@ -14,8 +15,8 @@ import dev.lockstep.client.Transaction;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.input.MemoryRows;
-import dev.lockstep.storage.S3Credentials;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -120,16 +121,16 @@ final class SparkWriteTest extends SparkTestBase {
 
   private static List<StagedRows> stageFrame(Dataset<Row> frame, StagingHandle handle) {
     List<String> names = List.of(frame.columns());
-    String accessKeyId = config.storeCredentials().accessKeyId();
-    String secretAccessKey = config.storeCredentials().secretAccessKey();
+    List<URI> urls = config.urls();
+    String token = config.token();
     return frame
         .javaRDD()
         .mapPartitions(
             rows -> {
               Iterable<Object[]> values = () -> Iterators.transform(rows, SparkTestBase::getValues);
-              S3Credentials credentials = new S3Credentials(accessKeyId, secretAccessKey);
-              return List.of(handle.stageRows(MemoryRows.of(names, values), credentials))
-                  .iterator();
+              try (LockstepClient task = LockstepClient.create(ClientConfig.of(urls, token))) {
+                return List.of(handle.stageRows(MemoryRows.of(names, values), task)).iterator();
+              }
             })
         .collect();
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.storage.s3;
 
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.storage.RequestSigner;
 import java.util.List;
 import java.util.Map;
@@ -7,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.scheme.AwsV4AuthScheme;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
@@ -52,7 +54,7 @@ final class DelegatedAuthScheme
   public SignedRequest sign(SignRequest<? extends AwsCredentialsIdentity> request) {
     SdkHttpRequest head = request.request();
     Map<String, List<String>> headers =
-        delegate.signRequest(
+        fetchSignature(
             new RequestSigner.Request(
                 head.method().name(),
                 head.getUri(),
@@ -62,6 +64,16 @@ final class DelegatedAuthScheme
         .request(head.copy(builder -> headers.forEach(builder::putHeader)))
         .payload(request.payload().orElse(null))
         .build();
+  }
+
+  private Map<String, List<String>> fetchSignature(RequestSigner.Request request) {
+    try {
+      return delegate.signRequest(request);
+    } catch (LockstepException e) {
+      throw e.getCode().isRetryable()
+          ? SdkClientException.create("cannot get a signature: " + e.getMessage(), e)
+          : e;
+    }
   }
 
   @Override

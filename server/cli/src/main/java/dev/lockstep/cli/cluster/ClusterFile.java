@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The contents of {@code cluster.json}: the administrator's token and the processes.
  *
- * @param storeCredentials for clients that upload to the local store; null if there is none
+ * @param storeCredentials for placing files to import in the local store; null if there is none
  */
 public record ClusterFile(
     String token, @Nullable S3Credentials storeCredentials, List<ProcessInfo> processes) {

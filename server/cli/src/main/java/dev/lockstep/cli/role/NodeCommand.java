@@ -1,6 +1,5 @@
 package dev.lockstep.cli.role;
 
-import dev.lockstep.storage.s3.S3RequestSigner;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -26,6 +25,7 @@ import dev.lockstep.server.Optimization;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.s3.S3ObjectStore;
+import dev.lockstep.storage.s3.S3RequestSigner;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

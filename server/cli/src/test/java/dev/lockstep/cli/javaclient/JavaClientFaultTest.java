@@ -14,6 +14,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -23,8 +25,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class JavaClientFaultTest extends JavaClientTestBase {
-  /** Five requests (open, two schemas, query, commit), each lost before or after it arrives. */
-  private static final int STEP_COUNT = 10;
+  /** Six requests (open, two schemas, sign, query, commit), each lost before or after arrival. */
+  private static final int STEP_COUNT = 12;
 
   private static final String COLUMNS = "id BIGINT, total BIGINT";
 
@@ -60,10 +62,16 @@ class JavaClientFaultTest extends JavaClientTestBase {
               .containsExactly(List.of(crashStep, 1L));
         };
     AtomicInteger step = new AtomicInteger();
+    Set<Boolean> signingSteps = ConcurrentHashMap.newKeySet();
     // Once the job has crashed, nothing more gets through, not even its request to abandon.
     FaultyProxy.Fault crash =
-        (request, _) ->
-            (request.startsWith("PUT") ? step.get() : step.incrementAndGet()) > crashStep;
+        (request, isResponse) -> {
+          // The numbers of renewals and of hedged uploads depend on timing.
+          boolean isRepeated =
+              request.startsWith("PUT")
+                  || (request.endsWith("/sign") && !signingSteps.add(isResponse));
+          return (isRepeated ? step.get() : step.incrementAndGet()) > crashStep;
+        };
     try (FaultyProxy proxy = new FaultyProxy(config.urls().getFirst(), crash);
         LockstepClient crashing = connectThrough(proxy, Duration.ZERO)) {
       assertThatThrownBy(() -> crashing.runTransaction(key, job))

@@ -144,7 +144,7 @@ class JavaClientTest extends JavaClientTestBase {
                 S3Config.forEndpoints(
                     "s3://archive",
                     cluster.readClusterFile().getUrls(Role.STORE),
-                    config.storeCredentials()))) {
+                    cluster.readClusterFile().storeCredentials()))) {
       statement.execute("COPY (SELECT 7 AS Total, 1 AS ID) TO '%s'".formatted(file));
       for (String key : List.of("own/a.parquet", "owner/a.parquet")) {
         archive.putFileIfAbsent(key, file);
@@ -195,9 +195,7 @@ class JavaClientTest extends JavaClientTestBase {
       StagingHandle handle = copyBySerialization(transaction.createStagingHandle(table));
       List<StagedRows> parts = new ArrayList<>();
       for (long task = 0; task < 4; task++) {
-        parts.add(
-            copyBySerialization(
-                handle.stageRows(createRow(task % 2, task), config.storeCredentials())));
+        parts.add(copyBySerialization(handle.stageRows(createRow(task % 2, task), client)));
       }
       parts.removeLast(); // A speculative task whose result was not used.
 

@@ -72,14 +72,20 @@ abstract class JavaClientTestBase {
 
   static HttpResponse<String> postJson(ClientConfig sender, String path, String key, String body)
       throws Exception {
+    return sendRequest(
+        createNodeRequest(sender, path)
+            .header("Idempotency-Key", key)
+            .POST(BodyPublishers.ofString(body)));
+  }
+
+  static HttpRequest.Builder createNodeRequest(ClientConfig sender, String path) {
+    return HttpRequest.newBuilder(sender.urls().getFirst().resolve(path))
+        .header("Authorization", "Bearer " + sender.token());
+  }
+
+  static HttpResponse<String> sendRequest(HttpRequest.Builder request) throws Exception {
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      return http.send(
-          HttpRequest.newBuilder(sender.urls().getFirst().resolve(path))
-              .header("Authorization", "Bearer " + sender.token())
-              .header("Idempotency-Key", key)
-              .POST(BodyPublishers.ofString(body))
-              .build(),
-          BodyHandlers.ofString());
+      return http.send(request.build(), BodyHandlers.ofString());
     }
   }
 

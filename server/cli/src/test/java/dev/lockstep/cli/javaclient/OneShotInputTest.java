@@ -41,7 +41,8 @@ class OneShotInputTest extends JavaClientTestBase {
         "partition " + table,
         transaction -> {
           StagingHandle handle = transaction.createStagingHandle(table);
-          transaction.append(List.of(handle.stageRows(rows, config.storeCredentials())));
+          transaction.append(
+              List.of(handle.stageRows(rows, cluster.readClusterFile().storeCredentials())));
         });
   }
 
@@ -295,8 +296,7 @@ class OneShotInputTest extends JavaClientTestBase {
           RowSource rows = createOneShotRows(1L, 2L);
           if (usesHandle) {
             StagingHandle handle = transaction.createStagingHandle(table);
-            transaction.overwrite(
-                "true", List.of(handle.stageRows(rows, config.storeCredentials())));
+            transaction.overwrite("true", List.of(handle.stageRows(rows, client)));
           } else {
             transaction.overwrite(table, "true", rows);
           }

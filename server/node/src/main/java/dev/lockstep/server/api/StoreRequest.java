@@ -33,9 +33,9 @@ import software.amazon.awssdk.regions.Region;
  */
 public final class StoreRequest {
   private static final Set<String> READS = Set.of("GET", "HEAD");
-  private static final Set<String> CONDITIONAL_WRITES = Set.of("PUT", "POST uploadId");
+  private static final Set<String> CONDITIONAL_WRITES = Set.of("PUT", "POST uploadId=_");
   private static final Set<String> MULTIPART_STEPS =
-      Set.of("POST uploads", "PUT partNumber uploadId", "DELETE uploadId");
+      Set.of("POST uploads", "POST uploads=", "PUT partNumber=_ uploadId=_", "DELETE uploadId=_");
 
   /** S3 refuses an unsigned {@code x-amz-} header, so no other one has an effect. */
   private static final Set<String> SIGNED_HEADERS =
@@ -46,6 +46,10 @@ public final class StoreRequest {
           "x-amz-te",
           "x-amz-server-side-encryption",
           "x-amz-server-side-encryption-aws-kms-key-id");
+
+  /** A store may ignore a parameter without a valid value, and so replace or delete the object. */
+  private static final Pattern PARAMETER_VALUE =
+      Pattern.compile("(?<=partNumber)=[1-9]\\d{0,4}$|(?<=uploadId)=(?:[\\w.~-]|%2[BF]|%3D)++$");
 
   private static final Pattern REGION = Pattern.compile("[\\w-]{1,64}");
 
@@ -129,7 +133,7 @@ public final class StoreRequest {
     return Splitter.onPattern("[&;]")
         .omitEmptyStrings()
         .splitToStream(Strings.nullToEmpty(request.uri().getRawQuery()))
-        .map(parameter -> " " + parameter.split("=", 2)[0])
+        .map(parameter -> " " + PARAMETER_VALUE.matcher(parameter).replaceFirst("=_"))
         .sorted()
         .collect(Collectors.joining("", request.method(), ""));
   }

@@ -82,9 +82,7 @@ final class ClusterAdmin implements AutoCloseable {
   }
 
   LockstepClient createClient() {
-    return LockstepClient.create(
-        ClientConfig.of(cluster.getNodeUrls(), cluster.token())
-            .withStoreCredentials(requireNonNull(cluster.storeCredentials())));
+    return LockstepClient.create(ClientConfig.of(cluster.getNodeUrls(), cluster.token()));
   }
 
   /** Returns the response of {@code GET /v1/status}, which may be an error. */
