@@ -95,6 +95,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [online-backup](online-backup.md): Online backups from the object ledger
 - [row-policies](row-policies.md): Restricting a tenant to its rows
 - [signed-store-requests](signed-store-requests.md): Clients without store credentials
+- [jwt-issuers](jwt-issuers.md): JWTs that applications sign
 - [pins-of-limited-tokens](pins-of-limited-tokens.md): Pins of tokens that read only some datasets
 
 ## Maintenance

@@ -8,6 +8,7 @@ import dev.lockstep.cli.client.DiffCommand;
 import dev.lockstep.cli.client.GcCommand;
 import dev.lockstep.cli.client.ImportCommand;
 import dev.lockstep.cli.client.IntentsCommand;
+import dev.lockstep.cli.client.IssuerCommand;
 import dev.lockstep.cli.client.LogCommand;
 import dev.lockstep.cli.client.PinsCommand;
 import dev.lockstep.cli.client.QueriesCommand;
@@ -62,6 +63,7 @@ public final class LockstepCommand {
           TagCommand.class,
           RetentionCommand.class,
           TokenCommand.class,
+          IssuerCommand.class,
           TablesCommand.class,
           DatasetsCommand.class,
           PinsCommand.class,

@@ -48,6 +48,7 @@ public final class Node implements AutoCloseable {
         routes,
         extensions.apply(services),
         services.tokens(),
+        network.cors(),
         services.admission(),
         services.metrics());
 

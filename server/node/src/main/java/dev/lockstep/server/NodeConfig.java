@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
+import dev.lockstep.server.http.CorsPolicy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -66,7 +67,26 @@ public record NodeConfig(
       int httpPort,
       int pgPort,
       int rpcPort,
-      RpcSecurity security) {
+      RpcSecurity security,
+      CorsPolicy cors) {
+    /** Creates the addresses of a node that no browser may call. */
+    public Network(
+        InetAddress listenAddress,
+        String advertisedHost,
+        int httpPort,
+        int pgPort,
+        int rpcPort,
+        RpcSecurity security) {
+      this(
+          listenAddress,
+          advertisedHost,
+          httpPort,
+          pgPort,
+          rpcPort,
+          security,
+          CorsPolicy.NO_ORIGINS);
+    }
+
     public Network {
       checkArgument(
           security.clusterSecret().length() >= MIN_SECRET_LENGTH,

@@ -4,6 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
@@ -12,6 +21,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -227,6 +238,40 @@ class RoutedQueryTest {
     return replica
         .send("POST", "/v1/tokens", "{\"name\": \"test\", \"write\": [\"fleet\"]}")
         .expectOk();
+  }
+
+  @Test
+  void stopsAForwardedQueryWhenTheIssuerOfItsJwtIsDeleted() throws JOSEException {
+    ECKey key = new ECKeyGenerator(Curve.P_256).generate();
+    gateway
+        .commitSql("CREATE POLICY p ON fleet.events USING (id = lockstep_claim('tenant'))")
+        .expectOk();
+    gateway
+        .send(
+            "POST",
+            "/v1/issuers",
+            "{\"name\": \"app\", \"read\": [\"fleet\"], \"public_keys\": [\"-----BEGIN PUBLIC KEY-----%s-----END PUBLIC KEY-----\"]}"
+                .formatted(Base64.getEncoder().encodeToString(key.toPublicKey().getEncoded())))
+        .expectOk();
+    SignedJWT jwt =
+        new SignedJWT(
+            new JWSHeader(JWSAlgorithm.ES256),
+            new JWTClaimsSet.Builder()
+                .issuer("app")
+                .audience("lockstep")
+                .claim("exp", Instant.now().getEpochSecond() + 300)
+                .claim("tenant", 2)
+                .build());
+    jwt.sign(new ECDSASigner(key));
+    TestClient tenant = gateway.withToken(jwt.serialize());
+    assertThat(tenant.query("FROM fleet.events").expectRows()).isEqualTo("[[2]]");
+    var response =
+        CompletableFuture.supplyAsync(() -> tenant.query(ENDLESS_SQL), Futures.VIRTUAL_THREADS);
+    TestCluster.waitUntil(() -> listQueries(tenant).size() == 1);
+
+    assertThat(gateway.send("DELETE", "/v1/issuers/app", "").getStatus()).isEqualTo(204);
+
+    response.join().expectError(ErrorCode.UNAUTHENTICATED, "deleted or changed");
   }
 
   private static JsonNode listQueries(TestClient client) {

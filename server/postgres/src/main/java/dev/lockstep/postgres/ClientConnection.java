@@ -138,7 +138,10 @@ final class ClientConnection {
         new MessageReader(input, input::isOpen, services.admission().getMemoryBudget());
     MessageWriter writer = new MessageWriter(transport.getOutputStream());
     request.negotiateVersion(writer);
-    Principal principal = new ScramExchange(reader, writer, random).authenticate(services.tokens());
+    Principal principal =
+        request.hasJwt()
+            ? PasswordExchange.authenticateClient(transport, reader, writer, services.tokens())
+            : new ScramExchange(reader, writer, random).authenticate(services.tokens());
     writer.flush();
     startup.complete(true);
     SessionRegistry.CancelKey key = sessions.generateKey();

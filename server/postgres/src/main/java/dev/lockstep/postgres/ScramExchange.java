@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 /** The server side of SCRAM-SHA-256 (RFC 5802 and RFC 7677), without channel binding. */
 final class ScramExchange {
   private static final String MECHANISM = "SCRAM-SHA-256";
-  private static final int AUTHENTICATION_OK = 0;
+  static final int AUTHENTICATION_OK = 0;
   private static final int AUTHENTICATION_SASL = 10;
   private static final int AUTHENTICATION_SASL_CONTINUE = 11;
   private static final int AUTHENTICATION_SASL_FINAL = 12;

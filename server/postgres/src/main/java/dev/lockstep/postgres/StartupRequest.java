@@ -15,11 +15,13 @@ import java.util.Map;
  *
  * @param settings the session's defaults, including those inside the parameter {@code options}
  * @param protocolOptions the requested protocol extensions, none of which is supported
+ * @param hasJwt whether the user name announces a JWT as the password
  */
 record StartupRequest(
-    int minorVersion, Map<String, String> settings, List<String> protocolOptions) {
+    int minorVersion, Map<String, String> settings, List<String> protocolOptions, boolean hasJwt) {
   private static final int MAJOR_VERSION = 3;
   private static final String LOGIN_NAME = "lockstep";
+  private static final String JWT_LOGIN_NAME = "jwt";
   private static final Splitter OPTION_SPLITTER =
       Splitter.onPattern("(?<!\\\\)\\s+").omitEmptyStrings();
 
@@ -42,9 +44,12 @@ record StartupRequest(
       }
     }
     packet.expectEnd();
-    if (!LOGIN_NAME.equals(settings.remove("user"))) {
+    String user = settings.remove("user");
+    boolean hasJwt = JWT_LOGIN_NAME.equals(user);
+    if (!hasJwt && !LOGIN_NAME.equals(user)) {
       throw SqlState.INVALID_AUTHORIZATION_SPECIFICATION.createError(
-          "connect as user \"%s\", with a token as the password", LOGIN_NAME);
+          "connect as user \"%s\", with a token as the password, or as \"%s\" with a JWT",
+          LOGIN_NAME, JWT_LOGIN_NAME);
     }
     String database = Strings.nullToEmpty(settings.remove("database"));
     if (!database.isEmpty() && !database.equals(LOGIN_NAME)) {
@@ -52,7 +57,7 @@ record StartupRequest(
           "database \"%s\" does not exist; connect to \"%s\", whose schemas are the datasets",
           database, LOGIN_NAME);
     }
-    return new StartupRequest(protocolVersion & 0xffff, settings, protocolOptions);
+    return new StartupRequest(protocolVersion & 0xffff, settings, protocolOptions, hasJwt);
   }
 
   /** Parses {@code -c name=value} and {@code --name=value}. A backslash escapes a space. */

@@ -22,6 +22,7 @@ import dev.lockstep.server.Backends;
 import dev.lockstep.server.Node;
 import dev.lockstep.server.NodeConfig;
 import dev.lockstep.server.Optimization;
+import dev.lockstep.server.http.CorsPolicy;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.s3.S3ObjectStore;
@@ -98,6 +99,12 @@ public final class NodeCommand implements Callable<Integer> {
           "How long a version stays readable after its last use. It never shortens the period"
               + " of an existing warehouse. Default: that period, or 1h for a new warehouse.")
   private @Nullable Duration retention;
+
+  @Option(
+      names = "--cors-origins",
+      split = ",",
+      description = "The origins, such as https://app.example.com, whose pages may query.")
+  private Set<String> corsOrigins = Set.of();
 
   @Option(
       names = "--import-prefixes",
@@ -198,7 +205,8 @@ public final class NodeCommand implements Callable<Integer> {
             httpPort,
             pgPort,
             rpcPort,
-            new RpcSecurity(backends.getClusterSecret(), tls.getTlsFiles())),
+            new RpcSecurity(backends.getClusterSecret(), tls.getTlsFiles()),
+            new CorsPolicy(corsOrigins)),
         duties,
         adminToken,
         retention,

@@ -32,18 +32,25 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class JavaClientTestBase {
   private static final AtomicInteger TABLE_COUNT = new AtomicInteger();
 
+  static Path clusterDirectory;
   static LocalCluster cluster;
   static ClientConfig config;
   static LockstepClient client;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
+    clusterDirectory = directory;
     cluster =
         LocalCluster.start(
             directory,
             ClusterOptions.DEFAULTS
                 .withProcessCounts(2, 1, 1)
-                .withNodeOptions(Map.of("import-prefixes", "s3://archive/")));
+                .withNodeOptions(
+                    Map.of(
+                        "import-prefixes",
+                        "s3://archive/",
+                        "cors-origins",
+                        "https://App.example:443/")));
     config = ClientConfig.fromClusterDirectory(directory);
     client = LockstepClient.create(config);
     client.runTransaction("schema", transaction -> transaction.executeSql("CREATE SCHEMA fleet"));

@@ -21,6 +21,7 @@ public final class HttpApi {
             new MaintenanceApi(services.maintenance(), services.engine(), services.tokens())
                 .getRoutes(),
             new TokenApi(services.tokens()).getRoutes(),
+            new IssuerApi(services.tokens().getIssuers()).getRoutes(),
             new OperationsApi(services).getRoutes())
         .flatMap(List::stream)
         .toList();

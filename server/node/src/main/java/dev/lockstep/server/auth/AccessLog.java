@@ -201,8 +201,12 @@ public final class AccessLog implements AutoCloseable {
           .tokensById()
           .values()
           .forEach(token -> changes.add(token.withDisabled(true).toChange()));
+      current
+          .issuersByName()
+          .values()
+          .forEach(issuer -> changes.add(issuer.withDisabled(true).toChange()));
       LOG.warn(
-          "the store is a copy of {}, so its {} tokens are disabled; `lockstep token enable` enables one",
+          "the store is a copy of {}, so its {} tokens and issuers are disabled; `lockstep token enable` or `lockstep issuer enable` enables one",
           current.storeAddresses(),
           changes.size());
     }

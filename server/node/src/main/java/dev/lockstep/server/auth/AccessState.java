@@ -21,10 +21,11 @@ import java.util.Optional;
 record AccessState(
     long sequence,
     ImmutableMap<String, StoredToken> tokensById,
+    ImmutableMap<String, Issuer> issuersByName,
     ImmutableSet<String> storeAddresses,
     Optional<CopySentinel> sentinel) {
   static final AccessState EMPTY =
-      new AccessState(0, ImmutableMap.of(), ImmutableSet.of(), Optional.empty());
+      new AccessState(0, ImmutableMap.of(), ImmutableMap.of(), ImmutableSet.of(), Optional.empty());
 
   static AccessChange createAddressChange(Collection<String> addresses) {
     return AccessChange.newBuilder()
@@ -42,6 +43,7 @@ record AccessState(
       return this;
     }
     Map<String, StoredToken> tokens = new LinkedHashMap<>(tokensById);
+    Map<String, Issuer> issuers = new LinkedHashMap<>(issuersByName);
     Collection<String> addresses = storeAddresses;
     Optional<CopySentinel> lastSentinel = sentinel;
     for (AccessEntry entry : entries) {
@@ -50,6 +52,9 @@ record AccessState(
           case TOKEN ->
               tokens.put(change.getToken().getId(), StoredToken.fromMessage(change.getToken()));
           case REVOKED_TOKEN_ID -> tokens.remove(change.getRevokedTokenId());
+          case ISSUER ->
+              issuers.put(change.getIssuer().getName(), Issuer.fromMessage(change.getIssuer()));
+          case DELETED_ISSUER_NAME -> issuers.remove(change.getDeletedIssuerName());
           case STORE_ADDRESSES -> addresses = change.getStoreAddresses().getAddressesList();
           case SENTINEL -> lastSentinel = Optional.of(change.getSentinel());
           case KIND_NOT_SET -> throw Messages.createUnknownKindError("access change");
@@ -59,6 +64,7 @@ record AccessState(
     return new AccessState(
         entries.getLast().getSequence(),
         ImmutableMap.copyOf(tokens),
+        ImmutableMap.copyOf(issuers),
         ImmutableSet.copyOf(addresses),
         lastSentinel);
   }
@@ -70,6 +76,7 @@ record AccessState(
         .addChanges(createAddressChange(storeAddresses))
         .addAllChanges(sentinel.stream().map(AccessState::createSentinelChange).toList())
         .addAllChanges(tokensById.values().stream().map(StoredToken::toChange).toList())
+        .addAllChanges(issuersByName.values().stream().map(Issuer::toChange).toList())
         .build();
   }
 }

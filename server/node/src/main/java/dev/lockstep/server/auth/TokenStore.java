@@ -37,7 +37,7 @@ public final class TokenStore {
    * Requests do not wait for a catalog notification, so the revocation does. Its caller then
    * normally finds the token refused on every node.
    */
-  private static final Duration REVOCATION_DELIVERY_TIME = Duration.ofMillis(25);
+  static final Duration REVOCATION_DELIVERY_TIME = Duration.ofMillis(25);
 
   private static final Instant MAX_EXPIRY = Instant.parse("9999-12-31T23:59:59Z");
   private static final String ADMIN_TOKEN_ID = "admin";
@@ -55,6 +55,7 @@ public final class TokenStore {
   public record ScramLogin(Principal principal, ByteString serverSignature) {}
 
   private final AccessLog log;
+  private final JwtVerifier jwts;
   private final InstantSource wallClock;
   private final SecureRandom random;
   private final StoredToken adminToken;
@@ -64,6 +65,7 @@ public final class TokenStore {
   public TokenStore(
       AccessLog log, String adminToken, InstantSource wallClock, SecureRandom random) {
     this.log = log;
+    this.jwts = new JwtVerifier(log, wallClock);
     this.wallClock = wallClock;
     this.random = random;
     this.adminToken =
@@ -83,6 +85,9 @@ public final class TokenStore {
     HashCode hash = StoredToken.hashToken(token);
     if (hash.equals(adminToken.sha256())) {
       return adminToken.toPrincipal();
+    }
+    if (token.contains(".")) {
+      return jwts.authenticateJwt(token);
     }
     Matcher matcher = TOKEN_PATTERN.matcher(token);
     Optional<StoredToken> stored =
@@ -105,7 +110,9 @@ public final class TokenStore {
    * Throws UNAUTHENTICATED if the token was revoked or has expired. Sessions call it per request.
    */
   public void checkNotRevoked(Principal principal) {
-    if (!principal.tokenId().equals(ADMIN_TOKEN_ID)) {
+    if (JwtId.isJwtId(principal.tokenId())) {
+      jwts.checkNotRevoked(JwtId.parse(principal.tokenId()));
+    } else if (!principal.tokenId().equals(ADMIN_TOKEN_ID)) {
       var _ = requireValid(findById(principal.tokenId()));
     }
   }
@@ -148,6 +155,10 @@ public final class TokenStore {
           return change;
         });
     return new IssuedToken(info, token);
+  }
+
+  public IssuerStore getIssuers() {
+    return new IssuerStore(log);
   }
 
   public List<TokenInfo> listTokens(Principal caller) {

@@ -50,6 +50,7 @@ final class Dispatcher {
   private final List<RouteGroup> extensions;
   private final Map<String, Match> queryMatchesByPath = new HashMap<>();
   private final TokenStore tokens;
+  private final CorsPolicy cors;
   private final Admission admission;
   private final NodeMetrics metrics;
 
@@ -57,11 +58,13 @@ final class Dispatcher {
       List<Route> routes,
       List<RouteGroup> extensions,
       TokenStore tokens,
+      CorsPolicy cors,
       Admission admission,
       NodeMetrics metrics) {
     this.defaultGroup = new RouteGroup("/", routes, ApiException::toJson);
     this.extensions = List.copyOf(extensions);
     this.tokens = tokens;
+    this.cors = cors;
     this.admission = admission;
     this.metrics = metrics;
     routes.stream()
@@ -133,7 +136,18 @@ final class Dispatcher {
       Match match;
       try {
         request.checkWellFormed();
-        match = matchRoute(group.routes(), request.getHead().method().name(), request.getRawPath());
+        Optional<String> preflightMethod = CorsPolicy.findPreflightMethod(request);
+        match =
+            matchRoute(
+                group.routes(),
+                preflightMethod.orElse(request.getHead().method().name()),
+                request.getRawPath());
+        boolean isShared =
+            TENANT_OPERATIONS.contains(match.operation()) && cors.shareResponse(request, response);
+        if (preflightMethod.isPresent()) {
+          answerPreflight(preflightMethod.get(), isShared);
+          return;
+        }
         operation = match.operation();
         // Probes bypass admission, so that an overloaded node is not restarted as dead.
         if (match.route().requiresToken()) {
@@ -147,6 +161,19 @@ final class Dispatcher {
         admission.getQueryQueue().submitQuery(() -> runHandler(match), this::refuseRequest);
       } else {
         Futures.VIRTUAL_THREADS.execute(() -> runHandler(match));
+      }
+    }
+
+    private void answerPreflight(String method, boolean isAllowed) {
+      operation = "OPTIONS";
+      if (isAllowed) {
+        CorsPolicy.acceptPreflight(response, method);
+        finishCall();
+      } else {
+        refuseRequest(
+            new LockstepException(
+                ErrorCode.PERMISSION_DENIED,
+                "browsers may only query, from the origins in the setting cors-origins"));
       }
     }
 

@@ -91,9 +91,10 @@ public final class HttpServer implements AutoCloseable {
       List<Route> routes,
       List<RouteGroup> extensions,
       TokenStore tokens,
+      CorsPolicy cors,
       Admission admission,
       NodeMetrics metrics) {
-    dispatcher = new Dispatcher(routes, extensions, tokens, admission, metrics);
+    dispatcher = new Dispatcher(routes, extensions, tokens, cors, admission, metrics);
   }
 
   private void addHandlers(Channel channel) {

@@ -465,6 +465,64 @@ paths:
                   ttl: {type: string}
                   schema: {type: string, contentEncoding: base64}
         default: {$ref: "#/components/responses/Error"}
+  /v1/issuers:
+    get:
+      operationId: listIssuers
+      summary: List the applications that sign JWTs.
+      responses:
+        "200":
+          description: The issuers.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [issuers]
+                additionalProperties: false
+                properties:
+                  issuers: {type: array, items: {$ref: "#/components/schemas/Issuer"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createIssuer
+      summary: Accept the JWTs of an application.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Issuer"}}
+      responses:
+        "200":
+          description: The issuer.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Issuer"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/issuers/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    put:
+      operationId: replaceIssuer
+      summary: Replace all keys and settings of an issuer.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Issuer"}}
+      responses:
+        "200":
+          description: The issuer.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Issuer"}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteIssuer
+      summary: Refuse all JWTs of an issuer.
+      responses:
+        "204": {description: The issuer is deleted.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/issuers/{name}/enable:
+    post:
+      operationId: enableIssuer
+      summary: Enable an issuer that was restored from a backup.
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+      responses:
+        "204": {description: The issuer is enabled.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tokens:
     get:
       operationId: listTokens
@@ -933,6 +991,17 @@ components:
       properties:
         tag: {type: string}
         version: {type: integer}
+    Issuer:
+      type: object
+      required: [public_keys, read]
+      additionalProperties: false
+      properties:
+        name: {type: string, description: "The claim `iss` of its JWTs."}
+        public_keys: {type: array, minItems: 1, maxItems: 4, items: {type: string}, description: EC P-256 or RSA keys in PEM.}
+        audience: {type: string, default: lockstep}
+        read: {type: array, minItems: 1, items: {type: string}, description: "Datasets, or `*`."}
+        max_lifetime_ms: {type: integer, default: 3600000}
+        disabled: {type: boolean, readOnly: true, description: True for an issuer from a backup until it is enabled.}
     Token:
       type: object
       required: [name]

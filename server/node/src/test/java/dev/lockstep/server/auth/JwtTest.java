@@ -1,0 +1,249 @@
+package dev.lockstep.server.auth;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import dev.lockstep.catalog.InMemoryCatalog;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.server.TestCluster;
+import dev.lockstep.storage.InMemoryObjectStore;
+import java.security.Key;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class JwtTest {
+  private static final Principal ADMIN = new Principal("admin", Grants.ADMIN);
+  private static final String NAME = "https://portal.example";
+
+  private final InMemoryCatalog catalog = new InMemoryCatalog();
+  private final InMemoryObjectStore objects = new InMemoryObjectStore();
+  private Instant now = Instant.parse("2027-01-07T12:00:00Z");
+  private final IssuerStore issuers = startNode(catalog, "store").getIssuers();
+  private final TokenStore node = startNode(catalog, "store");
+  private ECKey key;
+
+  @BeforeEach
+  void createIssuer() throws JOSEException {
+    key = new ECKeyGenerator(Curve.P_256).generate();
+    issuers.createIssuer(ADMIN, defineIssuer("fleet", key.toPublicKey()));
+  }
+
+  @Test
+  void grantsTheClaimsAndVerifiesOnce() throws JOSEException {
+    String jwt =
+        signJwt(key, createClaims().claim("admin", true).claim("read", List.of("*")).jwtID("1"));
+
+    Principal principal = node.authenticate(jwt);
+
+    assertThat(principal.grants())
+        .isEqualTo(
+            new Grants(false, Set.of("fleet"), Set.of())
+                .withClaims(Map.of("tenant", "7", "admin", "true")));
+    assertThat(node.authenticate(jwt)).isSameAs(principal);
+    assertThat(principal.getTenantId())
+        .isEqualTo(node.authenticate(signJwt(key, createClaims().claim("tenant", 7))).getTenantId())
+        .isNotEqualTo(
+            node.authenticate(signJwt(key, createClaims().claim("tenant", "8"))).getTenantId());
+  }
+
+  @Test
+  void refusesInvalidClaims() throws JOSEException {
+    long second = now.getEpochSecond();
+    for (JWTClaimsSet.Builder claims :
+        List.of(
+            createClaims().issuer(null),
+            createClaims().issuer("other"),
+            createClaims().audience("other"),
+            createClaims().claim("aud", null),
+            createClaims().claim("exp", null),
+            createClaims().claim("exp", second),
+            createClaims().claim("exp", "soon"),
+            createClaims().claim("exp", second + 961),
+            createClaims().claim("exp", second + 3600).claim("iat", second + 3500),
+            createClaims().claim("iat", second - 3600),
+            createClaims().claim("nbf", second + 61),
+            createClaims().claim("tenant", null),
+            createClaims().claim("tenant", ""),
+            createClaims().claim("tenant", 7.5),
+            createClaims().claim("tenant", List.of("7")),
+            createClaims().claim("note", "x".repeat(5_000)),
+            createClaims().jwtID("x".repeat(8_000)))) {
+      assertRefused(node, signJwt(key, claims));
+    }
+  }
+
+  @Test
+  void refusesInvalidSignatures() throws JOSEException {
+    String valid = signJwt(key, createClaims());
+    String other = signJwt(key, createClaims().claim("tenant", "8"));
+    String unsigned = other.substring(0, other.lastIndexOf('.'));
+    SignedJWT symmetric = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), createClaims().build());
+    symmetric.sign(new MACSigner(formatPem(key.toPublicKey())));
+    var _ = node.authenticate(valid);
+
+    for (String jwt :
+        List.of(
+            unsigned + valid.substring(valid.lastIndexOf('.')),
+            unsigned + ".",
+            unsigned + "." + "A".repeat(86),
+            symmetric.serialize(),
+            new PlainJWT(createClaims().build()).serialize(),
+            signJwt(new ECKeyGenerator(Curve.P_256).generate(), createClaims()),
+            "..",
+            "a.b.c",
+            "bnVsbA.bnVsbA.AA",
+            valid.replaceFirst("\\..*\\.", ".bnVsbA."))) {
+      assertRefused(node, jwt);
+    }
+  }
+
+  @Test
+  void expiresACachedJwtAndItsSession() throws JOSEException {
+    String jwt = signJwt(key, createClaims());
+    Principal principal = node.authenticate(jwt);
+    now = now.plusSeconds(599);
+    node.checkNotRevoked(principal);
+
+    now = now.plusSeconds(1);
+
+    assertRefused(node, jwt);
+    assertThatThrownBy(() -> node.checkNotRevoked(principal)).hasMessageContaining("expired");
+  }
+
+  @Test
+  void followsChangesOfTheIssuer() throws JOSEException {
+    RSAKey newKey = new RSAKeyGenerator(2048).generate();
+    SignedJWT newJwt = new SignedJWT(new JWSHeader(JWSAlgorithm.RS256), createClaims().build());
+    newJwt.sign(new RSASSASigner(newKey));
+    String oldJwt = signJwt(key, createClaims());
+    Principal oldSession = node.authenticate(oldJwt);
+
+    issuers.replaceIssuer(ADMIN, defineIssuer("fleet", newKey.toPublicKey(), key.toPublicKey()));
+    Principal newSession = node.authenticate(newJwt.serialize());
+    node.checkNotRevoked(oldSession);
+
+    issuers.replaceIssuer(ADMIN, defineIssuer("fleet", newKey.toPublicKey()));
+    waitUntilRevoked(oldSession);
+    assertRefused(node, oldJwt);
+    node.checkNotRevoked(newSession);
+
+    issuers.replaceIssuer(ADMIN, defineIssuer("other", newKey.toPublicKey()));
+    waitUntilRevoked(newSession);
+    Principal lastSession = node.authenticate(newJwt.serialize());
+    assertThat(lastSession.grants().read()).containsExactly("other");
+
+    issuers.deleteIssuer(ADMIN, NAME);
+    waitUntilRevoked(lastSession);
+    assertRefused(node, newJwt.serialize());
+  }
+
+  @Test
+  void survivesACatalogRestoreButIsDisabledInACopy() throws JOSEException {
+    String jwt = signJwt(key, createClaims());
+    for (int index = 0; index < AccessLog.SNAPSHOT_INTERVAL; index++) {
+      var _ = node.createToken(ADMIN, "filler", Grants.ADMIN);
+    }
+    assertThat(startNode(new InMemoryCatalog(), "store").authenticate(jwt))
+        .isEqualTo(node.authenticate(jwt));
+
+    TokenStore copy = startNode(new InMemoryCatalog(), "backup");
+    assertRefused(copy, jwt);
+    copy.getIssuers().enableIssuer(ADMIN, NAME);
+
+    assertThat(copy.authenticate(jwt).grants().claims()).containsEntry("tenant", "7");
+  }
+
+  @Test
+  void refusesUnsuitableKeysAndCallers() throws JOSEException {
+    for (Key unsuitable :
+        List.of(
+            key.toPrivateKey(),
+            new ECKeyGenerator(Curve.P_384).generate().toPublicKey(),
+            new RSAKeyGenerator(1024, true).generate().toPublicKey())) {
+      assertThatThrownBy(() -> issuers.replaceIssuer(ADMIN, defineIssuer("fleet", unsuitable)))
+          .hasMessageContaining("a public key must be");
+    }
+    Issuer issuer = defineIssuer("*", key.toPublicKey());
+    assertThatThrownBy(() -> issuers.createIssuer(ADMIN, issuer)).hasMessageContaining("exists");
+    Principal writer = new Principal("writer", new Grants(false, Set.of(), Set.of("*")));
+    for (ThrowingCallable call :
+        List.<ThrowingCallable>of(
+            () -> issuers.createIssuer(writer, issuer),
+            () -> issuers.replaceIssuer(writer, issuer),
+            () -> issuers.enableIssuer(writer, NAME),
+            () -> issuers.deleteIssuer(writer, NAME),
+            () -> issuers.listIssuers(writer))) {
+      assertThatThrownBy(call).hasFieldOrPropertyWithValue("code", ErrorCode.PERMISSION_DENIED);
+    }
+  }
+
+  private TokenStore startNode(InMemoryCatalog nodeCatalog, String address) {
+    return new TokenStore(
+        new AccessLog(nodeCatalog, objects, new FixedStoreIdentity(address), () -> 0),
+        "admin-token-for-tests",
+        () -> now,
+        new SecureRandom());
+  }
+
+  private void waitUntilRevoked(Principal principal) {
+    TestCluster.waitUntil(() -> catchThrowable(() -> node.checkNotRevoked(principal)) != null);
+  }
+
+  private JWTClaimsSet.Builder createClaims() {
+    return new JWTClaimsSet.Builder()
+        .issuer(NAME)
+        .audience("lockstep")
+        .claim("exp", now.getEpochSecond() + 600)
+        .claim("tenant", "7");
+  }
+
+  private static Issuer defineIssuer(String dataset, Key... keys) {
+    return new Issuer(
+        NAME,
+        Stream.of(keys).map(JwtTest::formatPem).toList(),
+        "lockstep",
+        List.of(dataset),
+        Duration.ofMinutes(15),
+        false);
+  }
+
+  private static String formatPem(Key key) {
+    return "-----BEGIN PUBLIC KEY-----\n%s\n-----END PUBLIC KEY-----\n"
+        .formatted(Base64.getMimeEncoder().encodeToString(key.getEncoded()));
+  }
+
+  private static String signJwt(ECKey key, JWTClaimsSet.Builder claims) throws JOSEException {
+    SignedJWT jwt = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims.build());
+    jwt.sign(new ECDSASigner(key));
+    return jwt.serialize();
+  }
+
+  private static void assertRefused(TokenStore tokens, String jwt) {
+    assertThatThrownBy(() -> tokens.authenticate(jwt), jwt)
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
+  }
+}
