@@ -12,10 +12,12 @@ import java.util.Set;
  *
  * @param schema all columns of those partial aggregates
  * @param groupedColumnIds the table's columns that they hold unchanged, under the same ids
+ * @param aggregator computes partial aggregates that are not stored, possibly after the scan ends
  */
 public record RollupRequest(
     long rollupId,
     TableSchema schema,
     Set<Integer> groupedColumnIds,
     List<Column> columns,
-    Filter filter) {}
+    Filter filter,
+    FileAggregator aggregator) {}

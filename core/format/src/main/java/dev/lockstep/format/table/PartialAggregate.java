@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record PartialAggregate(
     long rollupId, @Nullable DataFile file, long objectVersion, long appliedSequence) {
+  /** A group has more columns than a row, so more groups than this would save nothing. */
+  public static long getMaxGroupCount(DataFile rows) {
+    return rows.rowCount() / 2;
+  }
+
   /** Returns whether the groups already reflect {@code change}. */
   public boolean hasApplied(FileEntry change) {
     return change.sequence() <= appliedSequence;

@@ -105,7 +105,8 @@ final class RollupScans {
                     definition.getSchema(),
                     definition.getGroupedColumnIds(),
                     groups.request().columns(),
-                    groups.request().filter()))
+                    groups.request().filter(),
+                    new RollupAggregator(execution.getTable(tableIndex), rollup)))
             .orElseThrow(
                 () ->
                     new UnsupportedPlanException("no selected file has usable partial aggregates"));

@@ -30,9 +30,6 @@ record PartialAggregates(
     Table table, long snapshotVersion, InternalSession session, Stager stager, MergeMemory memory) {
   private static final Logger LOG = LoggerFactory.getLogger(PartialAggregates.class);
 
-  /** A group has more columns than a row, so fewer rows per group would save nothing. */
-  private static final int MIN_ROWS_PER_GROUP = 2;
-
   private static final int ROW_GROUP_ROW_COUNT = 61_440;
 
   /** What the executor charges for a key or an accumulator, with room for a short string. */
@@ -80,7 +77,7 @@ record PartialAggregates(
 
   private PartialAggregate createPartial(DataFile file, @Nullable FileEntry entry, Rollup rollup) {
     TableSchema schema = RollupDefinition.decode(rollup).getSchema();
-    long maxGroupCount = file.rowCount() / MIN_ROWS_PER_GROUP;
+    long maxGroupCount = PartialAggregate.getMaxGroupCount(file);
     long heapBytes =
         Math.min(MAX_HEAP_BYTES, maxGroupCount * schema.columns().size() * HEAP_BYTES_PER_VALUE);
     Supplier<Optional<DataFile>> writer =

@@ -33,7 +33,8 @@ record RestrictedScan(Scan filtered, Filter rowFilter) implements Scan {
             rollup.schema(),
             rollup.groupedColumnIds(),
             rollup.columns(),
-            Filter.and(List.of(rowFilter, rollup.filter())));
+            Filter.and(List.of(rowFilter, rollup.filter())),
+            rollup.aggregator());
     return filtered
         .splitByRollup(restricted)
         .map(

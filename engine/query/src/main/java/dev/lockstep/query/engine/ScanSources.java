@@ -178,20 +178,16 @@ final class ScanSources {
   }
 
   Optional<Batch> aggregateFile(Table table, DataFile file, Rollup rollup, long maxHeapBytes) {
-    return RollupAggregator.aggregateRows(
-        table,
-        rollup,
-        new FileAggregation(
-            request -> scanner.openFileScan(context, request, file), context, maxHeapBytes));
+    return new RollupAggregator(table, rollup)
+        .aggregateRows(
+            request -> scanner.openFileScan(context, request, file), context, maxHeapBytes);
   }
 
   Optional<Batch> aggregateLiveRows(
       Table table, FileEntry entry, Rollup rollup, long maxHeapBytes) {
-    return RollupAggregator.aggregateRows(
-        table,
-        rollup,
-        new FileAggregation(
-            request -> openScan(request.withEntries(List.of(entry))), context, maxHeapBytes));
+    return new RollupAggregator(table, rollup)
+        .aggregateRows(
+            request -> openScan(request.withEntries(List.of(entry))), context, maxHeapBytes);
   }
 
   private String registerScan(Scan scan, List<Column> columns) {

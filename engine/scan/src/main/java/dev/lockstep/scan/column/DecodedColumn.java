@@ -3,8 +3,10 @@ package dev.lockstep.scan.column;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.parquet.VectorDecoder;
+import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -31,6 +33,30 @@ public abstract sealed class DecodedColumn permits LongColumn, DoubleColumn, Dic
     return (decoded.isFloatingPoint() && decoded.nulls().cardinality() < decoded.values().length)
         ? DoubleColumn.create(decoded.values(), decoded.nulls())
         : new LongColumn(new PackedCodes(decoded.values(), decoded.nulls()));
+  }
+
+  /** Packs the first {@code rowCount} values of {@code vector}, with codes in their order. */
+  public static DecodedColumn ofVector(Vector vector, int rowCount) {
+    long[] codes = new long[rowCount];
+    BitSet nulls = new BitSet();
+    List<Object> dictionary = vector.getLayout() == Layout.OBJECTS ? new ArrayList<>() : null;
+    for (int row = 0; row < rowCount; row++) {
+      Object value = vector.getValue(row);
+      if (value == null) {
+        nulls.set(row);
+      } else if (dictionary != null) {
+        codes[row] = dictionary.size();
+        dictionary.add(value);
+      } else {
+        codes[row] =
+            value instanceof Double number ? Double.doubleToRawLongBits(number) : (Long) value;
+      }
+    }
+    DecodedColumn column =
+        of(
+            new VectorDecoder.Result(
+                codes, nulls, dictionary, vector.getLayout() == Layout.DOUBLES));
+    return column instanceof DictionaryColumn unsorted ? unsorted.sortDictionary() : column;
   }
 
   /** Returns a column of any type that has only NULLs. */

@@ -4,7 +4,10 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.cache.CacheSlot;
+import dev.lockstep.scan.column.DecodedColumn;
+import dev.lockstep.scan.vector.Batch;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A data file, whose footer is read on first use. Thread-safe. */
@@ -13,10 +16,39 @@ public final class FileHandle {
   private final DataFile file;
   private final @Nullable CacheSlot<List<Segment>> slot;
 
+  /** Null unless this is a result of {@link #ofRows}. */
+  private final @Nullable List<Segment> fixedSegments;
+
   FileHandle(FileStore store, DataFile file, @Nullable CacheSlot<List<Segment>> slot) {
+    this(store, file, slot, null);
+  }
+
+  private FileHandle(
+      FileStore store,
+      DataFile file,
+      @Nullable CacheSlot<List<Segment>> slot,
+      @Nullable List<Segment> fixedSegments) {
+    this.fixedSegments = fixedSegments;
     this.store = store;
     this.file = file;
     this.slot = slot;
+  }
+
+  /** Returns a handle whose content is {@code rows}. The location of {@code file} is never read. */
+  public static FileHandle ofRows(FileStore store, DataFile file, Batch rows) {
+    return new FileHandle(store, file, null, List.of(Segment.ofRows(store, file, rows)));
+  }
+
+  /** Returns the heap that the decoded columns take. */
+  public long countDecodedBytes() {
+    long byteCount = 0;
+    for (Segment segment : Objects.requireNonNullElse(peekSegments(), List.<Segment>of())) {
+      for (int columnId : file.columnIds()) {
+        DecodedColumn column = segment.peekColumn(columnId);
+        byteCount += column == null ? 0 : column.getByteCount();
+      }
+    }
+    return byteCount;
   }
 
   public DataFile getFile() {
@@ -25,7 +57,7 @@ public final class FileHandle {
 
   /** Returns the segments if they are in memory, without counting a use. */
   public @Nullable List<Segment> peekSegments() {
-    return slot == null ? null : slot.peek();
+    return slot == null ? fixedSegments : slot.peek();
   }
 
   /** Counts a use of the segments, without which their columns are unreachable. */
@@ -42,7 +74,7 @@ public final class FileHandle {
 
   /** Returns the segments, which have bounds for {@code tableColumns}. It may block. */
   public List<Segment> loadSegments(ScanContext context, List<Column> tableColumns) {
-    List<Segment> segments = slot == null ? null : slot.get();
+    List<Segment> segments = slot == null ? fixedSegments : slot.get();
     if (segments != null) {
       return segments;
     }

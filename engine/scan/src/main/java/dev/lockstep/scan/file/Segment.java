@@ -18,9 +18,11 @@ import dev.lockstep.scan.cache.CacheSlot;
 import dev.lockstep.scan.column.DecodedColumn;
 import dev.lockstep.scan.column.DictionaryColumn;
 import dev.lockstep.scan.column.KeyIndex;
+import dev.lockstep.scan.vector.Batch;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -72,6 +74,8 @@ public final class Segment implements BoundsSource {
   private final int rowCount;
   private final AtomicReferenceArray<@Nullable CacheSlot<DecodedColumn>> columnSlots;
   private final Map<List<ColumnRef>, CacheSlot<KeyIndex>> keyIndexes = new ConcurrentHashMap<>(1);
+  private final Map<Long, CacheSlot<Optional<FileHandle>>> partialsByRollupId =
+      new ConcurrentHashMap<>(1);
   private final DeletionMemos deletionMemos;
 
   /** Null unless this is a result of {@link #createPinnedView}. */
@@ -104,6 +108,34 @@ public final class Segment implements BoundsSource {
     this.deletionMemos = shared.deletionMemos;
     this.pinnedColumns = new DecodedColumn[source.columnIds.length];
     this.fetchedChunks = fetchedChunks;
+  }
+
+  /**
+   * Returns a segment that holds {@code rows} as the columns of {@code file}, and never decodes.
+   */
+  static Segment ofRows(FileStore store, DataFile file, Batch rows) {
+    Segment segment =
+        new Segment(
+                new Source(store, file, null, Ints.toArray(file.columnIds()), List.of()),
+                new RowGroupInfo(0, rows.rowCount(), List.of(), _ -> null),
+                0,
+                rows.rowCount())
+            .createPinnedView(Map.of());
+    for (int index = 0; index < file.columnIds().size(); index++) {
+      requireNonNull(segment.pinnedColumns)[index] =
+          rows.rowCount() == 0
+              ? DecodedColumn.ofNulls(1)
+              : DecodedColumn.ofVector(rows.getVector(index), rows.rowCount());
+    }
+    return segment;
+  }
+
+  /**
+   * Returns the slot for partial aggregates of the whole file, of which this is the first segment.
+   */
+  public CacheSlot<Optional<FileHandle>> getPartialSlot(long rollupId) {
+    return partialsByRollupId.computeIfAbsent(
+        rollupId, _ -> new CacheSlot<>(source.store.getMemoryBudget()));
   }
 
   /**
@@ -374,6 +406,7 @@ public final class Segment implements BoundsSource {
       }
     }
     keyIndexes.values().forEach(CacheSlot::clear);
+    partialsByRollupId.values().forEach(CacheSlot::clear);
     deletionMemos.clear();
   }
 }

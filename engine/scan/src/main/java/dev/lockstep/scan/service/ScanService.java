@@ -9,7 +9,6 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
-import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
@@ -23,6 +22,7 @@ import dev.lockstep.scan.cache.DiskCache;
 import dev.lockstep.scan.file.FileRange;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.file.SmallFileCache;
+import dev.lockstep.scan.table.CachedPartials;
 import dev.lockstep.scan.table.ChangeScan;
 import dev.lockstep.scan.table.IndexCache;
 import dev.lockstep.scan.table.LiveRowScan;
@@ -62,6 +62,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
   private final DiskCache disk;
   private final FileStore store;
   private final IndexCache index;
+  private final CachedPartials cachedPartials;
   private final LookupColumns lookupColumns = new LookupColumns();
   private final Map<String, CommitFollower> followers = new ConcurrentHashMap<>();
   private final AtomicInteger backgroundTaskCount = new AtomicInteger();
@@ -83,6 +84,8 @@ public final class ScanService implements TableScanner, AutoCloseable {
     this.disk = new DiskCache(directory, diskBytes);
     this.store = new FileStore(objectStore, memory, smallFiles, disk);
     this.index = new IndexCache(store);
+    this.cachedPartials =
+        new CachedPartials(index, this::createBackgroundContext, this::runInBackground);
     disk.recoverFiles(Instant.now().minus(MAX_UNUSED_TIME));
     long seconds = SWEEP_INTERVAL.toSeconds();
     var _ = sweeper.scheduleAtFixedRate(this::runSweep, seconds, seconds, TimeUnit.SECONDS);
@@ -126,7 +129,9 @@ public final class ScanService implements TableScanner, AutoCloseable {
     TableWatch watch = watchTable(table);
     watch.recordScan(request);
     lookupColumns.recordScan(table, request.filter());
-    return new LiveRowScan(context, watch.openView(index, table), request);
+    LiveRowScan scan = new LiveRowScan(context, watch.openView(index, table), request);
+    scan.setCachedPartials(cachedPartials);
+    return scan;
   }
 
   /**
@@ -148,10 +153,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
    * applied.
    */
   public Scan openFileScan(ScanContext context, ScanRequest request, DataFile file) {
-    return new LiveRowScan(
-        context,
-        index.openEmptyView(request.table()),
-        request.withEntries(List.of(new FileEntry(0, 0, 0, 0, new EntryContent.Rows(file)))));
+    return LiveRowScan.openFile(context, index, request, file);
   }
 
   /** Opens the {@link ChangeScan} of the request's table against {@code other}. */

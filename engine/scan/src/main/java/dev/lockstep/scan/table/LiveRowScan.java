@@ -6,6 +6,8 @@ import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.scan.ParquetSplit;
 import dev.lockstep.scan.RollupRequest;
@@ -76,6 +78,7 @@ public final class LiveRowScan implements Scan {
   private boolean hasForks;
   private boolean isReadInFull;
   private Runnable closeListener = () -> {};
+  private @Nullable CachedPartials cachedPartials;
 
   private record RowGroupKey(long entryId, int rowGroupIndex) {
     static RowGroupKey of(SegmentSplit split) {
@@ -115,6 +118,20 @@ public final class LiveRowScan implements Scan {
     queue.addNode(root);
   }
 
+  /** Scans every row of {@code file}, which need not be in the table. No delete is applied. */
+  public static LiveRowScan openFile(
+      ScanContext context, IndexCache index, ScanRequest request, DataFile file) {
+    return new LiveRowScan(
+        context,
+        index.openEmptyView(request.table()),
+        request.withEntries(List.of(new FileEntry(0, 0, 0, 0, new EntryContent.Rows(file)))));
+  }
+
+  /** Lets {@link #splitByRollup} request the partial aggregates that it misses. */
+  public void setCachedPartials(CachedPartials partials) {
+    cachedPartials = partials;
+  }
+
   private static IndexNode selectRoot(TableView view, ScanRequest request) {
     List<FileEntry> entries = request.entries();
     return entries == null
@@ -130,6 +147,9 @@ public final class LiveRowScan implements Scan {
   @Override
   public Optional<RollupSplit> splitByRollup(RollupRequest rollup) {
     RollupCoverage coverage = new RollupCoverage(view, deletions, queue.getFilter(), rollup);
+    if (cachedPartials != null) {
+      cachedPartials.startAggregation(coverage.cacheableFiles, rollup);
+    }
     if (coverage.partials.isEmpty()) {
       return Optional.empty();
     }

@@ -4,11 +4,14 @@ import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.table.PartialAggregate;
 import dev.lockstep.scan.RollupRequest;
+import dev.lockstep.scan.cache.CacheSlot;
+import dev.lockstep.scan.file.FileHandle;
 import dev.lockstep.scan.filter.CompiledFilter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -23,6 +26,9 @@ final class RollupCoverage {
   final Set<ScanEntry> groupDeletes = new LinkedHashSet<>();
 
   final List<ScanEntry> rawFiles = new ArrayList<>();
+
+  /** Those of {@link #rawFiles} that {@link CachedPartials} could cover. */
+  final List<ScanEntry> cacheableFiles = new ArrayList<>();
 
   private final RollupRequest rollup;
   private final DeletionVectors deletions;
@@ -41,24 +47,54 @@ final class RollupCoverage {
   }
 
   private void addFile(ScanEntry file) {
+    if (!tryAddStoredPartial(file) && !tryAddCachedPartial(file)) {
+      rawFiles.add(file);
+    }
+  }
+
+  private boolean tryAddStoredPartial(ScanEntry file) {
     ScanEntry groups = file.findPartial(rollup.rollupId());
     if (groups == null) {
-      rawFiles.add(file);
-      return;
+      return false;
     }
     PartialAggregate partial = file.getFile().findPartial(rollup.rollupId()).orElseThrow();
-    Collection<ScanEntry> changes =
+    return tryAddGroups(
+        groups,
         Collections2.filter(
             deletions.listOverlappingChanges(file, file),
-            change -> !partial.hasApplied(change.getEntry()));
-    if (Iterables.all(
+            change -> !partial.hasApplied(change.getEntry())));
+  }
+
+  private boolean tryAddCachedPartial(ScanEntry file) {
+    CacheSlot<Optional<FileHandle>> slot = CachedPartials.findSlot(file, rollup.rollupId());
+    if (slot == null) {
+      return false;
+    }
+    Collection<ScanEntry> changes = deletions.listOverlappingChanges(file, file);
+    Optional<FileHandle> groups = slot.get();
+    if (groups == null && removesOnlyWholeGroups(changes)) {
+      cacheableFiles.add(file);
+    }
+    // The slot is reachable only through the segments, which no scan may use any more.
+    file.getHandle().touchSegments();
+    return groups != null
+        && groups.isPresent()
+        && tryAddGroups(file.replaceFile(groups.get(), file.getEntry().objectVersion()), changes);
+  }
+
+  private boolean tryAddGroups(ScanEntry groups, Collection<ScanEntry> changes) {
+    if (!removesOnlyWholeGroups(changes)) {
+      return false;
+    }
+    partials.add(groups);
+    groupDeletes.addAll(changes);
+    return true;
+  }
+
+  private boolean removesOnlyWholeGroups(Collection<ScanEntry> changes) {
+    return Iterables.all(
         changes,
         change ->
-            PartialAggregate.removesWholeGroups(change.getEntry(), rollup.groupedColumnIds()))) {
-      partials.add(groups);
-      groupDeletes.addAll(changes);
-    } else {
-      rawFiles.add(file);
-    }
+            PartialAggregate.removesWholeGroups(change.getEntry(), rollup.groupedColumnIds()));
   }
 }

@@ -76,20 +76,28 @@ public final class ScanEntry implements Split {
         if (partial.file() != null) {
           partials.put(
               partial.rollupId(),
-              new ScanEntry(
-                  store,
-                  tableId,
-                  new FileEntry(
-                      entry.id(),
-                      entry.sequence(),
-                      entry.position(),
-                      partial.objectVersion(),
-                      new EntryContent.Rows(partial.file()))));
+              replaceFile(store.getSharedHandle(tableId, partial.file()), partial.objectVersion()));
         }
       }
       partialsByRollupId = partials;
     }
     return partials.get(rollupId);
+  }
+
+  /** Returns an entry with the rows of {@code other}, to which the same deletes apply. */
+  ScanEntry replaceFile(FileHandle other, long objectVersion) {
+    ScanEntry replacement =
+        new ScanEntry(
+            store,
+            tableId,
+            new FileEntry(
+                entry.id(),
+                entry.sequence(),
+                entry.position(),
+                objectVersion,
+                new EntryContent.Rows(other.getFile())));
+    replacement.handle = other;
+    return replacement;
   }
 
   /** Returns the segments of the file. It may block. */

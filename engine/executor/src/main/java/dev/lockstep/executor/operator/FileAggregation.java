@@ -1,8 +1,7 @@
-package dev.lockstep.query.engine;
+package dev.lockstep.executor.operator;
 
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
-import dev.lockstep.executor.operator.ExecutionContext;
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanRequest;
