@@ -130,7 +130,11 @@ public final class ScanService implements TableScanner, AutoCloseable {
     watch.recordScan(request);
     lookupColumns.recordScan(table, request.filter());
     LiveRowScan scan = new LiveRowScan(context, watch.openView(index, table), request);
-    scan.setCachedPartials(cachedPartials);
+    scan.setRollupListener(
+        (rollup, cacheableFiles) -> {
+          watch.recordRollup(rollup);
+          cachedPartials.startAggregation(cacheableFiles, rollup);
+        });
     return scan;
   }
 

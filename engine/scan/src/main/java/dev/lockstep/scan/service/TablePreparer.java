@@ -1,22 +1,28 @@
 package dev.lockstep.scan.service;
 
 import dev.lockstep.common.Futures;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.PartialAggregate;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.cache.CacheBudget;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.FileHandle;
+import dev.lockstep.scan.file.FileRange;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.table.DeletionVectors;
 import dev.lockstep.scan.table.ScanEntry;
 import dev.lockstep.scan.table.TableView;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Does the work that the next scan of a watched table would otherwise do. Not thread-safe. */
 final class TablePreparer {
@@ -147,15 +153,53 @@ final class TablePreparer {
     }
   }
 
-  /** Decodes the columns that recent scans read, of as many {@code files} as fit the budget. */
+  /** Decodes the columns and the partial aggregates of {@code files} that recent scans read. */
   void decodeFiles(List<FileHandle> files) {
+    Map<TableSchema, List<FileHandle>> partialsBySchema = new HashMap<>();
+    List<FileRange> ranges = new ArrayList<>();
+    for (FileHandle file : files) {
+      for (PartialAggregate partial : file.getFile().partials()) {
+        TableSchema schema = watch.findUsedRollupSchema(partial.rollupId());
+        if (schema != null && partial.file() != null) {
+          FileHandle groups = store.getSharedHandle(watch.getTableId(), partial.file());
+          partialsBySchema.computeIfAbsent(schema, _ -> new ArrayList<>()).add(groups);
+          ranges.addAll(store.selectRemoteRanges(context, groups.listRequiredRanges()));
+        }
+      }
+    }
+    if (!ranges.isEmpty()) {
+      var _ = store.prefetchRanges(context, ranges, /* isBulk= */ false);
+    }
     List<ColumnRef> columns = watch.listUsedColumns(view.getSchema());
+    visitSegments(files, view.getSchema(), columns, segment -> decodeSegment(segment, columns));
+    partialsBySchema.forEach(
+        (schema, partials) -> {
+          List<ColumnRef> groupColumns = ColumnRef.of(schema.columns());
+          visitSegments(
+              partials,
+              schema,
+              groupColumns,
+              segment -> {
+                for (ColumnRef column : groupColumns) {
+                  var _ = segment.loadColumn(context, column, /* retains= */ true);
+                }
+                var _ = segment.touchColumns(groupColumns);
+              });
+        });
+  }
+
+  /** Fetches {@code columns} of as many {@code files} as fit the budget, for {@code decoder}. */
+  private void visitSegments(
+      List<FileHandle> files,
+      TableSchema schema,
+      List<ColumnRef> columns,
+      Consumer<Segment> decoder) {
     long remainingBytes = store.getMemoryBudget().getCapacityBytes() / BUDGET_DIVISOR;
     for (FileHandle file : files) {
       long byteCount = file.getFile().rowCount() * columns.size() * TYPICAL_VALUE_BYTES;
       if (byteCount > 0 && byteCount <= remainingBytes) {
         remainingBytes -= byteCount;
-        List<Segment> segments = file.loadSegments(context, view.getSchema().columns());
+        List<Segment> segments = file.loadSegments(context, schema.columns());
         if (file.getFile().location().tail() != null) {
           store.loadRanges(
               context,
@@ -163,7 +207,7 @@ final class TablePreparer {
                   .flatMap(segment -> segment.listRequiredRanges(columns).stream())
                   .toList());
         }
-        segments.forEach(segment -> decodeSegment(segment, columns));
+        segments.forEach(decoder);
         file.touchSegments();
       }
     }

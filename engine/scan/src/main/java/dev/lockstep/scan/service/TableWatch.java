@@ -6,6 +6,7 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.scan.RollupRequest;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.table.IndexCache;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** What a node remembers about a recently queried table. Thread-safe. */
 final class TableWatch {
@@ -41,14 +43,17 @@ final class TableWatch {
     volatile boolean isFiltered;
   }
 
+  private record RollupUse(TableSchema schema, long lastUseNanos) {}
+
   /** Set while a thread prepares the table. */
   final AtomicBoolean isBusy = new AtomicBoolean();
 
-  /** Set when a scan reads a column for the first time. */
+  /** Set when a scan reads a column or a rollup for the first time. */
   final AtomicBoolean hasNewColumns = new AtomicBoolean();
 
   private final MonotonicClock clock;
   private final Map<Integer, ColumnUse> columnUses = new ConcurrentHashMap<>();
+  private final Map<Long, RollupUse> rollupUses = new ConcurrentHashMap<>();
   private volatile long lastUseNanos;
   private final AtomicInteger sampleCount = new AtomicInteger(2);
   private volatile double selectivity = 0.5;
@@ -85,6 +90,20 @@ final class TableWatch {
       estimate += ((request.filter().mayMatch(file.bounds()) ? 1 : 0) - estimate) / count;
     }
     selectivity = estimate;
+  }
+
+  void recordRollup(RollupRequest rollup) {
+    if (rollupUses.put(rollup.rollupId(), new RollupUse(rollup.schema(), lastUseNanos)) == null) {
+      hasNewColumns.set(true);
+    }
+  }
+
+  /**
+   * Returns the schema of a rollup's partial aggregates, or null if no recent scan asked for them.
+   */
+  @Nullable TableSchema findUsedRollupSchema(long rollupId) {
+    RollupUse use = rollupUses.get(rollupId);
+    return use == null || clock.hasElapsed(use.lastUseNanos(), MAX_IDLE_TIME) ? null : use.schema();
   }
 
   /** Returns about the fraction of newly committed files that a scan reads. */

@@ -56,7 +56,7 @@ public final class CachedPartials {
   }
 
   /** Does nothing while a task is running, since a later query asks again. */
-  void startAggregation(List<ScanEntry> files, RollupRequest rollup) {
+  public void startAggregation(List<ScanEntry> files, RollupRequest rollup) {
     if (files.isEmpty() || !taskPermit.tryAcquire()) {
       return;
     }

@@ -43,6 +43,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -78,7 +79,7 @@ public final class LiveRowScan implements Scan {
   private boolean hasForks;
   private boolean isReadInFull;
   private Runnable closeListener = () -> {};
-  private @Nullable CachedPartials cachedPartials;
+  private BiConsumer<RollupRequest, List<ScanEntry>> rollupListener = (_, _) -> {};
 
   private record RowGroupKey(long entryId, int rowGroupIndex) {
     static RowGroupKey of(SegmentSplit split) {
@@ -127,9 +128,11 @@ public final class LiveRowScan implements Scan {
         request.withEntries(List.of(new FileEntry(0, 0, 0, 0, new EntryContent.Rows(file)))));
   }
 
-  /** Lets {@link #splitByRollup} request the partial aggregates that it misses. */
-  public void setCachedPartials(CachedPartials partials) {
-    cachedPartials = partials;
+  /**
+   * Reports each {@link #splitByRollup}, with the files that {@link CachedPartials} could cover.
+   */
+  public void setRollupListener(BiConsumer<RollupRequest, List<ScanEntry>> listener) {
+    rollupListener = listener;
   }
 
   private static IndexNode selectRoot(TableView view, ScanRequest request) {
@@ -147,9 +150,7 @@ public final class LiveRowScan implements Scan {
   @Override
   public Optional<RollupSplit> splitByRollup(RollupRequest rollup) {
     RollupCoverage coverage = new RollupCoverage(view, deletions, queue.getFilter(), rollup);
-    if (cachedPartials != null) {
-      cachedPartials.startAggregation(coverage.cacheableFiles, rollup);
-    }
+    rollupListener.accept(rollup, coverage.cacheableFiles);
     if (coverage.partials.isEmpty()) {
       return Optional.empty();
     }
