@@ -1,20 +1,22 @@
 package dev.lockstep.executor.operator;
 
+import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.plan.PlanNode;
+import dev.lockstep.executor.rollup.BoundPlan;
 import dev.lockstep.executor.rollup.RollupDefinition;
 import dev.lockstep.executor.rollup.RollupRewriter;
 import dev.lockstep.executor.rollup.TableRows;
 import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.RollupRequest;
 import dev.lockstep.scan.RollupSplit;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -25,6 +27,16 @@ import org.jspecify.annotations.Nullable;
  * opens their scans.
  */
 final class RollupScans {
+  /** Aggregating this many rows takes about as long as opening the scans of another rollup. */
+  private static final long PLANNING_COST_ROWS = 4_096;
+
+  private record Match(
+      TableName view,
+      Table table,
+      Rollup rollup,
+      RollupDefinition definition,
+      RollupRewriter.Rewrite rewrite) {}
+
   private record Candidate(
       TableName view,
       TableSchema schema,
@@ -35,12 +47,14 @@ final class RollupScans {
       RollupSplit split) {}
 
   private final PlanExecution execution;
+  private final BoundPlan plan;
   private final List<RollupDecision> decisions = new ArrayList<>();
   private final IdentityHashMap<PlanNode.TableScan, Operator> operators = new IdentityHashMap<>(2);
   private final List<ScanOperator> groupScans = new ArrayList<>();
 
   RollupScans(PlanExecution execution) {
     this.execution = execution;
+    this.plan = new BoundPlan(execution::bindExpression);
   }
 
   List<RollupDecision> getDecisions() {
@@ -57,27 +71,30 @@ final class RollupScans {
    * if none fits.
    */
   PlanNode.Aggregate rewriteAggregate(PlanNode.Aggregate aggregate) {
-    List<Candidate> candidates = new ArrayList<>();
-    for (int tableIndex : RollupRewriter.listTables(aggregate.input()).stream().toArray()) {
-      for (Rollup rollup : execution.getTable(tableIndex).getSchema().rollups()) {
-        TableName view =
-            new TableName(execution.getTable(tableIndex).getName().dataset(), rollup.viewName());
-        try {
-          candidates.add(createCandidate(aggregate, tableIndex, rollup, view));
-        } catch (UnsupportedPlanException e) {
-          decisions.add(new RollupDecision.Unused(view, requireNonNull(e.getMessage())));
+    List<Match> matches = listMatches(aggregate);
+    Candidate best = null;
+    long bestRowCount = Long.MAX_VALUE;
+    for (Match match : matches) {
+      if (bestRowCount < PLANNING_COST_ROWS) {
+        decisions.add(new RollupDecision.Unused(match.view, "another view reads few rows"));
+        continue;
+      }
+      try {
+        Candidate candidate = createCandidate(match);
+        long rowCount = matches.size() == 1 ? 0 : estimateRowCount(candidate);
+        checkSupported(rowCount < bestRowCount, "another view reads no more rows");
+        if (best != null) {
+          decisions.add(new RollupDecision.Unused(best.view, "another view reads fewer rows"));
         }
+        best = candidate;
+        bestRowCount = rowCount;
+      } catch (UnsupportedPlanException e) {
+        decisions.add(new RollupDecision.Unused(match.view, requireNonNull(e.getMessage())));
       }
     }
-    if (candidates.isEmpty()) {
+    if (best == null) {
       return aggregate;
     }
-    Candidate best = Collections.min(candidates, Comparator.comparingLong(this::estimateRowCount));
-    candidates.remove(best);
-    candidates.forEach(
-        other ->
-            decisions.add(
-                new RollupDecision.Unused(other.view, "another view reads no more rows")));
     decisions.add(
         new RollupDecision.Used(
             best.view, best.split.aggregatedFileCount(), best.split.rawFileCount()));
@@ -85,13 +102,35 @@ final class RollupScans {
     return best.rewrite.aggregate();
   }
 
-  private Candidate createCandidate(
-      PlanNode.Aggregate aggregate, int tableIndex, Rollup rollup, TableName view) {
-    TableSchema schema = execution.getTable(tableIndex).getSchema();
-    RollupDefinition definition = RollupDefinition.decode(rollup);
-    RollupRewriter.Rewrite rewrite =
-        RollupRewriter.rewriteAggregate(
-            aggregate, tableIndex, schema, definition, execution::bindExpression);
+  /** Returns the rollups that fit {@code aggregate}, those with the fewest keys first. */
+  private List<Match> listMatches(PlanNode.Aggregate aggregate) {
+    List<Match> matches = new ArrayList<>();
+    for (int tableIndex : RollupRewriter.listTables(aggregate.input()).stream().toArray()) {
+      Table table = execution.getTable(tableIndex);
+      for (Rollup rollup : table.getSchema().rollups()) {
+        TableName view = new TableName(table.getName().dataset(), rollup.viewName());
+        try {
+          RollupDefinition definition = RollupDefinition.decode(rollup);
+          matches.add(
+              new Match(
+                  view,
+                  table,
+                  rollup,
+                  definition,
+                  RollupRewriter.rewriteAggregate(
+                      aggregate, tableIndex, table.getSchema(), definition, plan)));
+        } catch (UnsupportedPlanException e) {
+          decisions.add(new RollupDecision.Unused(view, requireNonNull(e.getMessage())));
+        }
+      }
+    }
+    matches.sort(Comparator.comparingInt(match -> match.definition.countKeys()));
+    return matches;
+  }
+
+  private Candidate createCandidate(Match match) {
+    TableSchema schema = match.table.getSchema();
+    RollupRewriter.Rewrite rewrite = match.rewrite;
     PlanNode.Project projection = rewrite.wholeBucketRows().createPlan(schema);
     ScanPlan rows = planInput(projection);
     ScanPlan groups = execution.planScan(rewrite.groups());
@@ -101,16 +140,17 @@ final class RollupScans {
             .openScan(rows.request())
             .splitByRollup(
                 new RollupRequest(
-                    rollup.id(),
-                    definition.getSchema(),
-                    definition.getGroupedColumnIds(),
+                    match.rollup.id(),
+                    match.definition.getSchema(),
+                    match.definition.getGroupedColumnIds(),
                     groups.request().columns(),
                     groups.request().filter(),
-                    new RollupAggregator(execution.getTable(tableIndex), rollup)))
+                    new RollupAggregator(match.table, match.rollup)))
             .orElseThrow(
                 () ->
                     new UnsupportedPlanException("no selected file has usable partial aggregates"));
-    return new Candidate(view, schema, rewrite, groups, rows, projection.expressions(), split);
+    return new Candidate(
+        match.view, schema, rewrite, groups, rows, projection.expressions(), split);
   }
 
   private ScanPlan planInput(PlanNode.Project projection) {

@@ -100,6 +100,10 @@ public final class RollupDefinition {
     return schema;
   }
 
+  public int countKeys() {
+    return dimensionsById.size();
+  }
+
   /** Returns the table's columns that have one value in each group. */
   public Set<Integer> getGroupedColumnIds() {
     return groupedColumnIds;

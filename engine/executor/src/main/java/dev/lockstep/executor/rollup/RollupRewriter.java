@@ -1,8 +1,8 @@
 package dev.lockstep.executor.rollup;
 
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
-import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.ColumnRef;
@@ -10,7 +10,6 @@ import dev.lockstep.executor.plan.Expressions;
 import dev.lockstep.executor.plan.JoinKey;
 import dev.lockstep.executor.plan.JoinType;
 import dev.lockstep.executor.plan.PlanNode;
-import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -54,23 +53,21 @@ public final class RollupRewriter {
   private final RollupDefinition definition;
   private final int tableIndex;
   private final TableSchema tableSchema;
-  private final UnaryOperator<Expression> binder;
+  private final BoundPlan plan;
   private final RollupColumns columns;
-  private final List<Expression> conjuncts = new ArrayList<>();
+  private final List<Expression> groupConjuncts = new ArrayList<>();
   private final List<Expression> movedBounds = new ArrayList<>();
-  private PlanNode.@Nullable TableScan groups;
+  private List<Expression> conjuncts = List.of();
+  private PlanNode.TableScan groups;
 
   private RollupRewriter(
-      RollupDefinition definition,
-      int tableIndex,
-      TableSchema tableSchema,
-      UnaryOperator<Expression> binder,
-      RollupColumns columns) {
+      RollupDefinition definition, int tableIndex, TableSchema tableSchema, BoundPlan plan) {
     this.definition = definition;
     this.tableIndex = tableIndex;
     this.tableSchema = tableSchema;
-    this.binder = binder;
-    this.columns = columns;
+    this.plan = plan;
+    this.columns = new RollupColumns(definition, tableSchema);
+    this.groups = new PlanNode.TableScan(tableIndex, List.of(), 0, List.of());
   }
 
   /**
@@ -91,7 +88,6 @@ public final class RollupRewriter {
   /**
    * Rewrites {@code aggregate} for one of the {@link #listTables tables} of its input.
    *
-   * @param binder substitutes parameters
    * @throws UnsupportedPlanException with the reason why the rollup does not fit
    */
   public static Rewrite rewriteAggregate(
@@ -99,15 +95,21 @@ public final class RollupRewriter {
       int tableIndex,
       TableSchema tableSchema,
       RollupDefinition definition,
-      UnaryOperator<Expression> binder) {
-    RollupColumns columns = new RollupColumns(definition, tableSchema);
-    // The first pass only finds the columns, on whose number the indexes above a join depend.
-    var _ =
-        new RollupRewriter(definition, tableIndex, tableSchema, binder, columns)
-            .createAggregate(aggregate);
-    RollupRewriter rewriter =
-        new RollupRewriter(definition, tableIndex, tableSchema, binder, columns);
-    return rewriter.createRewrite(rewriter.createAggregate(aggregate));
+      BoundPlan plan) {
+    RollupRewriter rewriter = new RollupRewriter(definition, tableIndex, tableSchema, plan);
+    // This pass rejects most rollups, and finds the columns.
+    PlanNode.Aggregate draft = rewriter.createAggregate(aggregate);
+    rewriter.groups = rewriter.createGroupScan();
+    // The indexes above a join depend on the number of columns.
+    return rewriter.createRewrite(
+        draft.input() instanceof PlanNode.TableScan
+            ? new PlanNode.Aggregate(
+                rewriter.groups,
+                draft.keys(),
+                draft.calls(),
+                draft.groupingSets(),
+                draft.groupingCalls())
+            : rewriter.createAggregate(aggregate));
   }
 
   private PlanNode.Aggregate createAggregate(PlanNode.Aggregate aggregate) {
@@ -127,7 +129,10 @@ public final class RollupRewriter {
 
   private Rewrite createRewrite(PlanNode.Aggregate aggregate) {
     List<Expression> rowValues =
-        columns.listUsedColumns().stream().map(definition::createRowValue).toList();
+        groups.columns().stream()
+            .limit(groups.outputCount())
+            .map(definition::createRowValue)
+            .toList();
     Function<List<Expression>, TableRows> rowSelector =
         predicates ->
             new TableRows(
@@ -136,7 +141,7 @@ public final class RollupRewriter {
                 rowValues);
     return new Rewrite(
         aggregate,
-        requireNonNull(groups),
+        groups,
         rowSelector.apply(movedBounds),
         movedBounds.stream()
             .map(bound -> Expression.createPredicate("not", bound))
@@ -146,7 +151,7 @@ public final class RollupRewriter {
   }
 
   private Expression inlineExpression(Expression expression, Branch input) {
-    return TableRows.inlineColumns(binder.apply(expression), input.outputs);
+    return TableRows.inlineColumns(plan.bindExpression(expression), input.outputs);
   }
 
   private List<Expression> inlineExpressions(List<? extends Expression> expressions, Branch input) {
@@ -158,9 +163,10 @@ public final class RollupRewriter {
   }
 
   private Branch rewriteNode(PlanNode node) {
-    Optional<TableRows> rows = TableRows.flattenPlan(node, binder);
+    Optional<TableRows> rows = plan.flattenPlan(node);
     if (rows.isPresent()) {
-      return rewriteScan(rows.get());
+      conjuncts = rows.get().conjuncts();
+      return new Branch(groups, rows.get().outputs());
     }
     if (node instanceof PlanNode.Join join) {
       return listTables(join.left()).get(tableIndex)
@@ -178,11 +184,12 @@ public final class RollupRewriter {
         : new Branch(input.node, inlineExpressions(((PlanNode.Project) node).expressions(), input));
   }
 
-  private Branch rewriteScan(TableRows rows) {
-    conjuncts.addAll(rows.conjuncts());
+  /** Returns a scan whose outputs are the columns that have been used so far. */
+  private PlanNode.TableScan createGroupScan() {
+    int outputCount = columns.listUsedColumns().size();
     checkSupported(
         conjuncts.containsAll(definition.conjuncts), "the query lacks the view's filter");
-    List<Expression> groupConjuncts = new ArrayList<>();
+    List<WholeBuckets.Bound> allBounds = new ArrayList<>();
     for (Expression conjunct : conjuncts) {
       if (definition.conjuncts.contains(conjunct)) {
         continue;
@@ -195,15 +202,17 @@ public final class RollupRewriter {
         groupConjuncts.add(columns.resolveExpression(conjunct));
       }
       for (WholeBuckets.Bound bound : bounds) {
+        checkSupported(
+            !Iterables.any(allBounds, bound::isDisjointFrom), "the time range has no whole bucket");
+        allBounds.add(bound);
         groupConjuncts.add(columns.replaceTableColumns(bound.predicate()));
         if (bound.isMoved()) {
           movedBounds.add(bound.predicate());
         }
       }
     }
-    List<Column> usedColumns = columns.listUsedColumns();
-    groups = new PlanNode.TableScan(tableIndex, usedColumns, usedColumns.size(), groupConjuncts);
-    return new Branch(groups, rows.outputs());
+    return new PlanNode.TableScan(
+        tableIndex, columns.listUsedColumns(), outputCount, groupConjuncts);
   }
 
   private Branch rewriteLeftInput(PlanNode.Join join) {
@@ -212,8 +221,7 @@ public final class RollupRewriter {
     int addedCount = left.node.listTypes().size() - join.leftColumnCount();
     UnaryOperator<Expression> inliner =
         expression ->
-            binder
-                .apply(expression)
+            plan.bindExpression(expression)
                 .replaceColumns(
                     column ->
                         column.index() < join.leftColumnCount()

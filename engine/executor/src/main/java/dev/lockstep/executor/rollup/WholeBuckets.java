@@ -21,7 +21,13 @@ final class WholeBuckets {
    *
    * @param isMoved whether the original range has rows beyond it
    */
-  record Bound(Expression predicate, boolean isMoved) {}
+  record Bound(
+      Expression predicate, boolean isMoved, ColumnRef time, long startMicros, long endMicros) {
+    boolean isDisjointFrom(Bound other) {
+      return time.equals(other.time)
+          && Math.max(startMicros, other.startMicros) >= Math.min(endMicros, other.endMicros);
+    }
+  }
 
   /**
    * Returns the ends of {@code conjunct}, or none unless it is a range of a column that {@code
@@ -46,7 +52,8 @@ final class WholeBuckets {
       return List.of();
     }
     if (range.lower() == null && range.upper() == null) {
-      return List.of(new Bound(conjunct, /* isMoved= */ false));
+      return List.of(
+          new Bound(conjunct, /* isMoved= */ false, time, Long.MIN_VALUE, Long.MAX_VALUE));
     }
     try {
       return roundInward(time, range, stepMicros);
@@ -74,8 +81,12 @@ final class WholeBuckets {
 
   private static Bound createBound(
       ColumnRef time, String operator, long roundedMicros, long originalMicros) {
+    boolean isLower = operator.equals(">=");
     return new Bound(
         Expression.createPredicate(operator, time, new Constant(roundedMicros, time.type())),
-        roundedMicros != originalMicros);
+        roundedMicros != originalMicros,
+        time,
+        isLower ? roundedMicros : Long.MIN_VALUE,
+        isLower ? Long.MAX_VALUE : roundedMicros);
   }
 }
