@@ -3,15 +3,21 @@ package dev.lockstep.transaction.rollup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
+import dev.lockstep.query.AccessPolicy;
+import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryResult;
+import dev.lockstep.query.engine.DuckDbQueryEngine;
 import dev.lockstep.transaction.BaseVersion;
 import dev.lockstep.transaction.Operation;
 import dev.lockstep.transaction.Transaction;
 import dev.lockstep.transaction.WarehouseTestBase;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.AbstractStringAssert;
@@ -56,6 +62,10 @@ final class MaterializedViewTest extends WarehouseTestBase {
         .contains("unused_reason=buckets too coarse for t");
     assertThat(explainQuery("SELECT sum(meters) FROM fleet.trips"))
         .contains("unused_reason=lacks the aggregate sum");
+    assertThat(
+            explainQuery(
+                "SELECT count(*) FROM fleet.trips WHERE t >= '2027-01-02 10:00' AND t < '2027-01-02 11:00'"))
+        .contains("unused_reason=the time range has no whole bucket");
   }
 
   @Test
@@ -79,6 +89,97 @@ final class MaterializedViewTest extends WarehouseTestBase {
         .as("only the second query fetches the raw file")
         .isPositive()
         .isLessThan(maxima.getStats().fetchedBytes());
+  }
+
+  @Test
+  void appliesTheRowPolicyToCachedPartials() {
+    warehouse.execute(
+        "CREATE TABLE fleet.rides AS SELECT 't' || range % 4 AS tenant, range AS meters FROM range(10000)",
+        "CREATE MATERIALIZED VIEW fleet.by_tenant AS SELECT tenant, max(meters) FROM fleet.rides GROUP BY 1",
+        "CREATE MATERIALIZED VIEW fleet.no_groups AS SELECT min(meters) FROM fleet.rides WHERE meters % 2 = 5",
+        "CREATE POLICY own ON fleet.rides USING (tenant = lockstep_claim('tenant'))");
+    // The first round loads the file, and the second aggregates it.
+    for (int tenant = 0; tenant < 4; tenant++) {
+      assertThat(
+              warehouse
+                  .queryAsTenant(Map.of("tenant", "t" + tenant), "FROM fleet.by_tenant")
+                  .readAllRows())
+          .hasToString("[[t%d, %d]]", tenant, 9996 + tenant);
+      awaitBackgroundWork();
+      assertThat(warehouse.query("FROM fleet.no_groups")).containsExactly("null");
+      awaitBackgroundWork();
+    }
+
+    assertThat(queryPartials("FROM fleet.by_tenant ORDER BY 1"))
+        .containsExactly("t0|9996", "t1|9997", "t2|9998", "t3|9999");
+    assertThat(queryPartials("FROM fleet.no_groups")).containsExactly("null");
+  }
+
+  @Test
+  void cachesNoGroupsOfRowsThatLatestByRejects() {
+
+    warehouse.execute(
+        "CREATE TABLE fleet.states (id BIGINT PRIMARY KEY, kind INT, t INT NOT NULL) LATEST BY (t)",
+        "CREATE MATERIALIZED VIEW fleet.kinds AS SELECT kind, count(*), min(t) FROM fleet.states GROUP BY 1");
+    for (int time : List.of(5, 3, 4)) {
+      warehouse.execute(
+          "INSERT OR REPLACE INTO fleet.states SELECT range, range %% 2, %d FROM range(10000)"
+              .formatted(time));
+      for (int round = 0; round < 6; round++) {
+        assertThat(warehouse.query("FROM fleet.kinds ORDER BY 1"))
+            .containsExactly("0|5000|5", "1|5000|5");
+        awaitBackgroundWork();
+        if (round == 2) {
+          compactTable(TableName.parse("fleet.states"));
+        }
+      }
+    }
+  }
+
+  @Test
+  void preloadsThePartialsThatRecentQueriesAskedFor() {
+    warehouse.execute(CREATE_VIEW);
+    assertThat(warehouse.query(READ_VIEW)).isEqualTo(THREE_DAYS);
+    compactTrips();
+    List<DataFile> files =
+        warehouse
+            .getSnapshot(warehouse.getLatestVersion())
+            .getTable(TRIPS)
+            .listEntries(_ -> true, _ -> true, Integer.MAX_VALUE)
+            .stream()
+            .flatMap(entry -> entry.content().findFile().stream())
+            .toList();
+    warehouse.getEngine().clearCaches();
+
+    warehouse.getEngine().preloadFiles(TRIPS, files);
+
+    QueryResult result =
+        warehouse
+            .getEngine()
+            .execute(
+                QueryContext.of(
+                    warehouse.getSnapshot(warehouse.getLatestVersion()), AccessPolicy.ALLOW_ALL),
+                READ_VIEW,
+                List.of());
+    assertThat(result.readAllRows()).hasSize(3);
+    assertThat(result.getStats().fetchedBytes()).isZero();
+    assertThat(queryPartials(READ_VIEW)).isEqualTo(THREE_DAYS);
+  }
+
+  @Test
+  void countsLateRowsOnceWhileTwoCompactorsAggregateTheSameFile() {
+    compactTrips();
+    warehouse.execute(CREATE_VIEW);
+    Snapshot snapshot = warehouse.getSnapshot(warehouse.getLatestVersion());
+    for (int compactor = 0; compactor < 2; compactor++) {
+      warehouse.execute("INSERT INTO fleet.trips (t) VALUES ('2027-01-02 10:00')");
+      warehouse
+          .createCompactor()
+          .compactLargeFiles(snapshot, snapshot.getTable(TRIPS), /* agedVersion= */ 0, () -> {});
+    }
+
+    assertThat(queryPartials(READ_VIEW))
+        .containsExactly("2027-01-01|1440", "2027-01-02|1442", "2027-01-04|1440");
   }
 
   @Test
@@ -307,6 +408,12 @@ final class MaterializedViewTest extends WarehouseTestBase {
   private List<String> queryPartials(String sql) {
     assertThat(explainQuery("ANALYZE " + sql)).contains("aggregated_file_count=1", "executor java");
     return warehouse.query(sql);
+  }
+
+  private void awaitBackgroundWork() {
+    while (((DuckDbQueryEngine) warehouse.getEngine()).hasBackgroundWork()) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+    }
   }
 
   private String explainQuery(String sql) {

@@ -3,6 +3,7 @@ package dev.lockstep.transaction.rollup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
@@ -24,6 +25,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Timestamp;
+import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -51,7 +53,7 @@ final class RollupModelTest {
   private final Path directory;
   private final TestWarehouse warehouse;
   private final DatasetCompactor compactor;
-  private final QueryEngine javaEngine;
+  private final DuckDbQueryEngine javaEngine;
   private final QueryEngine duckDbEngine;
   private final Connection model = PlainDuckDb.connect();
   private final Map<Long, Map<String, List<String>>> expectedByVersion = new TreeMap<>();
@@ -85,7 +87,9 @@ final class RollupModelTest {
   void equalsTheModelAtEveryVersion(boolean hasKey) throws SQLException, IOException {
     isKeyed = hasKey;
     random.setSeed(Long.getLong("rollup.seed", 1));
-    createTables();
+    createTables(2000);
+    compactTable();
+    createViews();
     for (int step = 0; step < STEP_COUNT; step++) {
       switch (step % 3 == 0 ? 0 : 1 + random.nextInt(8)) {
         case 0 -> compactTable();
@@ -104,15 +108,57 @@ final class RollupModelTest {
         (version, results) ->
             results.forEach(
                 (sql, expected) -> checkResult(javaEngine, createContext(version), sql, expected)));
-    assertThat(acceleratedQueries)
-        .containsExactlyInAnyOrderElementsOf(
-            RollupCases.QUERIES.stream().filter(query -> !query.expectedView().isEmpty()).toList());
+    assertExpectedViewsWereUsed();
     assertThat(compactor.listFailingTableIds()).isEmpty();
     assertThat(Verifier.verifyWarehouse(warehouse.createMaintenanceContext(), _ -> {}).problems())
         .isEmpty();
   }
 
-  private void createTables() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void equalsTheModelWithCachedPartialsOfPackedFiles(boolean hasKey) throws SQLException {
+    isKeyed = hasKey;
+    random.setSeed(Long.getLong("rollup.seed", 1));
+    createTables(9000);
+    createViews();
+    executeInBoth("INSERT INTO d.events " + selectRows(nextSequence, 9000));
+    QueryContext initial = createContext(warehouse.getLatestVersion());
+    // The first round only loads the files.
+    for (int round = 0; round < 2; round++) {
+      for (String view : RollupCases.VIEWS.keySet()) {
+        checkResult(javaEngine, initial, "FROM d." + view, queryModel("FROM d." + view));
+        while (javaEngine.hasBackgroundWork()) {
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+        }
+      }
+    }
+
+    for (int round = 0; round < 4; round++) {
+      var _ = checkQueries(initial);
+    }
+    assertExpectedViewsWereUsed();
+    assertThat(
+            warehouse.query(
+                "SELECT sum(aggregated_file_count) FROM information_schema.materialized_views"))
+        .containsExactly("0");
+
+    Map<String, List<String>> initialResults = checkQueries(initial);
+    executeInBoth("DELETE FROM d.events WHERE tenant = 1");
+    var _ = checkQueries(createContext(warehouse.getLatestVersion()));
+    for (int step = 0; step < 6; step++) {
+      runTransaction();
+      var _ = checkQueries(createContext(warehouse.getLatestVersion()));
+    }
+    initialResults.forEach((sql, expected) -> checkResult(javaEngine, initial, sql, expected));
+  }
+
+  private void assertExpectedViewsWereUsed() {
+    assertThat(acceleratedQueries)
+        .containsExactlyInAnyOrderElementsOf(
+            RollupCases.QUERIES.stream().filter(query -> !query.expectedView().isEmpty()).toList());
+  }
+
+  private void createTables(int rowCount) throws SQLException {
     // As in the engine. This optimizer changes how an average is rounded.
     executeInModel("SET disabled_optimizers = 'aggregate_function_rewriter'");
     executeInBoth("CREATE SCHEMA d");
@@ -122,8 +168,10 @@ final class RollupModelTest {
     executeInBoth("CREATE TABLE d.tenants (tenant INT, region VARCHAR, weight BIGINT)");
     executeInBoth(
         "INSERT INTO d.tenants VALUES (0, 'north', 1), (1, 'north', 22), (1, 'south', 1), (9, NULL, 0)");
-    executeInBoth("INSERT INTO d.events " + selectRows(0, 2000));
-    compactTable();
+    executeInBoth("INSERT INTO d.events " + selectRows(0, rowCount));
+  }
+
+  private void createViews() throws SQLException {
     for (Map.Entry<String, String> view : RollupCases.VIEWS.entrySet()) {
       warehouse.execute(
           "CREATE MATERIALIZED VIEW d.%s AS %s".formatted(view.getKey(), view.getValue()));
