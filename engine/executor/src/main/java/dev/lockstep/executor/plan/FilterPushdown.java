@@ -65,12 +65,13 @@ final class FilterPushdown {
                       ? Expressions.substituteColumns(conjunct, aggregate.keys())
                       : Optional.empty(),
               input ->
-                  new PlanNode.Aggregate(
-                      input,
-                      aggregate.keys(),
-                      aggregate.calls(),
-                      aggregate.groupingSets(),
-                      aggregate.groupingCalls()));
+                  AggregateMerging.mergeWithInput(
+                      new PlanNode.Aggregate(
+                          input,
+                          aggregate.keys(),
+                          aggregate.calls(),
+                          aggregate.groupingSets(),
+                          aggregate.groupingCalls())));
       case PlanNode.Join join ->
           JoinOrder.rewriteJoin(
               join,

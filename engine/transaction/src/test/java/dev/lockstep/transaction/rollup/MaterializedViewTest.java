@@ -263,6 +263,8 @@ final class MaterializedViewTest extends WarehouseTestBase {
     compactTrips();
     assertThat(queryPartials(sql)).containsExactly("-0.0|2160", "0.0|2160");
     assertThat(queryPartials("SELECT n FROM fleet.speeds")).containsExactly("4320");
+    assertThat(queryPartials("SELECT sum(n) FROM fleet.speeds GROUP BY speed::VARCHAR"))
+        .containsExactly("4320");
     assertThat(queryPartials("FROM fleet.nothing")).containsExactly("null");
   }
 

@@ -39,6 +39,28 @@ final class RollupCases {
           new Query("totals", "FROM d.totals"),
           new Query(
               "hourly",
+              "SELECT hour::DATE, sum(c), sum(total) FROM d.hourly WHERE hour >= :start GROUP BY 1"),
+          new Query(
+              "hourly",
+              "SELECT sum(c), sum(total) FROM d.hourly WHERE hour >= :start AND tenant = 1"),
+          new Query("hourly", "SELECT sum(c), sum(total) FROM d.hourly WHERE tenant % 2 = 5"),
+          new Query("hourly", "SELECT tenant, sum(c) FROM d.hourly GROUP BY ROLLUP (1)"),
+          new Query("hourly", "SELECT sum(DISTINCT c) FROM d.hourly"),
+          new Query("hourly", "SELECT sum(c) FILTER (WHERE tenant = 1) FROM d.hourly"),
+          new Query("hourly", "SELECT c % 2, sum(c) FROM d.hourly GROUP BY 1"),
+          new Query("hourly", "SELECT sum(c) FROM d.hourly WHERE total > 5000"),
+          new Query("trips", "SELECT day, sum(tenants) FROM d.trips GROUP BY 1"),
+          new Query(
+              "hourly",
+              "SELECT min(a), max(b), sum(c), sum(d) FROM (SELECT min(kind) a, max(t) b, count(n) c, sum(price) d FROM d.events GROUP BY seq % 7)"),
+          new Query(
+              "hourly",
+              "SELECT sum(c) FROM (SELECT count(*) c FROM d.events GROUP BY ROLLUP (tenant))"),
+          new Query(
+              "hourly",
+              "SELECT sum(c) FROM (SELECT count(*) c FROM d.events WHERE tenant % 2 = 5)"),
+          new Query(
+              "hourly",
               "SELECT tenant, sum(total), max(c) FROM d.hourly WHERE hour >= :start GROUP BY 1"),
           new Query(
               "trips",
