@@ -92,6 +92,8 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 ## Access control
 
 - [access-log](access-log.md): Tokens in a log in the object store
+- [stream-positions](stream-positions.md): Stream positions in the relation tree
+- [clones](clones.md): Clones reuse the restore
 - [online-backup](online-backup.md): Online backups from the object ledger
 - [row-policies](row-policies.md): Restricting a tenant to its rows
 - [signed-store-requests](signed-store-requests.md): Clients without store credentials

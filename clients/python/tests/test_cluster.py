@@ -244,6 +244,25 @@ def test_refuses_rerun_that_replaces_a_write_with_another(client: lockstep.Clien
         run_with_conflict(client, table, lambda _: list(writes) or [Append(idle_log, rows)])
 
 
+def test_consumer_resumes_at_the_position_of_a_rival(client: lockstep.Client) -> None:
+    table = create_table(client, "id BIGINT")
+    dataset = table.split(".")[0]
+
+    def load_record(expected: int | None) -> list[lockstep.Operation]:
+        offset = expected or 0
+        rows = pa.table({"id": [offset]})
+        return [Append(table, rows), lockstep.Advance(dataset, table, expected, offset + 1)]
+
+    def consume_record(snapshot: lockstep.Snapshot) -> list[lockstep.Operation]:
+        client.commit(f"rival {table}", load_record(None))
+        return load_record(snapshot.list_positions(dataset).get(table))
+
+    client.run_transaction(f"consume {table}", consume_record)
+
+    assert read_rows(client, table) == [(0,), (1,)]
+    assert client.list_positions(dataset)[table] == 2
+
+
 def test_refuses_rerun_that_takes_the_next_batch(client: lockstep.Client) -> None:
     table = create_table(client, "id BIGINT")
     batches = iter(pa.table({"id": [1, 2]}).to_batches(max_chunksize=1))

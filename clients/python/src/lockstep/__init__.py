@@ -2,9 +2,10 @@
 
 from lockstep.client import Client, CommitResult, Outcome, QueryResult, Snapshot
 from lockstep.errors import ConflictError, LockstepError, OutcomeUnknownError
-from lockstep.operations import Append, Delete, Operation, Overwrite, Read, Sql, Upsert
+from lockstep.operations import Advance, Append, Delete, Operation, Overwrite, Read, Sql, Upsert
 
 __all__ = [
+    "Advance",
     "Append",
     "Client",
     "CommitResult",

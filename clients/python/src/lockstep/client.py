@@ -89,6 +89,10 @@ class Snapshot:
             if read not in self.reads:
                 self.reads.append(read)
 
+    def list_positions(self, dataset: str) -> dict[str, int]:
+        """Returns the position of each stream at this version."""
+        return self.client.list_positions(dataset, version=self.version)
+
     def declare_read(self, table: str, where: str = "true") -> None:
         """In ``run_transaction``, makes a concurrent change to the matching rows a conflict."""
         self.reads.append(Read(table, where))
@@ -174,6 +178,14 @@ class Client:
             raise
         return CommitResult(result["version"], result["replayed"])
 
+    def list_positions(self, dataset: str, *, version: int | None = None) -> dict[str, int]:
+        """Returns the position of each stream, by default at the latest version."""
+        path = "/v1/positions?dataset=" + quote(dataset, safe="")
+        if version is not None:
+            path += f"&version={version}"
+        positions = self._transport.send_request("GET", path).body["positions"]
+        return {item["stream"]: item["position"] for item in positions}
+
     def find_outcome(self, key: str) -> Outcome:
         path = "/v1/commits/" + quote(key, safe="")
         outcome = self._transport.send_request("GET", path).body
@@ -222,7 +234,7 @@ class Client:
                 if is_late and not self._are_runs_refused(key, run_index):
                     # A repeat of the job would stop at the expired key, and miss this run's commit.
                     run_index = 0
-                    earlier = EarlierRun(snapshot.version, bool(snapshot.reads), writes)
+                    earlier = EarlierRun(snapshot.version, writes)
                     continue
             try:
                 result = self._send_commit(run_key, commit)
@@ -237,7 +249,7 @@ class Client:
                 conflict_count += 1
                 if conflict_count >= max_runs:
                     raise
-            earlier = EarlierRun(snapshot.version, bool(snapshot.reads), writes)
+            earlier = EarlierRun(snapshot.version, writes)
             time.sleep(compute_backoff(conflict_count - 1))
 
     def _are_runs_refused(self, key: str, run_count: int) -> bool:
@@ -269,8 +281,6 @@ class Client:
             return
         problem = f"{changed[0][0]} has other rows or text"
         refusal = _create_consumed_error(key, problem, "call snapshot.allow_changed_writes()")
-        if not (snapshot.reads or earlier.has_read):
-            raise refusal
         try:
             operations = build_operations(self._open_snapshot_before(earlier.version + 1))
         except LockstepError:

@@ -7,7 +7,7 @@ from typing import TypeAlias
 
 import pyarrow as pa
 
-from lockstep.operations import Delete, EncodedWrite, Sql
+from lockstep.operations import Advance, Delete, EncodedWrite, Sql
 
 _MAX_KEY_COUNT = 10_000
 
@@ -22,6 +22,8 @@ def identify_writes(writes: Sequence[EncodedWrite]) -> dict[WriteId, EncodedWrit
         match write.operation:
             case Sql():
                 description = "a SQL statement"
+            case Advance(_, stream):
+                description = f"an advance of {stream}"
             case Delete(table):
                 description = f"a delete from {table}"
             case operation:
@@ -34,9 +36,8 @@ def identify_writes(writes: Sequence[EncodedWrite]) -> dict[WriteId, EncodedWrit
 class EarlierRun:
     """A copy of the writes of a run that did not commit."""
 
-    def __init__(self, version: int, has_read: bool, writes: dict[WriteId, EncodedWrite]) -> None:
+    def __init__(self, version: int, writes: dict[WriteId, EncodedWrite]) -> None:
         self.version = version
-        self.has_read = has_read
         self._contents = {
             write_id: (_get_text(write), b"".join(write.chunks))
             for write_id, write in writes.items()

@@ -63,6 +63,16 @@ class Sql:
 
 
 @dataclass(frozen=True)
+class Advance:
+    """Moves a stream's position from ``expected``, which is None for a new one, or conflicts."""
+
+    dataset: str
+    stream: str
+    expected: int | None
+    next: int
+
+
+@dataclass(frozen=True)
 class Read:
     """Declares rows that the commit depends on, so that a change to them is a conflict."""
 
@@ -70,7 +80,7 @@ class Read:
     where: str = "true"
 
 
-Operation: TypeAlias = Append | Upsert | Overwrite | Delete | Sql
+Operation: TypeAlias = Append | Upsert | Overwrite | Delete | Sql | Advance
 
 
 class _Body:
@@ -145,7 +155,7 @@ def encode_commit(fields: Mapping[str, Any], operations: Sequence[Operation]) ->
     return EncodedCommit(f"multipart/form-data; boundary={boundary}", body.chunks, writes)
 
 
-def _describe_operation(operation: Operation) -> dict[str, str]:
+def _describe_operation(operation: Operation) -> dict[str, Any]:
     match operation:
         case Append(table):
             return {"op": "append", "table": table}
@@ -157,7 +167,11 @@ def _describe_operation(operation: Operation) -> dict[str, str]:
             return {"op": "delete", "table": table, "where": where}
         case Sql(sql):
             return {"op": "sql", "sql": sql}
-    raise TypeError(f"expected Append, Upsert, Overwrite, Delete or Sql, got {operation!r}")
+        case Advance():
+            return {"op": "advance", **vars(operation)}
+    raise TypeError(
+        f"expected Append, Upsert, Overwrite, Delete, Sql or Advance, got {operation!r}"
+    )
 
 
 def _encode_data(operation: Append | Upsert | Overwrite) -> tuple[list[Any], int]:

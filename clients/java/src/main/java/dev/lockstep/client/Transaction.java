@@ -1,6 +1,8 @@
 package dev.lockstep.client;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -16,6 +18,7 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ObjectStore;
+import java.net.URLEncoder;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -129,6 +132,38 @@ public final class Transaction implements BeginResult, AutoCloseable {
     ObjectNode operation = Json.createObject().put("op", "import").put("table", table);
     uris.forEach(operation.putArray("uris")::add);
     addOperation(operation);
+  }
+
+  /**
+   * Moves the position of a stream with this commit. The commit is a conflict unless the stream is
+   * then at {@code expected}, which is null for a new stream.
+   */
+  public void advancePosition(String dataset, String stream, @Nullable Long expected, long next) {
+    addOperation(
+        Json.createObject()
+            .put("op", "advance")
+            .put("dataset", dataset)
+            .put("stream", stream)
+            .put("expected", expected)
+            .put("next", next));
+  }
+
+  /**
+   * Returns the positions of the base version, by stream. This is no read for {@link
+   * #declareNoReads}.
+   */
+  public Map<String, Long> listPositions(String dataset) {
+    String path =
+        "/v1/positions?dataset=%s&version=%s"
+            .formatted(URLEncoder.encode(dataset, UTF_8), baseVersion);
+    return transport
+        .sendRequest(Request.forGet(path))
+        .required("positions")
+        .valueStream()
+        .collect(
+            toMap(
+                item -> item.required("stream").asText(),
+                item -> item.required("position").asLong()));
   }
 
   /** Makes a concurrent change to the rows that match {@code where} a conflict. */
@@ -348,6 +383,9 @@ public final class Transaction implements BeginResult, AutoCloseable {
     operations.add(operation);
     ArrayNode fields = content.addArray();
     CONTENT_FIELDS.forEach(name -> fields.add(operation.get(name)));
+    if (operation.has("stream")) {
+      fields.add(operation);
+    }
     parts.forEach(part -> fields.add(part.getContentDigest()));
     recordWrite(operation, parts, fields);
   }
@@ -356,13 +394,14 @@ public final class Transaction implements BeginResult, AutoCloseable {
     String description =
         switch (operation.required("op").asText()) {
           case "sql" -> "a SQL statement";
+          case "advance" -> "an advance of " + operation.required("stream").asText();
           case "delete" -> "a delete from " + operation.required("table").asText();
           default -> "a write to " + operation.required("table").asText();
         };
     boolean isEmpty = !parts.isEmpty() && parts.stream().allMatch(part -> part.getRowCount() == 0);
     writes.put(
         new WriteHistory.WriteId(description, writeDescriptions.add(description, 1)),
-        new WriteHistory.Write(isEmpty, fields, baseVersion, hasRead));
+        new WriteHistory.Write(isEmpty, fields, baseVersion));
   }
 
   private String computeContentDigest() {

@@ -16,7 +16,10 @@ public enum Feature {
   LATEST_BY(3),
 
   /** Schemas have a TTL. */
-  TTL(4);
+  TTL(4),
+
+  /** Relation trees hold stream positions. */
+  STREAM_POSITIONS(5);
 
   private final int bitIndex;
 

@@ -290,6 +290,7 @@ final class CommitExecution {
     Map<TableName, BoundTable> tables = new HashMap<>();
     if (request.reads().stream().anyMatch(DeclaredRead.Query.class::isInstance)
         || !request.operations().stream()
+            .filter(operation -> !(operation instanceof Operation.MovePosition))
             .allMatch(
                 operation ->
                     operation instanceof Operation.OnTable

@@ -60,6 +60,7 @@ public record CommitRequest(
                   case Operation.OnTable onTable -> Stream.of(onTable.table().dataset());
                   case Operation.Restore restore ->
                       restore.tables().stream().map(TableName::dataset);
+                  case Operation.MovePosition(var change) -> Stream.of(change.dataset());
                   case Operation.Sql sql -> Stream.ofNullable(sql.options().defaultDataset());
                 })
         .findFirst();
@@ -93,7 +94,12 @@ public record CommitRequest(
       case Operation.Sql _ -> true;
       case Operation.Overwrite(_, String where, _) -> SqlFragment.parse(where).mayBeVolatile();
       case Operation.Delete(_, String where) -> SqlFragment.parse(where).mayBeVolatile();
-      case Operation.Append _, Operation.Upsert _, Operation.Import _, Operation.Restore _ -> false;
+      case Operation.Append _,
+          Operation.Upsert _,
+          Operation.Import _,
+          Operation.Restore _,
+          Operation.MovePosition _ ->
+          false;
     };
   }
 

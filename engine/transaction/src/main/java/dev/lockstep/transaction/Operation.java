@@ -1,5 +1,6 @@
 package dev.lockstep.transaction;
 
+import dev.lockstep.format.change.Change;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.QueryContext;
 import java.util.ArrayList;
@@ -32,6 +33,9 @@ public sealed interface Operation {
 
   /** Deletes the rows for which {@code where} is true. */
   record Delete(TableName table, String where) implements OnTable {}
+
+  /** Compares and sets the position of a stream. */
+  record MovePosition(Change.MovePosition change) implements Operation {}
 
   /** Adds existing Parquet files, given as {@code s3://} URIs, without copying them. */
   record Import(TableName table, List<String> uris) implements OnTable {

@@ -12,6 +12,7 @@ import dev.lockstep.staging.StagedFile;
 import dev.lockstep.transaction.ddl.DdlExecutor;
 import dev.lockstep.transaction.dml.DmlExecutor;
 import dev.lockstep.transaction.history.TableRestorer;
+import dev.lockstep.transaction.sql.CloneStatement;
 import dev.lockstep.transaction.sql.DdlStatement;
 import dev.lockstep.transaction.sql.DmlStatement;
 import dev.lockstep.transaction.sql.SqlFragment;
@@ -86,6 +87,10 @@ final class OperationExecutor {
                 restorer.restoreTables(names, version.getAsLong());
                 return OptionalLong.empty();
               });
+      case Operation.MovePosition(var change) -> {
+        workspace.movePosition(change);
+        yield OptionalLong.empty();
+      }
       case Operation.Sql sql -> evaluateOnce(() -> executeSql(sql));
     };
   }
@@ -171,6 +176,10 @@ final class OperationExecutor {
         context -> context.withDefaultDataset(options.defaultDataset()),
         () ->
             switch (statement) {
+              case CloneStatement clone -> {
+                restorer.cloneTables(clone);
+                yield OptionalLong.empty();
+              }
               case DdlStatement ddl -> ddlExecutor.execute(ddl);
               case DmlStatement dml -> dmlExecutor.execute(dml, options.countsDeletedRows());
             });

@@ -163,6 +163,7 @@ final class PendingResults {
             yield List.of(edit.dataset());
           }
           case Change.PutView view -> List.of(view.name().dataset());
+          case Change.MovePosition move -> List.of(move.dataset());
           case Change.DropView(var name) -> List.of(name.dataset());
           case Change.RenameTable(var target, var newName) ->
               List.of(target.name().dataset(), newName.dataset());

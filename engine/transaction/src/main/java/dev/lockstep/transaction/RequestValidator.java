@@ -1,11 +1,14 @@
 package dev.lockstep.transaction;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 
 /** The checks of a request that need no schema. */
 final class RequestValidator {
   static final int MAX_OPERATION_COUNT = 10_000;
+  static final int MAX_STREAM_LENGTH = 1_024;
   static final int MAX_MESSAGE_LENGTH = 4_096;
 
   private RequestValidator() {}
@@ -17,6 +20,11 @@ final class RequestValidator {
     checkLimit("operations", request.operations().size(), MAX_OPERATION_COUNT);
     checkLimit("reads", request.reads().size(), MAX_OPERATION_COUNT);
     checkMessage(request.message());
+    for (Operation operation : request.operations()) {
+      if (operation instanceof Operation.MovePosition(var move)) {
+        checkStream(move.stream());
+      }
+    }
     for (int i = 0; i < request.reads().size(); i++) {
       long operationCount = request.reads().get(i).operationCount();
       if (operationCount > request.operations().size()) {
@@ -45,6 +53,15 @@ final class RequestValidator {
                   .formatted(i, operation.table()));
         }
       }
+    }
+  }
+
+  private static void checkStream(String stream) {
+    checkLimit("characters in a stream name", stream.length(), MAX_STREAM_LENGTH);
+    // UTF-8 would give two names with unpaired surrogates one position.
+    if (stream.isEmpty() || !UTF_8.newEncoder().canEncode(stream)) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST, "stream is empty, or is not valid Unicode");
     }
   }
 

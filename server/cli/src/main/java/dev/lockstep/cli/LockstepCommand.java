@@ -11,6 +11,7 @@ import dev.lockstep.cli.client.IntentsCommand;
 import dev.lockstep.cli.client.IssuerCommand;
 import dev.lockstep.cli.client.LogCommand;
 import dev.lockstep.cli.client.PinsCommand;
+import dev.lockstep.cli.client.PositionCommand;
 import dev.lockstep.cli.client.QueriesCommand;
 import dev.lockstep.cli.client.RestoreCommand;
 import dev.lockstep.cli.client.RetentionCommand;
@@ -61,6 +62,7 @@ public final class LockstepCommand {
           DiffCommand.class,
           RestoreCommand.class,
           TagCommand.class,
+          PositionCommand.class,
           RetentionCommand.class,
           TokenCommand.class,
           IssuerCommand.class,

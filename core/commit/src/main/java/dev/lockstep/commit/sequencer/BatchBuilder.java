@@ -18,6 +18,7 @@ import dev.lockstep.format.edit.ChangeRefusedException;
 import dev.lockstep.format.edit.GroupMember;
 import dev.lockstep.format.edit.HeadEditor;
 import dev.lockstep.format.edit.HeadEditor.KeyedChanges;
+import dev.lockstep.format.edit.PositionMovedException;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.PinnedNodes;
@@ -287,6 +288,8 @@ final class BatchBuilder {
     long version;
     try {
       version = result.getVersion();
+    } catch (PositionMovedException e) {
+      return recordConflict(intent, e.getMessage());
     } catch (ChangeRefusedException e) {
       if (commit.recordsSchemaConflict()
           && commit.changeSet().readSet().baseVersion() > 0

@@ -98,6 +98,20 @@ public sealed interface Change {
     }
   }
 
+  /**
+   * Compares and sets the position of a stream, whatever the commit's base.
+   *
+   * @param expected null if the stream must have no position
+   * @param next null to delete the position
+   */
+  record MovePosition(String dataset, String stream, @Nullable Long expected, @Nullable Long next)
+      implements Change {
+    @Override
+    public FeatureSet getRequiredFeatures() {
+      return FeatureSet.of(Feature.STREAM_POSITIONS);
+    }
+  }
+
   /** Gives the policies of {@code target} to the table that replaces it later in this commit. */
   record CopyPolicies(TableTarget target, long successorId, TableSchema successorSchema)
       implements OnTable {

@@ -49,6 +49,7 @@ final class ChangeCodec {
               .setBaseTable(baseTable)
               .setReplace(replace);
       case Change.DropView(var name) -> proto.setDropView(name.toProto());
+      case Change.MovePosition move -> proto.setMovePosition(encodeMovePosition(move));
       case Change.EditPolicy edit -> proto.setEditPolicy(encodeEditPolicy(edit));
       case Change.CopyPolicies(var target, long successorId, var schema) ->
           proto
@@ -138,6 +139,7 @@ final class ChangeCodec {
             view.getReplace());
       }
       case DROP_VIEW -> new Change.DropView(TableName.fromProto(proto.getDropView()));
+      case MOVE_POSITION -> decodeMovePosition(proto.getMovePosition());
       case EDIT_POLICY -> {
         var edit = proto.getEditPolicy();
         yield new Change.EditPolicy(
@@ -188,5 +190,23 @@ final class ChangeCodec {
             .mapToObj(i -> new FileEntry.Key(proto.getRemovedPositions(i), proto.getRemovedIds(i)))
             .toList(),
         Lists.transform(proto.getContentsList(), EntryContent::fromProto));
+  }
+
+  private static ChangeProtos.Change.MovePosition encodeMovePosition(Change.MovePosition move) {
+    var proto =
+        ChangeProtos.Change.MovePosition.newBuilder()
+            .setDataset(move.dataset())
+            .setStream(move.stream());
+    Optional.ofNullable(move.expected()).ifPresent(proto::setExpected);
+    Optional.ofNullable(move.next()).ifPresent(proto::setNext);
+    return proto.build();
+  }
+
+  private static Change decodeMovePosition(ChangeProtos.Change.MovePosition move) {
+    return new Change.MovePosition(
+        move.getDataset(),
+        move.getStream(),
+        move.hasExpected() ? move.getExpected() : null,
+        move.hasNext() ? move.getNext() : null);
   }
 }

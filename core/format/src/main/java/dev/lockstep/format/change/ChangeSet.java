@@ -48,21 +48,28 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
 
   /**
    * Returns the normalized names of the datasets that the commit reads or changes, if it only adds
-   * and removes entries. Such commits commute when their datasets are disjoint.
+   * and removes entries and moves positions. Such commits commute when their datasets are disjoint.
    */
   public Optional<Set<String>> findIndependentDatasets() {
     if (!changes.stream()
             .allMatch(
-                change -> change instanceof Change.WriteRows || change instanceof Change.Compact)
+                change ->
+                    change instanceof Change.WriteRows
+                        || change instanceof Change.Compact
+                        || change instanceof Change.MovePosition)
         || readSet.definitions().stream()
             .anyMatch(read -> read.definition() instanceof Definition.ViewSearch)) {
       return Optional.empty();
     }
     Stream<String> tableDatasets =
         Stream.concat(
-                changes.stream().map(change -> ((Change.OnTable) change).target()),
-                readSet.reads().stream().map(TableRead::target))
-            .map(target -> target.name().dataset());
+            changes.stream()
+                .map(
+                    change ->
+                        change instanceof Change.MovePosition move
+                            ? move.dataset()
+                            : ((Change.OnTable) change).target().name().dataset()),
+            readSet.reads().stream().map(read -> read.target().name().dataset()));
     return Optional.of(
         Stream.concat(
                 tableDatasets,

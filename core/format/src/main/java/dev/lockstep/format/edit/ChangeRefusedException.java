@@ -6,7 +6,8 @@ import dev.lockstep.common.LockstepException;
 /**
  * A change does not fit the version that it was applied to. Nothing of its change set was applied.
  */
-public final class ChangeRefusedException extends LockstepException {
+public sealed class ChangeRefusedException extends LockstepException
+    permits PositionMovedException {
   ChangeRefusedException(Object subject, String reason) {
     super(ErrorCode.CONFLICT, subject + " " + reason);
   }

@@ -36,7 +36,10 @@ public final class ProvisionalSnapshots {
     RootEditor editor =
         new RootEditor(namespace, version, /* packVersion= */ version, /* epochSecond= */ 0);
     editor.checkReads(changeSet.readSet(), base);
-    changeSet.changes().forEach(editor::apply);
+    // Positions are compared only with the version that the commit follows.
+    changeSet.changes().stream()
+        .filter(change -> !(change instanceof Change.MovePosition))
+        .forEach(editor::apply);
     editor.writeTables();
     NodeRef datasets = namespace.writeDatasetTree();
     CommitInfo commit =

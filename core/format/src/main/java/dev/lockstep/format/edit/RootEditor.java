@@ -48,6 +48,7 @@ final class RootEditor {
 
   private final NamespaceEditor namespace;
   private final PolicyEditor policies;
+  private final PositionEditor positions;
   private final long version;
 
   /** The first version of the batch, under which the ledger records its pack's files. */
@@ -63,6 +64,7 @@ final class RootEditor {
     this.packVersion = packVersion;
     this.namespace = namespace;
     this.policies = new PolicyEditor(namespace);
+    this.positions = new PositionEditor(namespace);
     this.version = version;
     this.epochSecond = epochSecond;
   }
@@ -98,6 +100,7 @@ final class RootEditor {
       }
       case Change.PutView view -> putView(view);
       case Change.DropView(var name) -> dropView(name);
+      case Change.MovePosition move -> positions.movePosition(move);
       case Change.EditPolicy edit -> {
         TableTarget table = edit.table();
         policies.editPolicy(
@@ -182,6 +185,7 @@ final class RootEditor {
       throw new ChangeRefusedException(name, "is not empty");
     }
     policies.removePolicies(name, Relation.Policies.ALL_TABLES);
+    positions.removePositions(name);
     namespace.dropDataset(name);
   }
 

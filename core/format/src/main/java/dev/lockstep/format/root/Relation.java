@@ -3,6 +3,7 @@ package dev.lockstep.format.root;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.tree.Tree;
@@ -12,7 +13,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** A table or view in a dataset's tree, or the row policies that the tree holds after them. */
+/**
+ * A table or view in a dataset's tree, or the stream positions and row policies that the tree holds
+ * after them.
+ */
 public sealed interface Relation {
   Tree<Relation, TreeType.NoSummary> TREE =
       new Tree<>(TreeType.withoutSummary(32, new RelationCodec()));
@@ -72,6 +76,31 @@ public sealed interface Relation {
     @Override
     public String name() {
       return "";
+    }
+  }
+
+  /** How far the stream {@code name}, which is case-sensitive, has been committed. */
+  record Position(String name, long value) implements Relation {
+    /** No UTF-8 name has this byte. */
+    private static final ByteString KEY_PREFIX = ByteString.copyFrom(new byte[] {(byte) 0xFE});
+
+    public static ByteString toKey(String stream) {
+      return KEY_PREFIX.concat(ByteString.copyFromUtf8(stream));
+    }
+
+    /** Returns the positions of {@code dataset} in name order. */
+    public static List<Position> listAll(NodeReader reader, Dataset dataset) {
+      return TREE
+          .list(
+              reader,
+              dataset.relations(),
+              KEY_PREFIX,
+              _ -> true,
+              Position.class::isInstance,
+              Integer.MAX_VALUE)
+          .stream()
+          .map(item -> (Position) item.getValue())
+          .toList();
     }
   }
 

@@ -24,6 +24,7 @@ final class RelationCodec implements NodeCodec<Relation> {
               .addAllNames(conditionsByName.keySet())
               .addAllConditions(conditionsByName.values())
               .addAllPredecessors(predecessors.stream().map(Predecessor::toProto).toList());
+      case Relation.Position position -> proto.setPosition(position.value());
       case Relation.View view ->
           proto
               .setViewSql(view.sql())
@@ -37,6 +38,9 @@ final class RelationCodec implements NodeCodec<Relation> {
   @Override
   public Relation decode(ByteString payload, Iterator<NodeRef> children) {
     var proto = Messages.parse(RootProtos.Relation.parser(), payload);
+    if (proto.hasPosition()) {
+      return new Relation.Position(proto.getName(), proto.getPosition());
+    }
     if (proto.hasPolicies()) {
       var policies = proto.getPolicies();
       return new Relation.Policies(

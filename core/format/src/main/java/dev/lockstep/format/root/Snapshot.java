@@ -165,7 +165,9 @@ public final class Snapshot {
 
   /** Returns the tables and views of {@code dataset} in name order. */
   public List<Relation> listRelations(Dataset dataset) {
-    return listEntries(dataset).filter(entry -> !(entry instanceof Relation.Policies)).toList();
+    return listEntries(dataset)
+        .filter(entry -> entry instanceof Relation.TableLink || entry instanceof Relation.View)
+        .toList();
   }
 
   public List<Relation.Policies> listPolicies(Dataset dataset) {

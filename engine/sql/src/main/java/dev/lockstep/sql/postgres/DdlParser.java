@@ -72,6 +72,12 @@ final class DdlParser {
       context.startNewTable();
     }
     header += Cursor.quotePath(name);
+    if (cursor.accept("clone")) {
+      return header
+          + " CLONE "
+          + Cursor.quotePath(context.resolveName(cursor.readQualifiedName()))
+          + cursor.copyUntil(Set.of());
+    }
     String columns =
         cursor.accept("(")
             ? " (" + String.join(",", cursor.readListUntil(")", this::readColumn)).strip() + ")"

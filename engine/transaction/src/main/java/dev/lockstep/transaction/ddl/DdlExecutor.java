@@ -143,10 +143,14 @@ public final class DdlExecutor {
   /** Like {@link #replaceTable}, for a table that will get the rows of {@code source}. */
   public BoundTable restoreDefinition(Table source) {
     findTable(source.getName(), true).ifPresent(table -> policies.checkRestore(table, source));
-    // A TTL would delete the restored rows again.
+    return copyDefinition(source.getName(), source);
+  }
+
+  /** Like {@link #replaceTable}, with the schema of {@code source}. */
+  public BoundTable copyDefinition(TableName name, Table source) {
+    // A TTL would delete the rows of an old version again.
     return replaceTable(
-        source.getName(),
-        new PropertyDefinitions(source.getName(), source.getSchema()).replaceTtl(null));
+        name, new PropertyDefinitions(source.getName(), source.getSchema()).replaceTtl(null));
   }
 
   private OptionalLong createTableAs(DdlStatement.CreateTableAs create) {
@@ -261,7 +265,7 @@ public final class DdlExecutor {
   }
 
   /** Checks that {@code name} can be created, and returns false if {@code mode} skips that. */
-  private boolean needsCreation(TableName name, CreateMode mode) {
+  public boolean needsCreation(TableName name, CreateMode mode) {
     boolean exists = findRelation(name).isPresent();
     getDataset(name.dataset());
     checkNameLength(name.name());

@@ -1,21 +1,29 @@
 package dev.lockstep.transaction.history;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Lists;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.transaction.ddl.DdlExecutor;
+import dev.lockstep.transaction.sql.CloneStatement;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
- * Restores tables without copying data. A restored table is a new table, with a new id, that
- * references the old files; so every concurrent writer of the replaced table conflicts.
+ * Restores and clones tables without copying data. A restored table is a new table, with a new id,
+ * that references the old files; so every concurrent writer of the replaced table conflicts.
  */
 public final class TableRestorer {
   /** The change set lists every entry, and the sequencer applies them in its serial section. */
@@ -36,31 +44,113 @@ public final class TableRestorer {
       throw new LockstepException(ErrorCode.INVALID_REQUEST, "a restore needs at least one table");
     }
     names.forEach(name -> workspace.getRights().checkWritable(name.dataset()));
-    // The lease may end before the commit: the sequencer refuses entries whose objects expired.
-    resolver.runRead(
+    readSource(
         new VersionSelector.Exact(version),
         snapshot -> {
-          if (version > workspace.getBaseVersion()) {
-            throw new LockstepException(
-                ErrorCode.INVALID_REQUEST,
-                "cannot restore version %d, which is after the base version %d"
-                    .formatted(version, workspace.getBaseVersion()));
-          }
           snapshot.prefetchTables(names);
           names.forEach(name -> restoreTable(snapshot.getTable(name)));
         });
   }
 
+  public void cloneTables(CloneStatement statement) {
+    VersionSelector selector =
+        requireNonNullElse(
+            statement.selector(), new VersionSelector.Exact(workspace.getBaseVersion()));
+    switch (statement) {
+      case CloneStatement.CloneTable clone -> {
+        workspace.getRights().checkReadable(clone.source().dataset());
+        if (ddlExecutor.needsCreation(clone.table(), clone.mode())) {
+          readSource(
+              selector,
+              snapshot ->
+                  cloneSources(
+                      statement,
+                      snapshot,
+                      each -> List.of(each.getTable(clone.source())),
+                      _ -> clone.table()));
+        }
+      }
+      case CloneStatement.CloneSchema clone -> {
+        workspace.getRights().checkReadable(clone.source());
+        boolean exists = workspace.getSnapshot().findDataset(clone.dataset()).isPresent();
+        ddlExecutor.createDataset(clone.dataset(), clone.ifNotExists());
+        if (!exists) {
+          readSource(
+              selector,
+              snapshot ->
+                  cloneSources(
+                      statement,
+                      snapshot,
+                      each -> listTables(each, clone.source()),
+                      name -> new TableName(clone.dataset(), name.name())));
+        }
+      }
+    }
+  }
+
+  private void cloneSources(
+      CloneStatement statement,
+      Snapshot snapshot,
+      Function<Snapshot, List<Table>> sourceLister,
+      UnaryOperator<TableName> targetNamer) {
+    List<Table> sources = sourceLister.apply(snapshot);
+    if (statement.selector() == null) {
+      // Uncommitted entries have no sequence yet that a clone could copy.
+      if (!Lists.transform(sourceLister.apply(workspace.getSnapshot()), Table::getManifestRef)
+          .equals(Lists.transform(sources, Table::getManifestRef))) {
+        throw new LockstepException(
+            ErrorCode.INVALID_SQL,
+            "this transaction has changed the source of the clone; clone first, or commit the change first");
+      }
+      sources.forEach(source -> workspace.recordCloneSource(BoundTable.of(source)));
+    }
+    sources.forEach(
+        source ->
+            copyEntries(
+                source, ddlExecutor.copyDefinition(targetNamer.apply(source.getName()), source)));
+  }
+
+  private static List<Table> listTables(Snapshot snapshot, String dataset) {
+    return snapshot.listTables(
+        snapshot
+            .findDataset(dataset)
+            .orElseThrow(
+                () ->
+                    new LockstepException(
+                        ErrorCode.TABLE_NOT_FOUND,
+                        "dataset '%s' does not exist at version %d"
+                            .formatted(dataset, snapshot.getBaseVersion()))));
+  }
+
+  private void readSource(VersionSelector selector, Consumer<Snapshot> reader) {
+    // The lease may end before the commit: the sequencer refuses entries whose objects expired.
+    resolver.runRead(
+        selector,
+        snapshot -> {
+          long version = snapshot.getVersion();
+          if (version > workspace.getBaseVersion()) {
+            throw new LockstepException(
+                ErrorCode.INVALID_REQUEST,
+                "cannot restore or clone version %d, which is after the base version %d"
+                    .formatted(version, workspace.getBaseVersion()));
+          }
+          reader.accept(snapshot);
+        });
+  }
+
   private void restoreTable(Table source) {
+    ddlExecutor.createDataset(source.getName().dataset(), /* ifNotExists= */ true);
+    copyEntries(source, ddlExecutor.restoreDefinition(source));
+  }
+
+  private void copyEntries(Table source, BoundTable table) {
     List<FileEntry> entries = source.listEntries(_ -> true, MAX_ENTRY_COUNT + 1);
     if (entries.size() > MAX_ENTRY_COUNT) {
       throw new LockstepException(
           ErrorCode.LIMIT_EXCEEDED,
-          "table %s has more files than the limit of %d for a restore"
+          "table %s has more files than the limit of %d for a restore or clone"
               .formatted(source.getName(), MAX_ENTRY_COUNT));
     }
-    ddlExecutor.createDataset(source.getName().dataset(), /* ifNotExists= */ true);
-    BoundTable table = ddlExecutor.restoreDefinition(source);
     workspace.addDefinitionChange(new Change.RestoreEntries(table.toTarget(), entries));
   }
 }

@@ -1,6 +1,8 @@
 package dev.lockstep.transaction.sql;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.transaction.sql.DdlStatement.AddColumn;
@@ -39,7 +41,7 @@ final class DdlParser {
     this.cursor = cursor;
   }
 
-  DdlStatement parseStatement(StatementKind kind) {
+  Statement parseStatement(StatementKind kind) {
     return switch (kind) {
       case CREATE_POLICY -> PolicyStatements.parseCreate(cursor);
       case DROP_POLICY -> PolicyStatements.parseDrop(cursor);
@@ -68,10 +70,28 @@ final class DdlParser {
             + " TABLE or VIEW");
   }
 
-  private CreateSchema parseCreateSchema() {
+  private Statement parseCreateSchema() {
     cursor.expect("CREATE SCHEMA");
     boolean ifNotExists = cursor.accept("IF NOT EXISTS");
-    return new CreateSchema(cursor.readDatasetName(), ifNotExists);
+    String dataset = cursor.readDatasetName();
+    return cursor.accept("CLONE")
+        ? new CloneStatement.CloneSchema(
+            dataset, ifNotExists, cursor.readDatasetName(), parseCloneSelector())
+        : new CreateSchema(dataset, ifNotExists);
+  }
+
+  private @Nullable VersionSelector parseCloneSelector() {
+    if (cursor.accept("AT VERSION")) {
+      return new VersionSelector.Exact(
+          cursor
+              .acceptToken(Token.Kind.NUMBER)
+              .map(token -> Longs.tryParse(token.text()))
+              .orElseThrow(() -> cursor.createSyntaxError("a version")));
+    }
+    return cursor.accept("AT TAG")
+        ? new VersionSelector.Tagged(
+            cursor.readIdentifier("a tag, in double quotes if it is not a word"))
+        : null;
   }
 
   private DropSchema parseDropSchema() {
@@ -130,9 +150,13 @@ final class DdlParser {
         : List.of();
   }
 
-  private DdlStatement parseCreateTable() {
+  private Statement parseCreateTable() {
     CreateMode mode = parseCreateMode("TABLE");
     TableName table = cursor.readTableName();
+    if (cursor.accept("CLONE")) {
+      return new CloneStatement.CloneTable(
+          table, mode, cursor.readTableName(), parseCloneSelector());
+    }
     List<String> columnNames = cursor.parseOrBacktrack(this::parseUntypedColumns).orElse(List.of());
     if (columnNames.isEmpty() && cursor.isAt("(")) {
       List<ColumnDefinition> columns = new ArrayList<>();

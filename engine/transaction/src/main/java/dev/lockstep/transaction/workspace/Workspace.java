@@ -58,6 +58,7 @@ public final class Workspace {
   private final Map<Long, TableName> namesByTableId = new HashMap<>();
   private final List<Change> changes = new ArrayList<>();
   private final SequencedSet<Long> volatileTableIds = new LinkedHashSet<>();
+  private final List<BoundTable> cloneSources = new ArrayList<>();
   private final ReadTracker reads;
   private final Overlay overlay;
   private UnaryOperator<QueryContext> statementSettings = UnaryOperator.identity();
@@ -202,7 +203,11 @@ public final class Workspace {
     if (table == null) {
       // Row writes change no name or schema, so most commits never need the overlay.
       Snapshot snapshot =
-          changes.stream().allMatch(Change.WriteRows.class::isInstance)
+          changes.stream()
+                  .allMatch(
+                      change ->
+                          change instanceof Change.WriteRows
+                              || change instanceof Change.MovePosition)
               ? baseSnapshot.get()
               : getSnapshot();
       Table found = snapshot.findTable(name).orElseThrow(() -> createNotFoundError(snapshot, name));
@@ -240,6 +245,24 @@ public final class Workspace {
   public void addDefinitionChange(Change change) {
     changes.add(change);
     resolvedTables.clear();
+  }
+
+  public void movePosition(Change.MovePosition move) {
+    rights.checkWritable(move.dataset());
+    // With assumed tables, the sequencer's refusal leads to an execution without them.
+    if (!hasAssumedTables && getSnapshot().findDataset(move.dataset()).isEmpty()) {
+      throw new LockstepException(
+          ErrorCode.TABLE_NOT_FOUND, "dataset '%s' does not exist".formatted(move.dataset()));
+    }
+    changes.add(move);
+  }
+
+  /**
+   * Counts the rows of {@code table} as read only if the commit also changes it. A clone then
+   * succeeds under ingest, but cloning and truncating a table loses no concurrent row.
+   */
+  public void recordCloneSource(BoundTable table) {
+    cloneSources.add(table);
   }
 
   public void addRows(TableTarget target, List<StagedFile> files) {
@@ -357,6 +380,15 @@ public final class Workspace {
   }
 
   public ChangeSet toChangeSet(String message) {
+    for (BoundTable source : cloneSources) {
+      if (changes.stream()
+          .anyMatch(
+              change ->
+                  change instanceof Change.OnTable onTable
+                      && onTable.target().tableId() == source.id())) {
+        reads.recordRead(source, RowPredicate.ALL_ROWS);
+      }
+    }
     List<TableRead> tableReads = reads.listReads(changes);
     List<DefinitionRead> definitionReads = reads.listDefinitionReads(changes, baseSnapshot);
     return new ChangeSet(

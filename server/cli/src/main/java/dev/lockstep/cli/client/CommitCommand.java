@@ -2,6 +2,7 @@ package dev.lockstep.cli.client;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Longs;
 import dev.lockstep.input.InputFiles;
 import dev.lockstep.input.InputFormat;
 import dev.lockstep.input.TransactionLogs;
@@ -22,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.OptionSpec;
@@ -70,6 +72,15 @@ public final class CommitCommand extends ClientCommand {
       description = "Delete the rows that match WHERE.")
   private List<String> deleteValues = new ArrayList<>();
 
+  @Option(
+      names = "--advance",
+      arity = "4",
+      paramLabel = "DATASET STREAM EXPECTED NEXT",
+      hideParamSyntax = true,
+      description =
+          "Move a stream's position, or refuse the commit. EXPECTED is 'none' for a new stream.")
+  private List<String> advanceValues = new ArrayList<>();
+
   @Option(names = "--sql", paramLabel = "SQL", description = "Run one DDL or DML statement.")
   private List<String> sqlValues = new ArrayList<>();
 
@@ -108,6 +119,14 @@ public final class CommitCommand extends ClientCommand {
         case "--delete" ->
             addOperation(operations, "delete", deleteValues)
                 .put("where", deleteValues.removeFirst());
+        case "--advance" ->
+            operations
+                .addObject()
+                .put("op", "advance")
+                .put("dataset", advanceValues.removeFirst())
+                .put("stream", advanceValues.removeFirst())
+                .put("expected", parsePosition(advanceValues.removeFirst()))
+                .put("next", parsePosition(advanceValues.removeFirst()));
         case "--sql" -> operations.addObject().put("op", "sql").put("sql", sqlValues.removeFirst());
         default -> {}
       }
@@ -125,6 +144,15 @@ public final class CommitCommand extends ClientCommand {
       printCommit(
           client.sendCommit(commit.getKey(), body.getContentType(), body.finishBody(request)));
     }
+  }
+
+  private @Nullable Long parsePosition(String text) {
+    Long position = Longs.tryParse(text);
+    if (position == null && !text.equals("none")) {
+      throw createUsageError(
+          "--advance has '%s', which is neither a position nor none.".formatted(text));
+    }
+    return position;
   }
 
   private static ObjectNode addOperation(ArrayNode operations, String name, List<String> values) {

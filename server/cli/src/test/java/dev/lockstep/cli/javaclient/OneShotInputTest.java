@@ -188,6 +188,27 @@ class OneShotInputTest extends JavaClientTestBase {
   }
 
   @Test
+  void resumesAtThePositionOfARival() {
+    String table = createTable("id BIGINT");
+    Consumer<Transaction> consumer =
+        transaction -> {
+          Long expected = transaction.listPositions("fleet").get(table);
+          long offset = expected == null ? 0 : expected;
+          transaction.append(table, createOneShotRows(offset));
+          transaction.advancePosition("fleet", table, expected, offset + 1);
+        };
+
+    client.runTransaction(
+        "consume " + table,
+        transaction -> {
+          client.runTransaction("rival " + table, consumer);
+          consumer.accept(transaction);
+        });
+
+    assertThat(readRows(table)).containsExactly(List.of(0L), List.of(1L));
+  }
+
+  @Test
   void refusesRerunThatOmitsAStatement() {
     String table = createTable("id BIGINT");
     Iterator<String> statements = List.of("INSERT INTO " + table + " VALUES (1)").iterator();

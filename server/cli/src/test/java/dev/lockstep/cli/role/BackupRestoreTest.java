@@ -41,7 +41,7 @@ final class BackupRestoreTest {
   }
 
   @Test
-  void restoresRowsImportsTagsOutcomesAndDisabledTokens() throws Exception {
+  void restoresRowsImportsTagsOutcomesPositionsAndDisabledTokens() throws Exception {
     Path source = directory.resolve("source");
     Path target = directory.resolve("target");
     Map<String, String> targetConfig =
@@ -60,7 +60,19 @@ final class BackupRestoreTest {
     runSuccessfully(
         source, "sql", "CREATE SCHEMA fleet; CREATE TABLE fleet.events (id BIGINT, noise BIGINT)");
     Path rows = Files.writeString(directory.resolve("rows.csv"), "id\n5\n");
-    Object[] commit = {"commit", "--key", "batch-1", "--append", "fleet.events", rows};
+    Object[] commit = {
+      "commit",
+      "--key",
+      "batch-1",
+      "--append",
+      "fleet.events",
+      rows,
+      "--advance",
+      "fleet",
+      "topic/0",
+      "none",
+      "7"
+    };
     runSuccessfully(source, commit);
     runSuccessfully(source, "tag", "create", "first");
     runSuccessfully(source, "token", "create", "reader", "--read", "fleet");
@@ -91,6 +103,12 @@ final class BackupRestoreTest {
     assertThat(runSuccessfully(target, "token", "list", "--format", "json"))
         .contains("\"disabled\":true");
     assertThat(runSuccessfully(target, "log")).contains("batch-1");
+    assertThat(runSuccessfully(target, "position", "list", "fleet", "--format", "csv"))
+        .contains("topic/0,7");
+    runSuccessfully(target, "position", "set", "fleet", "topic/1", "3");
+    runSuccessfully(target, "position", "delete", "fleet", "topic/0");
+    assertThat(runSuccessfully(target, "position", "list", "fleet", "--format", "csv").lines())
+        .containsExactly("stream,position", "topic/1,3");
     runSuccessfully(target, "verify");
     runSuccessfully(target, "sql", "DELETE FROM fleet.events WHERE id = 1");
     assertThat(

@@ -12,6 +12,8 @@ import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.root.CommitInfo;
+import dev.lockstep.format.root.Dataset;
+import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableName;
@@ -19,6 +21,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.NodeServices;
+import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.http.Route;
 import dev.lockstep.server.json.Json;
@@ -35,7 +38,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Table descriptions, the log and differences between versions. */
+/** Table descriptions, stream positions, the log and differences between versions. */
 final class HistoryApi {
   private static final long DEFAULT_LIMIT = 100;
 
@@ -53,12 +56,40 @@ final class HistoryApi {
   List<Route> getRoutes() {
     return List.of(
         new Route("GET", "/v1/tables/{dataset}/{table}", this::describeTable),
+        new Route("GET", "/v1/positions", this::listPositions),
         new Route("GET", "/v1/log", this::listCommits),
         new Route("GET", "/v1/diff", exchange -> compareVersions(exchange, HistoryApi::sendDiff)),
         new Route(
             "GET",
             "/v1/diff/rows",
             exchange -> compareVersions(exchange, HistoryApi::streamDiffRows)));
+  }
+
+  private void listPositions(Exchange exchange) throws IOException {
+    String name = exchange.findQueryParameter("dataset").orElse("");
+    // A writer needs its positions to resume, even without the right to read rows.
+    Grants grants = exchange.getPrincipal().grants();
+    if (!grants.canWrite(name)) {
+      grants.checkRead(name);
+    }
+    try (var opened =
+        services.snapshots().openSnapshot(selectVersion(exchange, "version"), List.of(name))) {
+      Snapshot snapshot = opened.snapshot();
+      Dataset dataset =
+          snapshot
+              .findDataset(name)
+              .orElseThrow(
+                  () ->
+                      new LockstepException(
+                          ErrorCode.TABLE_NOT_FOUND,
+                          "dataset='%s' does not exist".formatted(name)));
+      ObjectNode body = Json.createObject().put("version", snapshot.getVersion());
+      ArrayNode positions = body.putArray("positions");
+      for (Relation.Position position : Relation.Position.listAll(snapshot.getReader(), dataset)) {
+        positions.addObject().put("stream", position.name()).put("position", position.value());
+      }
+      exchange.sendJson(body);
+    }
   }
 
   private void listCommits(Exchange exchange) throws IOException {

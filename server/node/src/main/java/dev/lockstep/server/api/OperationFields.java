@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.change.Change;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
@@ -40,19 +41,34 @@ final class OperationFields {
       Set.of("table", "rows", "part", "options", "table_id", "files", "key_hashes");
   private static final Map<String, Set<String>> FIELDS_BY_OPERATION =
       Map.of(
-          "append", ROW_FIELDS,
-          "upsert", ROW_FIELDS,
-          "overwrite", Sets.union(ROW_FIELDS, Set.of("where")),
-          "delete", Set.of("table", "where"),
-          "sql", Set.of("sql", "parameters"),
-          "import", Set.of("table", "uris"),
-          "restore", Set.of("table", "version", "tag", "pin", "timestamp"));
+          "append",
+          ROW_FIELDS,
+          "upsert",
+          ROW_FIELDS,
+          "overwrite",
+          Sets.union(ROW_FIELDS, Set.of("where")),
+          "delete",
+          Set.of("table", "where"),
+          "sql",
+          Set.of("sql", "parameters"),
+          "advance",
+          Set.of("dataset", "stream", "expected", "next"),
+          "delete_position",
+          Set.of("dataset", "stream", "expected"),
+          "import",
+          Set.of("table", "uris"),
+          "restore",
+          Set.of("table", "version", "tag", "pin", "timestamp"));
 
   private final Set<String> names = new HashSet<>();
   private final SelectorFields selector = new SelectorFields();
   private String pointer = "";
   private @Nullable String op;
   private @Nullable TableName table;
+  private @Nullable String dataset;
+  private @Nullable String stream;
+  private @Nullable Long expectedPosition;
+  private @Nullable Long nextPosition;
   private @Nullable String where;
   private @Nullable String sql;
   private List<@Nullable Object> parameters = List.of();
@@ -95,6 +111,8 @@ final class OperationFields {
           new Operation.Overwrite(getTable(), requireField(where, "where"), getRows(parts));
       case "delete" -> new Operation.Delete(getTable(), requireField(where, "where"));
       case "import" -> new Operation.Import(getTable(), requireField(uris, "uris"));
+      case "advance" -> createMove(requireField(nextPosition, "next"));
+      case "delete_position" -> createMove(null);
       case "restore" -> createRestore(snapshots);
       case "sql" -> Operation.Sql.of(requireField(sql, "sql"), parameters);
       default -> throw new IllegalStateException("unchecked op=" + op);
@@ -106,6 +124,10 @@ final class OperationFields {
     switch (name) {
       case "op" -> op = reader.readString();
       case "table" -> table = TableName.parse(reader.readString());
+      case "dataset" -> dataset = reader.readString();
+      case "stream" -> stream = reader.readString();
+      case "expected" -> expectedPosition = reader.readNonNegativeLong();
+      case "next" -> nextPosition = reader.readNonNegativeLong();
       case "where" -> where = readSql(reader);
       case "sql" -> sql = readSql(reader);
       case "parameters" -> parameters = JsonValues.readParameters(reader);
@@ -171,6 +193,15 @@ final class OperationFields {
                         dataFiles.get(index),
                         keyHashes.isEmpty() ? Optional.empty() : keyHashes.get(index)))
             .toList());
+  }
+
+  private Operation createMove(@Nullable Long next) {
+    return new Operation.MovePosition(
+        new Change.MovePosition(
+            requireField(dataset, "dataset"),
+            requireField(stream, "stream"),
+            expectedPosition,
+            next));
   }
 
   private Operation createRestore(SnapshotSource snapshots) {

@@ -282,6 +282,34 @@ paths:
       responses:
         "204": {description: The tag is deleted.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/positions:
+    get:
+      operationId: listPositions
+      summary: List the stream positions of a dataset.
+      parameters:
+        - {name: dataset, in: query, required: true, schema: {type: string}}
+        - {name: version, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: The positions, in the order of their names.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, positions]
+                additionalProperties: false
+                properties:
+                  version: {type: integer}
+                  positions:
+                    type: array
+                    items:
+                      type: object
+                      required: [stream, position]
+                      additionalProperties: false
+                      properties:
+                        stream: {type: string}
+                        position: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
   /v1/log:
     get:
       operationId: listCommits
@@ -955,7 +983,11 @@ components:
         - $ref: "#/components/schemas/Selector"
         - $ref: "#/components/schemas/Statement"
       properties:
-        op: {enum: [append, upsert, overwrite, delete, sql, import, restore]}
+        op: {enum: [append, upsert, overwrite, delete, sql, import, restore, advance, delete_position]}
+        dataset: {type: string}
+        stream: {type: string}
+        expected: {type: [integer, "null"], description: The stream's current position. Without it the stream must be new.}
+        next: {type: integer, minimum: 0}
         table: {type: string}
         where: {type: string}
         rows: {type: array, items: {type: object}}

@@ -1,0 +1,113 @@
+package dev.lockstep.transaction;
+
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.query.AccessPolicy;
+import dev.lockstep.transaction.workspace.DatasetRights;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CloneTest extends WarehouseTestBase {
+  private long firstVersion;
+
+  @BeforeEach
+  void createTrips() {
+    firstVersion =
+        warehouse.execute(
+            "CREATE TABLE fleet.trips (id INT PRIMARY KEY, n INT NOT NULL) LATEST BY (n)",
+            "CREATE MATERIALIZED VIEW fleet.counts AS SELECT n, count(*) FROM fleet.trips GROUP BY n",
+            "INSERT INTO fleet.trips VALUES (1, 5), (2, 5), (3, 5)");
+    warehouse.commit(
+        BaseVersion.LATEST,
+        TestWarehouse.createUpsert("fleet.trips", "{'id':1,'n':4},{'id':2,'n':6}"),
+        TestWarehouse.createDelete("fleet.trips", "id = 3"));
+  }
+
+  @Test
+  void sharesFilesAndThenChangesIndependently() {
+    warehouse.execute(
+        "CREATE SCHEMA test CLONE fleet",
+        "CREATE TABLE test.old CLONE fleet.trips AT VERSION " + firstVersion);
+    assertThat(listFiles("test.trips")).isNotEmpty().isEqualTo(listFiles("fleet.trips"));
+
+    warehouse.execute(
+        "DELETE FROM fleet.trips WHERE id = 1", "UPDATE test.trips SET n = 9 WHERE id = 2");
+
+    assertThat(readTable("fleet.trips")).containsExactly("2|6");
+    assertThat(readTable("test.trips")).containsExactly("1|5", "2|9");
+    assertThat(readTable("test.old")).containsExactly("1|5", "2|5", "3|5");
+  }
+
+  @Test
+  void conflictsWithIngestOnlyIfItAlsoChangesTheSource() {
+    BaseVersion oldBase = BaseVersion.of(firstVersion);
+    Operation clone = Operation.Sql.of("CREATE TABLE fleet.copy CLONE fleet.trips");
+
+    warehouse.assertRefused(
+        ErrorCode.CONFLICT,
+        () ->
+            warehouse.commit(
+                oldBase, clone, TestWarehouse.createUpsert("fleet.trips", "{'id':9,'n':1}")));
+    warehouse.commit(oldBase, clone);
+
+    assertThat(readTable("fleet.copy")).containsExactly("1|5", "2|5", "3|5");
+  }
+
+  @Test
+  void refusesASourceThatIsChangedOrUnreadableAndATargetThatExists() {
+    warehouse
+        .assertRefused(
+            ErrorCode.INVALID_SQL,
+            () ->
+                warehouse.execute(
+                    "DELETE FROM fleet.trips WHERE id = 1",
+                    "CREATE TABLE fleet.copy CLONE fleet.trips"))
+        .contains("has changed the source");
+    warehouse
+        .assertRefused(
+            ErrorCode.INVALID_SQL,
+            () ->
+                warehouse.execute(
+                    "CREATE TABLE fleet.added (id INT)", "CREATE SCHEMA test CLONE fleet"))
+        .contains("has changed the source");
+    warehouse
+        .assertRefused(
+            ErrorCode.INVALID_SQL,
+            () -> warehouse.execute("CREATE TABLE fleet.trips CLONE fleet.trips"))
+        .contains("already exists");
+    warehouse
+        .assertRefused(
+            ErrorCode.VERSION_NOT_FOUND,
+            () -> warehouse.execute("CREATE SCHEMA test CLONE fleet AT TAG \"No-Such\""))
+        .contains("No-Such");
+    warehouse.assertRefused(
+        ErrorCode.PERMISSION_DENIED,
+        () ->
+            warehouse
+                .getManager()
+                .commit(
+                    TestWarehouse.createRequest(
+                        BaseVersion.OMITTED,
+                        List.of(),
+                        new DatasetRights(AccessPolicy.ofDatasets("test"::equals), _ -> true),
+                        Operation.Sql.of("CREATE SCHEMA test CLONE fleet"))));
+  }
+
+  private Set<FileLocation> listFiles(String table) {
+    return warehouse
+        .getSnapshot(warehouse.getLatestVersion())
+        .getTable(TableName.parse(table))
+        .listEntries(_ -> true, 100)
+        .stream()
+        .flatMap(entry -> entry.content().findFile().stream())
+        .map(DataFile::location)
+        .collect(toSet());
+  }
+}
