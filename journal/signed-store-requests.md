@@ -33,6 +33,11 @@ Only the last was built.
 `Range` is not signed, because Iceberg's Java client reuses a signature for 30 s by method and URI. PyIceberg appends the returned headers to its own,
 so the response has only new ones. It signs remotely only through `s3fs`, which the catalog therefore selects.
 
+## A wrong guess
+
+The first version relied on the store to refuse unsigned `x-amz-` headers, as S3 documents and the bundled store does. MinIO 2025-01-20
+[obeys them](bugs/signed-put-copies-on-minio.md). Another S3-compatible store may have extensions of its own; none was tried.
+
 ## Cost
 
 One request to a node for each store request, and for an upload one catalog read. Neither was timed. Nothing was run against Amazon S3.

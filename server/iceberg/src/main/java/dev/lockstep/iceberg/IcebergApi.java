@@ -128,10 +128,14 @@ public final class IcebergApi {
         method,
         BASE_PATH + template,
         _ -> {
-          throw new LockstepException(
-              ErrorCode.PERMISSION_DENIED,
-              "the Iceberg catalog is read-only; write through SQL, the HTTP API or a client");
+          throw createWriteRefusal();
         });
+  }
+
+  private static LockstepException createWriteRefusal() {
+    return new LockstepException(
+        ErrorCode.PERMISSION_DENIED,
+        "the Iceberg catalog is read-only; write through SQL, the HTTP API or a client");
   }
 
   private void sendConfig(Exchange exchange) throws IOException {
@@ -224,13 +228,13 @@ public final class IcebergApi {
 
   private void signRequest(Exchange exchange, Snapshot snapshot) throws IOException {
     Table table = getRequestedTable(exchange, snapshot);
-    StoreRequest request = StoreRequest.parseBody(exchange, services.backends());
+    StoreRequest request =
+        StoreRequest.parseRead(exchange, services.backends(), IcebergApi::createWriteRefusal);
     StoreRequest.checkAllowed(
-        request.isRead()
-            && exportedFiles.containsKey(
-                new ExportPrefix(snapshot.getVersion(), table.getId()),
-                () -> exporter.exportTable(snapshot, table),
-                request.getKey()),
+        exportedFiles.containsKey(
+            new ExportPrefix(snapshot.getVersion(), table.getId()),
+            () -> exporter.exportTable(snapshot, table),
+            request.getKey()),
         "it does not read a file of the export of %s at version=%d"
             .formatted(table.getName(), snapshot.getVersion()));
     request.sendSignature(exchange);

@@ -17,10 +17,25 @@ import software.amazon.awssdk.http.auth.spi.signer.SignedRequest;
  * Signs any request, with all of its headers, by the credentials of a configuration. Thread-safe.
  */
 public final class S3RequestSigner implements RequestSigner {
+  /**
+   * Unlike S3, MinIO obeys unsigned headers, and two turn a PUT into an unconditional write: the
+   * copy of any object, or the extraction of an archive. With these signed, neither can succeed.
+   */
+  private static final Map<String, String> PUT_GUARD_HEADERS =
+      Map.of(
+          "x-amz-copy-source-if-match",
+          "none",
+          "x-amz-copy-source-if-none-match",
+          "none",
+          "x-amz-meta-snowball-auto-extract",
+          "false");
+
+  private final boolean isAmazon;
   private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
   private final AwsCredentialsProvider credentials;
 
   public S3RequestSigner(S3Config config) {
+    this.isAmazon = config.endpoints().isEmpty();
     this.credentials = S3Clients.createCredentialsProvider(config);
   }
 
@@ -32,12 +47,16 @@ public final class S3RequestSigner implements RequestSigner {
             .uri(request.uri())
             .headers(request.headers())
             .build();
+    SdkHttpRequest guardedHead =
+        head.method() == SdkHttpMethod.PUT && !isAmazon
+            ? head.copy(builder -> PUT_GUARD_HEADERS.forEach(builder::putHeader))
+            : head;
     SignedRequest signed =
         signer.sign(
             builder ->
                 builder
                     .identity(credentials.resolveCredentials())
-                    .request(head)
+                    .request(guardedHead)
                     .putProperty(AwsV4HttpSigner.REGION_NAME, request.region())
                     .putProperty(AwsV4FamilyHttpSigner.SERVICE_SIGNING_NAME, "s3")
                     .putProperty(AwsV4FamilyHttpSigner.PAYLOAD_SIGNING_ENABLED, false)

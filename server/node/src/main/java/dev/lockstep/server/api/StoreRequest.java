@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -82,8 +83,18 @@ public final class StoreRequest {
   /**
    * Reads the body of {@code exchange}. Throws {@code PERMISSION_DENIED} if no client may send it.
    */
-  public static StoreRequest parseBody(Exchange exchange, Backends backends) {
+  static StoreRequest parseBody(Exchange exchange, Backends backends) {
     return new StoreRequest(backends, exchange.parseBody(StoreRequest::readRequest));
+  }
+
+  /** Like {@link #parseBody}, but throws {@code writeRefusal} for any request other than a read. */
+  public static StoreRequest parseRead(
+      Exchange exchange, Backends backends, Supplier<LockstepException> writeRefusal) {
+    RequestSigner.Request request = exchange.parseBody(StoreRequest::readRequest);
+    if (!READS.contains(request.method())) {
+      throw writeRefusal.get();
+    }
+    return new StoreRequest(backends, request);
   }
 
   /** Returns the object's key, relative to the warehouse. */
@@ -91,7 +102,7 @@ public final class StoreRequest {
     return key;
   }
 
-  public boolean isRead() {
+  private boolean isRead() {
     return READS.contains(operation);
   }
 

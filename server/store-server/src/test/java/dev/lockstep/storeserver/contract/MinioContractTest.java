@@ -1,13 +1,23 @@
 package dev.lockstep.storeserver.contract;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.storage.RequestSigner;
+import dev.lockstep.storage.S3Config;
+import dev.lockstep.storage.s3.S3RequestSigner;
 import dev.lockstep.storeserver.TestCluster;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -54,6 +64,38 @@ class MinioContractTest extends S3Contract {
   @Override
   List<URI> getEndpoints() {
     return List.of(endpoint);
+  }
+
+  @Test
+  void signedPutNeitherCopiesNorExtracts() throws Exception {
+    assertThat(sendSignedPut("plain", "Content-Type", "text/plain")).isEqualTo(200);
+    assertThat(
+            sendSignedPut(
+                "chosen-etag",
+                "x-minio-source-etag",
+                "none",
+                "x-minio-source-replication-request",
+                "true"))
+        .isEqualTo(200);
+
+    for (String source : List.of("plain", "chosen-etag")) {
+      assertThat(sendSignedPut("copy", "x-amz-copy-source", "/" + BUCKET + "/signed/" + source))
+          .isEqualTo(412);
+    }
+    assertThat(sendSignedPut("archive", "x-amz-meta-snowball-auto-extract", "true")).isEqualTo(403);
+  }
+
+  private int sendSignedPut(String name, String... unsignedHeaders) throws Exception {
+    URI uri = endpoint.resolve("/" + BUCKET + "/signed/" + name);
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(uri).PUT(BodyPublishers.noBody()).headers(unsignedHeaders);
+    new S3RequestSigner(
+            S3Config.forEndpoints("s3://" + BUCKET, getEndpoints(), TestCluster.CREDENTIALS))
+        .signRequest(new RequestSigner.Request("PUT", uri, S3Config.DEFAULT_REGION, Map.of()))
+        .forEach((header, values) -> request.header(header, values.getFirst()));
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return http.send(request.build(), BodyHandlers.discarding()).statusCode();
+    }
   }
 
   private boolean tryCreateBucket() {
