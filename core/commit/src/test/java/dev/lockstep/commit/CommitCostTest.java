@@ -17,6 +17,9 @@ class CommitCostTest {
   private static final int TABLES_PER_COMMIT = 20;
   private static final int MEASURED_COMMIT_COUNT = 64;
 
+  /** A table's first entries bypass its file index, which is what could grow. */
+  private static final int GROUPED_ENTRY_COUNT = 66;
+
   /** Per commit, each in a pack of its own, which is the worst case. */
   private record Cost(double metadataBytes, double requestCount, double coldRequestCount) {}
 
@@ -45,6 +48,9 @@ class CommitCostTest {
       TestCommits commits = new TestCommits(store);
       CommitService node = cluster.startNode("warm");
       commits.commitChanges(node, "schema", createTables(tableCount));
+      for (int index = 0; index < GROUPED_ENTRY_COUNT; index++) {
+        commits.commitChanges(node, "grouped" + index, appendFiles(chooseTables(0)));
+      }
       for (int index = 1; index < versionCount; index++) {
         commits.commitChanges(node, "history" + index, appendFiles(chooseTables(index)));
       }

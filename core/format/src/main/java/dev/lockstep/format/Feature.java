@@ -12,6 +12,9 @@ public enum Feature {
   /** Relation trees hold row policies. */
   ROW_POLICIES(1),
 
+  /** Table manifests have groups of entries, and reference their added entries only once. */
+  ENTRY_GROUPS(2),
+
   /** Schemas have a LATEST BY column, under which entries can be conditional. */
   LATEST_BY(3),
 

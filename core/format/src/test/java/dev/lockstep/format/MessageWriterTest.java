@@ -29,9 +29,13 @@ class MessageWriterTest {
               random.nextBoolean() ? generateRef() : null,
               generateNumber());
       NodeRef index = random.nextBoolean() ? generateRef() : null;
+      List<NodeRef> groups = Stream.generate(this::generateRef).limit(random.nextInt(3)).toList();
+      boolean areAddedRecent = random.nextBoolean();
+      List<NodeRef> recent = new ArrayList<>(List.of(generateRef()));
+      recent.addAll(areAddedRecent ? added : List.of());
       var manifest =
           new TableManifest(
-              generateNumber(), generateRef(), index, added, generateNumber(), change);
+              generateNumber(), generateRef(), index, groups, recent, generateNumber(), change);
 
       ByteString expected =
           TableProtos.TableManifest.newBuilder()
@@ -40,13 +44,17 @@ class MessageWriterTest {
               .setBacklog(manifest.backlog())
               .setContentVersion(change.version())
               .setSchemaChanged(change.schemaChanged())
-              .addAllAddedEntries(NodeRef.encodeAll(added))
+              .addAllAddedEntries(NodeRef.encodeAll(areAddedRecent ? List.of() : added))
+              .setAddedChildCount(areAddedRecent ? added.size() : 0)
+              .setGroupCount(groups.size())
               .addAllKeyHashes(NodeRef.encode(change.keyHashes()))
               .addAllParent(NodeRef.encode(change.parent()))
               .setParentContentVersion(change.parentVersion())
               .build()
               .toByteString();
-      assertThat(TableManifest.CODEC.encode(manifest, new ArrayList<>())).isEqualTo(expected);
+      List<NodeRef> children = new ArrayList<>();
+      assertThat(TableManifest.CODEC.encode(manifest, children)).isEqualTo(expected);
+      assertThat(TableManifest.CODEC.decode(expected, children.iterator())).isEqualTo(manifest);
     }
   }
 

@@ -55,6 +55,25 @@ class CommitFollowerTest extends ScanTestBase {
         .isEqualTo(20);
   }
 
+  @Test
+  void keepsScansWarmWhileEntriesMoveToGroupsAndTheIndex() {
+    assertThat(scanRows(Filter.all(), 1, 2)).hasSize(60_000);
+    for (int id = 0; id < 60; id++) {
+      history.writeEntries(
+          history.createDelete(selectIds(id, id)), history.stageRows(createRows(1_000 + id, 2), 2));
+      if (id % 5 != 0) {
+        followCommits();
+        assertWarmScan(59_999 - id);
+      }
+    }
+    assertThat(history.getTable().getManifest().groups()).isNotEmpty();
+    assertThat(history.getTable().getManifest().index()).isNotNull();
+
+    Scan scan = scanner.openScan(this, createRequest(Filter.all(), 2));
+    scanner.clearCaches();
+    assertThat(readRows(scan)).as("after the groups were evicted").hasSize(59_940);
+  }
+
   @ParameterizedTest
   @CsvSource({"100000000, 0", "2000000, 2"})
   void decodesOlderFilesOnlyOfSmallTable(long memoryBytes, int expectedRequestCount) {

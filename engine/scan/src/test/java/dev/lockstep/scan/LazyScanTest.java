@@ -40,6 +40,11 @@ class LazyScanTest extends ScanTestBase {
 
   /** Returns 1,500 files of 10 rows, each in its own object. Metadata requests are counted too. */
   private ScanRequest createLongHistory(Filter filter) {
+    history.packsSmallFiles = false;
+    return commitSmallFiles(filter);
+  }
+
+  private ScanRequest commitSmallFiles(Filter filter) {
     history.createTable(0, Collections.nCopies(4, BIGINT));
     for (int file = 0; file < 1500; file++) {
       history.writeEntries(history.stageRows(createRows(10L * file, 10), 10));
@@ -91,6 +96,16 @@ class LazyScanTest extends ScanTestBase {
     assertThat(getCounters().get(Counter.FILES)).isEqualTo(800);
     assertThat(getCounters().get(Counter.PRUNED_FILES)).isEqualTo(700);
     assertThat(store.getRequestCount()).isLessThan(40);
+  }
+
+  @Test
+  void readsOnlyTheFirstEntriesOfALongBacklogOneByOne() {
+    try (Scan scan = scanner.openScan(this, commitSmallFiles(selectIds(305, Long.MAX_VALUE)))) {
+      assertThat(scan.countRows()).isEqualTo(14_695);
+    }
+    assertThat(getCounters().get(Counter.CACHE_MISSES)).isOne();
+    assertThat(getCounters().get(Counter.PRUNED_FILES)).isEqualTo(30);
+    assertThat(store.getRequestCount()).as("66 entries are in 6 groups").isLessThan(40 + 66 + 6);
   }
 
   @Test

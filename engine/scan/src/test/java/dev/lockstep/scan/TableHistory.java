@@ -49,6 +49,7 @@ final class TableHistory {
   private DataPack pack = new DataPack("data/0" + StagingPrefix.PACK_SUFFIX);
   private SealedPack head = HeadEditor.createWarehouse(1, Instant.EPOCH);
   int minPaddedRowCount = Integer.MAX_VALUE;
+  boolean packsSmallFiles = true;
   private int objectCount;
 
   /**
@@ -112,7 +113,7 @@ final class TableHistory {
   }
 
   private FileLocation storeContent(byte[] content) {
-    if (content.length <= ParquetTail.MAX_WHOLE_FILE_BYTES) {
+    if (packsSmallFiles && content.length <= ParquetTail.MAX_WHOLE_FILE_BYTES) {
       FileLocation location = pack.addFile(content);
       smallFiles.put(location, content);
       return location;

@@ -85,6 +85,7 @@ public final class Simulation {
                 "epochs", world.observer().getEpoch(),
                 "deletions", world.store().getDeletionCount()));
     world.faults().getCounts().forEach((fault, count) -> counts.put(fault.name(), count));
+    counts.putAll(world.observer().countManifestNodes());
     return counts;
   }
 

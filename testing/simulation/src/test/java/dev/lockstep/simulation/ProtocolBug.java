@@ -15,8 +15,11 @@ import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeBatch;
+import dev.lockstep.format.pack.NodeCodec;
 import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.pack.NodeWriter;
 import dev.lockstep.format.pack.PackId;
+import dev.lockstep.format.pack.PackWriter;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.maintenance.cleanup.OrphanScanner;
 import dev.lockstep.simulation.check.Promise;
@@ -180,6 +183,27 @@ enum ProtocolBug implements NodeAdapter {
       if (!node.commits().isSequencer()) {
         cacheOutdatedChild(node, pack, Head::outcomes);
       }
+    }
+  },
+
+  /** A node reads each group without its first entry, which a compaction then drops. */
+  GROUP_OMITS_ENTRY(Promise.ATOMICITY) {
+    @Override
+    public void adaptCache(Node node, SealedPack pack) {
+      PackWriter scratchPack = new PackWriter(PackId.PROVISIONAL_EPOCH, 1);
+      NodeWriter writer = scratchPack.openScope(PackWriter.SHARED_SCOPE, node.cache());
+      pack.getNodes()
+          .nodes()
+          .forEach(
+              (ref, written) -> {
+                List<NodeRef> members = written.getChildren();
+                if (written.getPayload().isEmpty() && !members.isEmpty()) {
+                  var group =
+                      writer.readNode(
+                          writer.write(NodeCodec.GROUP, members.subList(1, members.size())));
+                  node.cache().add(new NodeBatch(Map.of(ref, group), List.of()));
+                }
+              });
     }
   },
 

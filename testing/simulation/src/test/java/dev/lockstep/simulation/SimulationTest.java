@@ -32,6 +32,8 @@ class SimulationTest {
     assertThat(Fault.values()).allMatch(fault -> totals.get(fault.name()) >= MIN_COUNT_PER_FAULT);
     assertThat(totals.get("commits")).isGreaterThan(5L * SEED_COUNT);
     assertThat(totals.get("deletions")).isGreaterThan(MIN_DELETION_COUNT);
+    assertThat(totals.get("entry_groups")).isGreaterThan(SEED_COUNT);
+    assertThat(totals.get("file_indexes")).isPositive();
   }
 
   @Test

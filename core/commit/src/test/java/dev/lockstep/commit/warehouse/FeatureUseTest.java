@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class FeatureUseTest {
+  private static final FeatureSet INITIAL_FEATURES = FeatureSet.of(Feature.ENTRY_GROUPS);
   private static final FeatureSet FEATURES = FeatureSet.of(Feature.MATERIALIZED_VIEWS);
   private static final ChangeSet FEATURE_USE =
       ChangeSet.of(
@@ -48,11 +49,11 @@ class FeatureUseTest {
       commits.commitChanges(node, "before", _ -> ChangeSet.of(new Change.CreateDataset("d")));
       assertThatThrownBy(() -> commits.commitChanges(node, "use", _ -> FEATURE_USE))
           .hasMessageContaining("a member lacks [MATERIALIZED_VIEWS]");
-      assertThat(readFeatures(catalog)).isEqualTo(FeatureSet.NONE);
+      assertThat(readFeatures(catalog)).isEqualTo(INITIAL_FEATURES);
 
       hasOlderMember.set(false);
       commits.commitChanges(node, "use", _ -> FEATURE_USE);
-      assertThat(readFeatures(catalog)).isEqualTo(FEATURES);
+      assertThat(readFeatures(catalog)).isEqualTo(INITIAL_FEATURES.plus(FEATURES));
 
       // Only the first use lists the members.
       hasOlderMember.set(true);
@@ -62,7 +63,7 @@ class FeatureUseTest {
 
     InMemoryCatalog restored = new InMemoryCatalog();
     CatalogRestore.restoreCatalog(restored, store, false, () -> {});
-    assertThat(readFeatures(restored)).isEqualTo(FEATURES);
+    assertThat(readFeatures(restored)).isEqualTo(INITIAL_FEATURES.plus(FEATURES));
   }
 
   @Test

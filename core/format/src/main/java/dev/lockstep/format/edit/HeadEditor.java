@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.lockstep.format.Feature;
 import dev.lockstep.format.FeatureSet;
+import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ChangeSource;
 import dev.lockstep.format.change.ConflictScreen;
@@ -25,6 +27,7 @@ import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.Timestamps;
+import dev.lockstep.format.table.Table;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -50,6 +53,9 @@ public final class HeadEditor {
       this(changeSet, key, null);
     }
   }
+
+  /** Any manifest may use these, whatever its commit changes. */
+  private static final FeatureSet ALWAYS_REQUIRED_FEATURES = FeatureSet.of(Feature.ENTRY_GROUPS);
 
   private final NodeReader reader;
   private final PackWriter pack;
@@ -126,6 +132,15 @@ public final class HeadEditor {
                 read ->
                     read.definition() instanceof Definition.Schema(TableName name)
                         ? Stream.of(name)
+                        : Stream.empty())
+            .toList());
+    Table.prefetchGroups(
+        reader,
+        changeSet.changes().stream()
+            .flatMap(
+                change ->
+                    change instanceof Change.Compact compact
+                        ? snapshot.findTable(compact.target().name()).stream()
                         : Stream.empty())
             .toList());
     for (TableRead read : changeSet.readSet().reads()) {
@@ -333,7 +348,8 @@ public final class HeadEditor {
             .map(ChangeSet::getRequiredFeatures)
             .reduce(
                 basePointer == null ? FeatureSet.NONE : basePointer.requiredFeatures(),
-                FeatureSet::plus);
+                FeatureSet::plus)
+            .plus(ALWAYS_REQUIRED_FEATURES);
     RootPointer pointer =
         new RootPointer(state.version(), state.root(), writer.write(Head.CODEC, head), features);
     return new SealedPack(

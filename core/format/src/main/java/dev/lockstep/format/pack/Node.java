@@ -84,6 +84,15 @@ public final class Node {
     return WireFormat.getTagFieldNumber(bytes.byteAt(0)) == PackProtos.Node.CHILDREN_FIELD_NUMBER;
   }
 
+  /** See {@link NodeCodec#GROUP}. Nearly all other nodes are ruled out without decoding. */
+  boolean isGroup() {
+    int size = bytes.size();
+    return hasChildren()
+        && bytes.byteAt(size - 1) == 0
+        && WireFormat.getTagFieldNumber(bytes.byteAt(size - 2)) == PackProtos.Node.PAYLOAD_FIELD_NUMBER
+        && getPayload().isEmpty();
+  }
+
   Node withChildren(List<NodeRef> newChildren) {
     return create(newChildren, getPayload());
   }

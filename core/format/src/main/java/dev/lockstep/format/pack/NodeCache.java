@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Nearly every node is superseded within seconds. Those soon move to a {@link NodeRing}, where
  * they cannot evict the long-lived nodes of quiet tables. The nodes that the next commit to a table
- * reads are resident: neither the leaves of indexes, which grow with the history and with the
- * backlog of compaction, nor the reads of queries evict them. See journal/sequencer-overload.md.
+ * reads are resident: neither grouped entries and the leaves of indexes, which grow with the
+ * history and with the backlog of compaction, nor the reads of queries evict them. See
+ * journal/sequencer-overload.md.
  */
 public final class NodeCache implements NodeReader {
   /** Above a schema or a file entry of an ordinary table, and below most leaves of an index. */
@@ -65,19 +66,27 @@ public final class NodeCache implements NodeReader {
   public void add(NodeBatch batch) {
     lock.lock();
     try {
-      batch
-          .nodes()
-          .forEach(
-              (ref, node) ->
-                  putNode(
-                      ref.length() <= MAX_RESIDENT_LEAF_BYTES || node.hasChildren()
-                          ? residentNodes
-                          : otherNodes,
-                      ref,
-                      node));
+      batch.nodes().forEach(this::addWrittenNode);
       batch.superseded().forEach(this::markSuperseded);
     } finally {
       lock.unlock();
+    }
+  }
+
+  private void addWrittenNode(NodeRef ref, Node node) {
+    boolean isResident = ref.length() <= MAX_RESIDENT_LEAF_BYTES || node.hasChildren();
+    putNode(isResident ? residentNodes : otherNodes, ref, node);
+    if (node.isGroup()) {
+      node.getChildren().forEach(this::demoteNode);
+    }
+  }
+
+  private void demoteNode(NodeRef ref) {
+    Node node = residentNodes.findNode(ref);
+    if (node != null) {
+      // Added first: findDecoded takes no lock, and searches in the opposite order.
+      otherNodes.addNode(ref, node);
+      residentNodes.removeNode(ref);
     }
   }
 

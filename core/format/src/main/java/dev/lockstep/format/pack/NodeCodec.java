@@ -1,5 +1,6 @@
 package dev.lockstep.format.pack;
 
+import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import java.util.Iterator;
 import java.util.List;
@@ -7,6 +8,21 @@ import java.util.function.Function;
 
 /** Converts a value to and from a payload and the strong references that it holds. */
 public interface NodeCodec<T> {
+  /** A node that only holds references, so that its parent need not repeat them. */
+  NodeCodec<List<NodeRef>> GROUP =
+      new NodeCodec<>() {
+        @Override
+        public ByteString encode(List<NodeRef> members, List<NodeRef> children) {
+          children.addAll(members);
+          return ByteString.EMPTY;
+        }
+
+        @Override
+        public List<NodeRef> decode(ByteString payload, Iterator<NodeRef> children) {
+          return ImmutableList.copyOf(children);
+        }
+      };
+
   /** Returns the payload, and appends the value's strong references to {@code children}. */
   ByteString encode(T value, List<NodeRef> children);
 

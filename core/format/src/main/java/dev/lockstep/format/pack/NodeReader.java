@@ -1,5 +1,6 @@
 package dev.lockstep.format.pack;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /** Reads verified nodes. Calls may block on the object store. */
@@ -20,6 +21,13 @@ public interface NodeReader {
 
   default Node readNode(NodeRef ref) {
     return readNodes(List.of(ref)).getFirst();
+  }
+
+  /** Returns the children of all of {@code refs}, in order. */
+  default List<NodeRef> listChildren(List<NodeRef> refs) {
+    List<NodeRef> children = new ArrayList<>();
+    readNodes(refs).forEach(node -> children.addAll(node.getChildren()));
+    return children;
   }
 
   default <T> T read(NodeRef ref, NodeCodec<T> codec) {

@@ -32,7 +32,15 @@ public record EntrySummary(
       NodeCodec.ofLeaf(EntrySummary::toBytes, EntrySummary::fromBytes);
 
   public static EntrySummary of(FileEntry entry) {
-    Bounds bounds = entry.content().getBounds();
+    return of(entry, entry.content().getBounds());
+  }
+
+  /** Summarizes one or more entries, without the cost of decoding their bounds. */
+  public static EntrySummary summarizeWithoutBounds(List<FileEntry> entries) {
+    return merge(entries.stream().map(entry -> of(entry, Bounds.UNKNOWN)).toList());
+  }
+
+  private static EntrySummary of(FileEntry entry, Bounds bounds) {
     DataFile file = entry.content().findFile().orElse(null);
     if (file == null) {
       return new EntrySummary(1, 1, 0, 0, NONE, NONE, NONE, bounds, LayoutSummary.EMPTY);

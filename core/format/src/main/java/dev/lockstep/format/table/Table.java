@@ -112,9 +112,21 @@ public final class Table {
     return reader.read(manifest.schema(), TableManifest.SCHEMA_CODEC);
   }
 
-  /** Fetches the schema, the recent entries and the index root in one concurrent round. */
+  /**
+   * Fetches the schema, the groups, the recent entries and the index root in one concurrent round.
+   */
   public void prefetch() {
     reader.readNodes(manifest.getChildren());
+  }
+
+  /**
+   * Fetches the grouped entries of {@code tables} together. Those of one commit are adjacent, so
+   * they share a request.
+   */
+  public static void prefetchGroups(NodeReader reader, List<Table> tables) {
+    reader.readNodes(
+        reader.listChildren(
+            tables.stream().flatMap(table -> table.manifest.groups().stream()).toList()));
   }
 
   /** Fetches the index nodes that a commit reads if it adds entries and removes {@code keys}. */
@@ -147,7 +159,7 @@ public final class Table {
     List<EntrySummary> summaries =
         Stream.concat(
                 TableManifest.FILE_INDEX.findSummary(reader, manifest.index()).stream(),
-                readEntries(manifest.recentEntries()).stream().map(EntrySummary::of))
+                readUnindexedEntries().stream().map(EntrySummary::of))
             .toList();
     return summaries.isEmpty() ? Optional.empty() : Optional.of(EntrySummary.merge(summaries));
   }
@@ -186,7 +198,8 @@ public final class Table {
                 .list(reader, manifest.index(), ByteString.EMPTY, subtreeFilter, isListed, limit)
                 .stream()
                 .map(Map.Entry::getValue),
-            readEntries(manifest.recentEntries()).stream().filter(isListed))
+            readUnindexedEntries().stream().filter(isListed))
+        .sorted(Comparator.comparingLong(FileEntry::position).thenComparingLong(FileEntry::id))
         .limit(limit)
         .sorted(Comparator.comparingLong(FileEntry::sequence).thenComparingLong(FileEntry::id))
         .toList();
@@ -227,6 +240,12 @@ public final class Table {
         change.schemaChanged(),
         readEntries(change.addedEntries()),
         keyHashes == null ? null : reader.read(keyHashes, TableManifest.KEY_HASHES_CODEC));
+  }
+
+  private List<FileEntry> readUnindexedEntries() {
+    List<NodeRef> refs = new ArrayList<>(reader.listChildren(manifest.groups()));
+    refs.addAll(manifest.recentEntries());
+    return readEntries(refs);
   }
 
   private List<FileEntry> readEntries(List<NodeRef> refs) {

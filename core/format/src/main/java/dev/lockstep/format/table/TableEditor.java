@@ -1,31 +1,19 @@
 package dev.lockstep.format.table;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import dev.lockstep.format.filter.KeyHashes;
-import dev.lockstep.format.pack.Node;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.NodeWriter;
 import dev.lockstep.format.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Accumulates one commit's changes to one table, and writes them as one manifest. Not thread-safe.
  */
 public final class TableEditor {
-  /** Each manifest repeats the recent references, and each flush rewrites a path of the index. */
-  private static final int MAX_RECENT_ENTRIES = 16;
-
   private record Stored(NodeRef ref, TableManifest manifest) {}
 
   private final NodeWriter writer;
@@ -33,9 +21,7 @@ public final class TableEditor {
   private final long epochSecond;
   private final long tableId;
   private final @Nullable Stored stored;
-  private final List<NodeRef> recentEntries = new ArrayList<>();
-  private final NavigableMap<ByteString, Optional<FileEntry>> indexEdits =
-      TableManifest.FILE_INDEX.createEdits();
+  private final EntrySetEditor entrySet;
   private final List<NodeRef> addedEntries = new ArrayList<>();
   private NodeRef schemaRef;
   private @Nullable KeyHashes keyHashes;
@@ -58,6 +44,7 @@ public final class TableEditor {
     this.tableId = tableId;
     this.schemaRef = schemaRef;
     this.stored = stored;
+    this.entrySet = new EntrySetEditor(writer, stored == null ? null : stored.manifest);
   }
 
   /** Starts a new table in the commit that becomes {@code version}. */
@@ -87,7 +74,6 @@ public final class TableEditor {
             manifest.tableId(),
             manifest.schema(),
             new Stored(manifestRef, manifest));
-    editor.recentEntries.addAll(manifest.recentEntries());
     editor.backlog = manifest.backlog();
     return editor;
   }
@@ -199,43 +185,17 @@ public final class TableEditor {
   }
 
   private NodeRef addEntry(FileEntry entry) {
-    NodeRef ref = writer.write(TableManifest.ENTRY_CODEC, entry);
-    recentEntries.add(ref);
     backlog += entry.isBacklog() ? 1 : 0;
     modified = true;
-    return ref;
+    return entrySet.addEntry(entry);
   }
 
   /** Removes the entries among {@code keys} that exist, and returns them. */
   public List<FileEntry> removeEntries(Collection<FileEntry.Key> keys) {
-    Set<FileEntry.Key> remainingKeys = new LinkedHashSet<>(keys);
-    List<FileEntry> removed = new ArrayList<>();
-    Iterator<NodeRef> refs = recentEntries.iterator();
-    for (FileEntry entry : writer.readAll(recentEntries, TableManifest.ENTRY_CODEC)) {
-      NodeRef ref = refs.next();
-      if (remainingKeys.remove(entry.getKey())) {
-        refs.remove();
-        writer.supersede(ref);
-        removed.add(entry);
-      }
-    }
-    List<ByteString> indexKeys =
-        remainingKeys.stream()
-            .map(FileEntry.Key::toBytes)
-            .filter(key -> !indexEdits.containsKey(key))
-            .toList();
-    TableManifest.FILE_INDEX.prefetch(writer, getStoredIndex(), indexKeys);
-    for (ByteString key : indexKeys) {
-      TableManifest.FILE_INDEX.find(writer, getStoredIndex(), key).ifPresent(removed::add);
-      indexEdits.put(key, Optional.empty());
-    }
+    List<FileEntry> removed = entrySet.removeEntries(keys);
     backlog -= removed.stream().filter(FileEntry::isBacklog).count();
     modified = true;
     return removed;
-  }
-
-  private @Nullable NodeRef getStoredIndex() {
-    return stored == null ? null : stored.manifest.index();
   }
 
   /** Writes the new manifest, unless nothing changed, and returns its reference. Call it once. */
@@ -243,26 +203,20 @@ public final class TableEditor {
     if (stored != null && !modified && !schemaChanged) {
       return stored.ref;
     }
-    Map<ByteString, Node> entryNodes = new HashMap<>();
-    if (recentEntries.size() > MAX_RECENT_ENTRIES) {
-      for (Node node : writer.readNodes(recentEntries)) {
-        FileEntry entry = node.decode(TableManifest.ENTRY_CODEC);
-        ByteString key = entry.getKey().toBytes();
-        indexEdits.put(key, Optional.of(entry));
-        entryNodes.put(key, node);
-      }
-      recentEntries.forEach(writer::supersede);
-      recentEntries.clear();
-    }
-    NodeRef index =
-        TableManifest.FILE_INDEX.update(writer, getStoredIndex(), indexEdits, entryNodes);
+    NodeRef index = entrySet.writeNodes();
     if (stored != null) {
       writer.supersede(stored.ref);
     }
     return writer.write(
         TableManifest.CODEC,
         new TableManifest(
-            tableId, schemaRef, index, List.copyOf(recentEntries), backlog, writeLastChange()));
+            tableId,
+            schemaRef,
+            index,
+            entrySet.getGroups(),
+            entrySet.getRecentEntries(),
+            backlog,
+            writeLastChange()));
   }
 
   private TableManifest.LastChange writeLastChange() {

@@ -1,8 +1,10 @@
 package dev.lockstep.format.table;
 
+import static dev.lockstep.format.proto.TableProtos.TableManifest.ADDED_CHILD_COUNT_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.ADDED_ENTRIES_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.BACKLOG_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.CONTENT_VERSION_FIELD_NUMBER;
+import static dev.lockstep.format.proto.TableProtos.TableManifest.GROUP_COUNT_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.HAS_INDEX_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.KEY_HASHES_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.PARENT_CONTENT_VERSION_FIELD_NUMBER;
@@ -34,13 +36,15 @@ import org.jspecify.annotations.Nullable;
  * rewrites only this small node.
  *
  * @param index the root of the tree of older entries
- * @param recentEntries a bounded buffer of entries that are not yet in the index
+ * @param groups a few nodes whose children are entries that will probably never reach the index
+ * @param recentEntries a bounded buffer of entries that are neither in the index nor in a group
  * @param backlog the number of entries that await their first compaction
  */
 public record TableManifest(
     long tableId,
     NodeRef schema,
     @Nullable NodeRef index,
+    List<NodeRef> groups,
     List<NodeRef> recentEntries,
     long backlog,
     LastChange lastChange) {
@@ -90,32 +94,42 @@ public record TableManifest(
         public ByteString encode(TableManifest manifest, List<NodeRef> children) {
           children.addAll(manifest.getChildren());
           LastChange change = manifest.lastChange;
+          int addedChildCount = manifest.countAddedChildren();
           return new MessageWriter(TYPICAL_PAYLOAD_BYTES)
               .writeFixed64(TABLE_ID_FIELD_NUMBER, manifest.tableId)
               .writeBoolean(HAS_INDEX_FIELD_NUMBER, manifest.index != null)
               .writeUnsigned(CONTENT_VERSION_FIELD_NUMBER, change.version)
               .writeBoolean(SCHEMA_CHANGED_FIELD_NUMBER, change.schemaChanged)
-              .writeRefs(ADDED_ENTRIES_FIELD_NUMBER, change.addedEntries)
+              .writeRefs(
+                  ADDED_ENTRIES_FIELD_NUMBER, addedChildCount > 0 ? List.of() : change.addedEntries)
               .writeRefs(KEY_HASHES_FIELD_NUMBER, toList(change.keyHashes))
               .writeRefs(PARENT_FIELD_NUMBER, toList(change.parent))
               .writeUnsigned(PARENT_CONTENT_VERSION_FIELD_NUMBER, change.parentVersion)
               .writeUnsigned(BACKLOG_FIELD_NUMBER, manifest.backlog)
+              .writeUnsigned(GROUP_COUNT_FIELD_NUMBER, manifest.groups.size())
+              .writeUnsigned(ADDED_CHILD_COUNT_FIELD_NUMBER, addedChildCount)
               .toByteString();
         }
 
         @Override
         public TableManifest decode(ByteString payload, Iterator<NodeRef> children) {
           var proto = Messages.parse(TableProtos.TableManifest.parser(), payload);
+          List<NodeRef> refs = ImmutableList.copyOf(children);
+          int groupStart = proto.getHasIndex() ? 2 : 1;
+          int groupEnd = groupStart + proto.getGroupCount();
           return new TableManifest(
               proto.getTableId(),
-              children.next(),
-              proto.getHasIndex() ? children.next() : null,
-              ImmutableList.copyOf(children),
+              refs.getFirst(),
+              proto.getHasIndex() ? refs.get(1) : null,
+              refs.subList(groupStart, groupEnd),
+              refs.subList(groupEnd, refs.size()),
               proto.getBacklog(),
               new LastChange(
                   proto.getContentVersion(),
                   proto.getSchemaChanged(),
-                  NodeRef.decodeAll(proto.getAddedEntriesList()),
+                  proto.getAddedChildCount() > 0
+                      ? refs.subList(refs.size() - proto.getAddedChildCount(), refs.size())
+                      : NodeRef.decodeAll(proto.getAddedEntriesList()),
                   NodeRef.decode(proto.getKeyHashesList()),
                   NodeRef.decode(proto.getParentList()),
                   proto.getParentContentVersion()));
@@ -138,12 +152,22 @@ public record TableManifest(
     return ref == null ? List.of() : List.of(ref);
   }
 
+  /** Returns the number of added entries if they are the last children, and otherwise zero. */
+  private int countAddedChildren() {
+    List<NodeRef> added = lastChange.addedEntries;
+    int start = recentEntries.size() - added.size();
+    return start >= 0 && recentEntries.subList(start, recentEntries.size()).equals(added)
+        ? added.size()
+        : 0;
+  }
+
   List<NodeRef> getChildren() {
-    List<NodeRef> children = new ArrayList<>(recentEntries.size() + 2);
+    List<NodeRef> children = new ArrayList<>(groups.size() + recentEntries.size() + 2);
     children.add(schema);
     if (index != null) {
       children.add(index);
     }
+    children.addAll(groups);
     children.addAll(recentEntries);
     return children;
   }

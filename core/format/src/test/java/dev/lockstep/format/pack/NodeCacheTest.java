@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class NodeCacheTest {
@@ -65,6 +66,26 @@ class NodeCacheTest {
 
     assertThat(IntStream.range(0, 2000).filter(this::isCached).count()).isEqualTo(2000);
     assertThat(IntStream.range(2000, 7000).filter(this::isCached).count()).isBetween(200L, 400L);
+  }
+
+  @Test
+  void keepsUnreadSmallNodesWhileGroupedNodesExceedTheCache() {
+    for (int count = 0; count < 2000; count++) {
+      addNode(/* isSuperseded= */ false);
+    }
+    NodeCodec<ByteString> codec = NodeCodec.ofLeaf(bytes -> bytes, bytes -> bytes);
+    for (int sequence = 0; sequence < 3000; sequence++) {
+      PackWriter pack = new PackWriter(/* epoch= */ 2, sequence);
+      NodeWriter writer = pack.openScope("", cache);
+      writer.write(
+          NodeCodec.GROUP,
+          Stream.generate(() -> writer.write(codec, ByteString.copyFrom(new byte[300])))
+              .limit(10)
+              .toList());
+      cache.add(pack.getNodes());
+    }
+
+    assertThat(IntStream.range(0, 2000).filter(this::isCached).count()).isEqualTo(2000);
   }
 
   private void addNode(boolean isSuperseded) {

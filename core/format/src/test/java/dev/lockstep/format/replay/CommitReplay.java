@@ -46,12 +46,13 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies the commits of a recorded warehouse again, in the same packs, and prints the editor's cost
- * per user commit in the last third. Layouts are thus compared on one real workload. The argument is
- * a directory with a copy of a warehouse that has one epoch, no checkpoint and no DDL but CREATE.
+ * Applies the commits of a recorded warehouse again, in the same packs, and prints the editor's
+ * cost per user commit in the last third. Layouts are thus compared on one real workload. The
+ * argument is a directory with a copy of a warehouse that has one epoch, no checkpoint and no DDL
+ * but CREATE.
  */
 public final class CommitReplay {
-  private static final int ROUND_COUNT = 8;
+  private static final int ROUND_COUNT = Integer.getInteger("lockstep.roundCount", 8);
   private static final long CACHE_BYTES = 2L << 30;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 

@@ -26,6 +26,7 @@ final class PackBreakdown {
     DATASET_TREE,
     RELATION_TREE,
     MANIFEST,
+    GROUP,
     FILE_INDEX,
     ENTRY,
     KEY_HASHES
@@ -64,6 +65,7 @@ final class PackBreakdown {
     Node node = reader.readNode(ref);
     if (kind == Kind.MANIFEST) {
       TableManifest manifest = node.decode(TableManifest.CODEC);
+      manifest.groups().forEach(group -> visitNode(group, Kind.GROUP));
       visitNode(manifest.index(), Kind.FILE_INDEX);
       visitNode(manifest.lastChange().keyHashes(), Kind.KEY_HASHES);
       manifest.lastChange().addedEntries().forEach(entry -> visitNode(entry, Kind.ENTRY));
@@ -73,7 +75,7 @@ final class PackBreakdown {
           case ROOT -> Kind.DATASET_TREE;
           case DATASET_TREE -> Dataset.TREE.isLeaf(node) ? Kind.RELATION_TREE : kind;
           case RELATION_TREE -> Relation.TREE.isLeaf(node) ? Kind.MANIFEST : kind;
-          case MANIFEST -> Kind.ENTRY;
+          case MANIFEST, GROUP -> Kind.ENTRY;
           default -> kind;
         };
     node.getChildren().forEach(child -> visitNode(child, childKind));

@@ -278,6 +278,7 @@ public final class CompactionScheduler {
     List<Table> urgentTables = List.of();
     if (fullRound
         || context.scheduler().hasElapsed(state.lastMajorCheckNanos, getListingInterval())) {
+      Table.prefetchGroups(snapshot.getReader(), tables);
       urgentTables = compactor.selectUrgentTables(tables);
       urgentTables.forEach(table -> majorQueue.requestTable(table.getName(), agedVersion));
       state.lastMajorCheckNanos = startNanos;
@@ -341,6 +342,7 @@ public final class CompactionScheduler {
   private RoundResult runRound(
       Snapshot snapshot, List<Table> tables, long agedVersion, DatasetState state) {
     state.lastRoundNanos = context.scheduler().getNanos();
+    Table.prefetchGroups(snapshot.getReader(), tables);
     RoundResult result = compactor.compactTables(snapshot, tables, agedVersion);
     for (Table table : tables) {
       state.residualBacklogs.put(

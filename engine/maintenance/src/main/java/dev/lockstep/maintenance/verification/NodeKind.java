@@ -17,6 +17,7 @@ enum NodeKind {
   RELATION_TREE,
   MANIFEST,
   FILE_INDEX,
+  GROUP,
   ENTRY,
   /** A node with no file entry below it. */
   OTHER;
@@ -29,10 +30,14 @@ enum NodeKind {
       case MANIFEST -> {
         TableManifest manifest = node.decode(TableManifest.CODEC);
         NodeRef child = node.getChildren().get(childIndex);
+        if (manifest.groups().contains(child)) {
+          yield GROUP;
+        }
         yield child.equals(manifest.schema())
             ? OTHER
             : child.equals(manifest.index()) ? FILE_INDEX : ENTRY;
       }
+      case GROUP -> ENTRY;
       case FILE_INDEX, ENTRY, OTHER -> this;
     };
   }
@@ -41,7 +46,7 @@ enum NodeKind {
     return switch (this) {
       case FILE_INDEX -> TableManifest.FILE_INDEX.getValues(node);
       case ENTRY -> List.of(node.decode(TableManifest.ENTRY_CODEC));
-      case ROOT, DATASET_TREE, RELATION_TREE, MANIFEST, OTHER -> List.of();
+      case ROOT, DATASET_TREE, RELATION_TREE, MANIFEST, GROUP, OTHER -> List.of();
     };
   }
 }

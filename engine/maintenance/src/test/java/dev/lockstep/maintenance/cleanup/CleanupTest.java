@@ -379,6 +379,22 @@ class CleanupTest {
     }
   }
 
+  @Test
+  void verifyReportsMissingFileThatOnlyAGroupReferences() {
+    while (warehouse.getTable(table).getManifest().groups().isEmpty()) {
+      warehouse.writeRows(table, List.of(KEPT_ROW));
+    }
+    String key =
+        warehouse.getTable(table).listEntries(Filter.all()).getLast().content().findFile().orElseThrow().location().objectKey();
+    byte[] original = warehouse.objects.getObject(key);
+
+    warehouse.objects.deleteObjects(List.of(key));
+
+    assertThat(key).startsWith(StagingPrefix.ROOT);
+    assertThat(warehouse.verify().problems()).singleElement().asString().contains(key);
+    warehouse.objects.overwriteObject(key, original);
+  }
+
   private FileLocation getOnlyFile() {
     return Iterables.getOnlyElement(warehouse.getTable(table).listEntries(Filter.all()))
         .content()

@@ -7,6 +7,7 @@ import dev.lockstep.common.Futures;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.format.table.TableManifest;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.file.FileRange;
 import dev.lockstep.scan.file.FileStore;
@@ -188,8 +189,10 @@ final class CommitFollower {
           new TablePreparer(context, store, update.watch(), view)
               .prepareOrDeferEntries(update.newEntries());
       TableView base = update.watch().getPrepared().view();
-      if (!Objects.equals(
-              base.getTable().getManifest().index(), view.getTable().getManifest().index())
+      TableManifest oldManifest = base.getTable().getManifest();
+      TableManifest newManifest = view.getTable().getManifest();
+      if (!Objects.equals(oldManifest.index(), newManifest.index())
+          || !newManifest.groups().containsAll(oldManifest.groups())
           || Iterables.any(
               update.newEntries(), entry -> entry.getEntry().id() != entry.getEntry().sequence())) {
         DELAYED_EVICTION.execute(base.prepareEviction(view));

@@ -2,8 +2,11 @@ package dev.lockstep.scan.table;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.format.pack.Node;
+import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableManifest;
@@ -18,13 +21,16 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes of file indexes by reference, shared by all versions that contain them. Thread-safe.
+ * Groups and the nodes of file indexes by reference, shared by all versions that contain them.
+ * Thread-safe.
  */
 public final class IndexCache {
   /** With decoded bounds, a node takes about this many times the size of its encoding. */
   private static final long EXPANSION_FACTOR = 12;
 
   private static final int MIN_LARGE_NODE_BYTES = 512 << 10;
+
+  private static final IndexNode EMPTY_NODE = new IndexNode(List.of(), List.of());
 
   private final FileStore store;
   private final SlotMap<NodeRef, IndexNode> nodes;
@@ -38,23 +44,28 @@ public final class IndexCache {
     return store;
   }
 
-  /** Reads the schema, the recent entries and the index root of {@code table} in one round. */
+  /**
+   * Reads the children of the manifest of {@code table} in one round, and its groups' in another.
+   */
   public TableView openView(Table table) {
-    return openView(table, List.of());
+    return openView(table, EMPTY_NODE);
   }
 
   /** Also shares the recent entries, and what they have cached, with a view of the same table. */
   public TableView openView(Table table, TableView other) {
-    return openView(table, other.getRoot().entries());
+    return openView(table, other.getRoot());
   }
 
-  private TableView openView(Table table, List<ScanEntry> reusableEntries) {
+  private TableView openView(Table table, IndexNode otherRoot) {
     TableManifest manifest = table.getManifest();
     NodeRef indexRef = manifest.index();
     CacheSlot<IndexNode> slot = indexRef == null ? null : getSlot(indexRef);
-    IndexNode index = slot == null ? new IndexNode(List.of(), List.of()) : slot.get();
+    IndexNode index = slot == null ? EMPTY_NODE : slot.get();
     List<NodeRef> refs = new ArrayList<>(manifest.recentEntries());
     refs.add(manifest.schema());
+    List<Subtree> groups = listSharedGroups(manifest, otherRoot);
+    List<NodeRef> newGroupRefs = manifest.groups().subList(groups.size(), manifest.groups().size());
+    refs.addAll(newGroupRefs);
     if (index == null) {
       refs.add(requireNonNull(indexRef));
     }
@@ -67,14 +78,68 @@ public final class IndexCache {
     entries.addAll(index.entries());
     for (int i = 0; i < recentCount; i++) {
       FileEntry entry = encoded.get(i).decode(TableManifest.ENTRY_CODEC);
-      entries.add(reuseEntry(table, refs.get(i), entry, reusableEntries));
+      entries.add(reuseEntry(table, refs.get(i), entry, otherRoot.entries()));
     }
-    return new TableView(this, table, table.getSchema(), new IndexNode(index.subtrees(), entries));
+    List<Subtree> subtrees = new ArrayList<>(index.subtrees());
+    subtrees.addAll(groups);
+    subtrees.addAll(openGroups(table, newGroupRefs, otherRoot.entries()));
+    return new TableView(this, table, table.getSchema(), new IndexNode(subtrees, entries));
+  }
+
+  /** Returns the first groups of {@code manifest}, as far as {@code otherRoot} has them. */
+  private static List<Subtree> listSharedGroups(TableManifest manifest, IndexNode otherRoot) {
+    List<NodeRef> refs = manifest.groups();
+    List<Subtree> groups = new ArrayList<>(refs.size());
+    for (Subtree subtree : otherRoot.subtrees()) {
+      if (groups.size() < refs.size() && subtree.ref().equals(refs.get(groups.size()))) {
+        groups.add(subtree);
+      }
+    }
+    return groups;
+  }
+
+  /** Reads the entries of all groups that are not cached together. */
+  private List<Subtree> openGroups(
+      Table table, List<NodeRef> groupRefs, List<ScanEntry> reusableEntries) {
+    NodeReader reader = table.getReader();
+    List<Subtree> groups = new ArrayList<>();
+    boolean isPrefetched = groupRefs.size() == 1;
+    for (NodeRef groupRef : groupRefs) {
+      CacheSlot<IndexNode> slot = getSlot(groupRef);
+      IndexNode group = slot.get();
+      if (group == null && !isPrefetched) {
+        reader.readNodes(reader.listChildren(groupRefs.subList(groups.size(), groupRefs.size())));
+        isPrefetched = true;
+      }
+      if (group == null) {
+        group = decodeGroup(table, reader.readNode(groupRef), slot, reusableEntries);
+      }
+      EntrySummary summary =
+          EntrySummary.summarizeWithoutBounds(
+              Lists.transform(group.entries(), ScanEntry::getEntry));
+      groups.add(new Subtree(groupRef, summary, slot, /* isGroup= */ true));
+    }
+    return groups;
+  }
+
+  private IndexNode decodeGroup(
+      Table table, Node encoded, CacheSlot<IndexNode> slot, List<ScanEntry> reusableEntries) {
+    Iterator<FileEntry> members =
+        table.getReader().readAll(encoded.getChildren(), TableManifest.ENTRY_CODEC).iterator();
+    List<ScanEntry> entries = new ArrayList<>();
+    long byteCount = 0;
+    for (NodeRef ref : encoded.getChildren()) {
+      entries.add(reuseEntry(table, ref, members.next(), reusableEntries));
+      byteCount += ref.length();
+    }
+    IndexNode group = new IndexNode(List.of(), entries);
+    slot.set(group, EXPANSION_FACTOR * byteCount);
+    return group;
   }
 
   /** Returns a view without entries, in which nothing deletes the rows of a file. */
   public TableView openEmptyView(Table table) {
-    return new TableView(this, table, table.getSchema(), new IndexNode(List.of(), List.of()));
+    return new TableView(this, table, table.getSchema(), EMPTY_NODE);
   }
 
   @SuppressWarnings("ReferenceEquality") // A cached node always decodes to one instance.
@@ -104,6 +169,7 @@ public final class IndexCache {
   List<IndexNode> loadNodes(Table table, List<Subtree> subtrees) {
     List<@Nullable IndexNode> cached = new ArrayList<>(subtrees.size());
     List<NodeRef> missing = new ArrayList<>();
+    List<NodeRef> missingGroups = new ArrayList<>();
     for (Subtree subtree : subtrees) {
       IndexNode node =
           subtree.ref().length() < MIN_LARGE_NODE_BYTES
@@ -112,18 +178,27 @@ public final class IndexCache {
       cached.add(node);
       if (node == null) {
         missing.add(subtree.ref());
+        if (subtree.isGroup()) {
+          missingGroups.add(subtree.ref());
+        }
       }
     }
-    Iterator<Node> encoded =
-        missing.isEmpty()
-            ? Collections.emptyIterator()
-            : table.getReader().readNodes(missing).iterator();
+    Iterator<Node> encoded = Collections.emptyIterator();
+    if (!missing.isEmpty()) {
+      encoded = table.getReader().readNodes(missing).iterator();
+      table.getReader().readNodes(table.getReader().listChildren(missingGroups));
+    }
     List<IndexNode> loaded = new ArrayList<>(subtrees.size());
     for (int i = 0; i < subtrees.size(); i++) {
       IndexNode node = cached.get(i);
       Subtree subtree = subtrees.get(i);
-      loaded.add(
-          node == null ? decodeNode(table, subtree.ref(), encoded.next(), subtree.slot()) : node);
+      if (node == null) {
+        node =
+            subtree.isGroup()
+                ? decodeGroup(table, encoded.next(), subtree.slot(), List.of())
+                : decodeNode(table, subtree.ref(), encoded.next(), subtree.slot());
+      }
+      loaded.add(node);
     }
     return loaded;
   }
@@ -144,7 +219,9 @@ public final class IndexCache {
     List<Subtree> subtrees = new ArrayList<>();
     TableManifest.FILE_INDEX
         .getSubtrees(encoded)
-        .forEach((ref, summary) -> subtrees.add(new Subtree(ref, summary, getSlot(ref))));
+        .forEach(
+            (ref, summary) ->
+                subtrees.add(new Subtree(ref, summary, getSlot(ref), /* isGroup= */ false)));
     List<ScanEntry> entries = new ArrayList<>();
     TableManifest.FILE_INDEX
         .getValues(encoded)

@@ -2,7 +2,7 @@ package dev.lockstep.scan.table;
 
 import java.util.List;
 
-/** A node of a file index, or a manifest together with the root of its index. */
+/** A node of a file index, a group, or a manifest together with the root of its index. */
 record IndexNode(List<Subtree> subtrees, List<ScanEntry> entries) {
   long countDeletes() {
     long count = 0;

@@ -6,8 +6,9 @@ import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.scan.cache.CacheSlot;
 import org.jspecify.annotations.Nullable;
 
-/** A reference to a node of a file index, which is read on first use. */
-record Subtree(NodeRef ref, EntrySummary summary, CacheSlot<IndexNode> slot) implements Split {
+/** A reference to a node of a file index or to a group of entries, which is read on first use. */
+record Subtree(NodeRef ref, EntrySummary summary, CacheSlot<IndexNode> slot, boolean isGroup)
+    implements Split {
   @Override
   public @Nullable ColumnBounds findBounds(int columnId) {
     return summary.bounds().findColumn(columnId);

@@ -21,6 +21,7 @@ import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.table.TableManifest;
 import dev.lockstep.simulation.cluster.Row;
 import dev.lockstep.simulation.cluster.Tables;
 import dev.lockstep.simulation.runtime.CatalogServer;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs after every event, and checks each change of the root pointer, intents and retention. */
@@ -42,6 +44,8 @@ public final class CatalogObserver {
   private final Map<NodeRef, Node> nodes = new HashMap<>();
   private final Map<NodeRef, Set<String>> objectsBySubtree = new HashMap<>();
   private final Map<FileLocation, List<Row>> rowsByFile = new HashMap<>();
+  private final Set<NodeRef> entryGroups = new HashSet<>();
+  private final Set<NodeRef> fileIndexes = new HashSet<>();
   private final NodeReader reader = refs -> refs.stream().map(this::readNode).toList();
 
   private long observedTransactionCount;
@@ -78,6 +82,12 @@ public final class CatalogObserver {
 
   public long getEpoch() {
     return root == null ? 0 : root.head().pack().epoch();
+  }
+
+  /** Returns how many groups of entries and roots of file indexes have been published. */
+  public Map<String, Long> countManifestNodes() {
+    return Map.of(
+        "entry_groups", (long) entryGroups.size(), "file_indexes", (long) fileIndexes.size());
   }
 
   public void checkCatalog() {
@@ -169,6 +179,9 @@ public final class CatalogObserver {
         rows.addAll(rowsByFile.computeIfAbsent(file, _ -> Tables.readRows(store, List.of(entry))));
       }
       rowsByTable.add(rows);
+      TableManifest manifest = snapshot.getTable(Tables.getTarget(tableIndex).name()).getManifest();
+      entryGroups.addAll(manifest.groups());
+      Stream.ofNullable(manifest.index()).forEach(fileIndexes::add);
     }
     history
         .appendVersion(snapshot.getRootManifest().commit().key(), rowsByTable)

@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.workload;
 
+import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.retention.SnapshotLease;
@@ -75,14 +76,26 @@ public final class Maintainer {
         });
   }
 
+  /** Often omits an entry, which must then survive the removal of its group. */
+  private List<FileEntry> drawInputs(List<FileEntry> entries) {
+    List<FileEntry> inputs = new ArrayList<>(entries);
+    if (inputs.size() > 1 && node.scheduler().getRandom().nextBoolean()) {
+      inputs.remove(node.scheduler().getRandom().nextInt(inputs.size()));
+    }
+    return inputs;
+  }
+
   private void compactTable() {
     int tableIndex = node.scheduler().getRandom().nextInt(Tables.TABLE_COUNT);
     try (SnapshotLease lease = node.snapshots().openSnapshot(new VersionSelector.Latest())) {
-      List<FileEntry> entries = Tables.listEntries(lease.getSnapshot(), tableIndex);
+      List<FileEntry> entries = drawInputs(Tables.listEntries(lease.getSnapshot(), tableIndex));
       if (entries.isEmpty()) {
         return;
       }
       List<Row> rows = Tables.readRows(node.store(), entries);
+      // Many outputs fill groups and the file index, which the few commits of a run seldom do.
+      List<List<Row>> outputs =
+          node.scheduler().getRandom().nextInt(3) == 0 ? Lists.partition(rows, 1) : List.of(rows);
       try (Attempt attempt = node.getCommitter().openMaintenanceAttempt()) {
         ChangeSet changeSet =
             node.writeDataPack(
@@ -93,7 +106,9 @@ public final class Maintainer {
                             Tables.getTarget(tableIndex),
                             lease.getSnapshot().getVersion(),
                             Lists.transform(entries, FileEntry::getKey),
-                            List.of(Tables.addFile(pack, rows)))));
+                            outputs.stream()
+                                .map(output -> Tables.addFile(pack, output))
+                                .toList())));
         context.submit(attempt, changeSet);
       }
     }

@@ -1,0 +1,164 @@
+package dev.lockstep.format.table;
+
+import com.google.protobuf.ByteString;
+import dev.lockstep.format.pack.Node;
+import dev.lockstep.format.pack.NodeCodec;
+import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.pack.NodeWriter;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where one commit leaves the entries of a table: among the recent ones, in a group or in
+ * the file index. Compaction removes most entries within seconds. A group only references those,
+ * whereas the index would copy and summarize them. See journal/entry-groups.md. Not thread-safe.
+ */
+final class EntrySetEditor {
+  /**
+   * Each manifest repeats its recent entries and its groups. Later groups are larger, so both stay
+   * near the square root of the backlog.
+   */
+  private static final int FIRST_GROUP_SIZE = 6;
+
+  private static final int GROUP_SIZE_INCREMENT = 2;
+  private static final int MAX_GROUP_SIZE = 20;
+
+  /** About 66 entries, twice the backlog that starts compaction. Each costs a cold reader a GET. */
+  private static final int MAX_GROUP_COUNT = 6;
+
+  /** Applies once the groups are full. Each flush rewrites a path of the index. */
+  private static final int MAX_RECENT_ENTRIES = 16;
+
+  /** Larger entries hold long predicates, which a reader must be able to skip by a summary. */
+  private static final int MAX_GROUPED_ENTRY_BYTES = 4 << 10;
+
+  private final NodeWriter writer;
+  private final @Nullable NodeRef storedIndex;
+  private final List<NodeRef> groups;
+  private final List<NodeRef> recentEntries;
+  private final NavigableMap<ByteString, Optional<FileEntry>> indexEdits =
+      TableManifest.FILE_INDEX.createEdits();
+
+  /** {@code stored} is null for a new table. */
+  EntrySetEditor(NodeWriter writer, @Nullable TableManifest stored) {
+    this.writer = writer;
+    this.storedIndex = stored == null ? null : stored.index();
+    this.groups = new ArrayList<>(stored == null ? List.of() : stored.groups());
+    this.recentEntries = new ArrayList<>(stored == null ? List.of() : stored.recentEntries());
+  }
+
+  NodeRef addEntry(FileEntry entry) {
+    NodeRef ref = writer.write(TableManifest.ENTRY_CODEC, entry);
+    recentEntries.add(ref);
+    return ref;
+  }
+
+  /** Removes the entries among {@code keys} that exist, and returns them. */
+  List<FileEntry> removeEntries(Collection<FileEntry.Key> keys) {
+    Set<FileEntry.Key> remainingKeys = new LinkedHashSet<>(keys);
+    List<FileEntry> removed = new ArrayList<>();
+    removeRefs(recentEntries, remainingKeys, removed);
+    if (!remainingKeys.isEmpty()) {
+      removeFromGroups(remainingKeys, removed);
+    }
+    List<ByteString> indexKeys =
+        remainingKeys.stream()
+            .map(FileEntry.Key::toBytes)
+            .filter(key -> !indexEdits.containsKey(key))
+            .toList();
+    TableManifest.FILE_INDEX.prefetch(writer, storedIndex, indexKeys);
+    for (ByteString key : indexKeys) {
+      TableManifest.FILE_INDEX.find(writer, storedIndex, key).ifPresent(removed::add);
+      indexEdits.put(key, Optional.empty());
+    }
+    return removed;
+  }
+
+  /** A group that loses an entry is removed, and its other entries become recent again. */
+  private void removeFromGroups(Set<FileEntry.Key> remainingKeys, List<FileEntry> removed) {
+    // One round of requests for all groups.
+    writer.readNodes(writer.listChildren(groups));
+    List<NodeRef> keptEntries = new ArrayList<>();
+    for (NodeRef group : List.copyOf(groups)) {
+      List<NodeRef> members = new ArrayList<>(writer.readNode(group).getChildren());
+      if (removeRefs(members, remainingKeys, removed)) {
+        groups.remove(group);
+        writer.supersede(group);
+        keptEntries.addAll(members);
+      }
+    }
+    recentEntries.addAll(0, keptEntries);
+  }
+
+  /**
+   * Returns whether one of {@code refs} was among {@code remainingKeys}, and removes it from both.
+   */
+  private boolean removeRefs(
+      List<NodeRef> refs, Set<FileEntry.Key> remainingKeys, List<FileEntry> removed) {
+    List<FileEntry> entries = writer.readAll(refs, TableManifest.ENTRY_CODEC);
+    Iterator<NodeRef> cursor = refs.iterator();
+    for (FileEntry entry : entries) {
+      NodeRef ref = cursor.next();
+      if (remainingKeys.remove(entry.getKey())) {
+        cursor.remove();
+        writer.supersede(ref);
+        removed.add(entry);
+      }
+    }
+    return refs.size() < entries.size();
+  }
+
+  /** Moves excess recent entries, and returns the new index. Call it once. */
+  @Nullable NodeRef writeNodes() {
+    boolean mayAddGroup = groups.size() < MAX_GROUP_COUNT && recentEntries.size() <= MAX_GROUP_SIZE;
+    int groupSize = FIRST_GROUP_SIZE + GROUP_SIZE_INCREMENT * groups.size();
+    if (recentEntries.size() < (mayAddGroup ? groupSize : MAX_RECENT_ENTRIES + 1)) {
+      return TableManifest.FILE_INDEX.update(writer, storedIndex, indexEdits);
+    }
+    List<NodeRef> members = new ArrayList<>();
+    Map<ByteString, Node> indexedNodes = new HashMap<>();
+    Iterator<Node> nodes = writer.readNodes(recentEntries).iterator();
+    for (NodeRef ref : recentEntries) {
+      Node node = nodes.next();
+      FileEntry entry = node.decode(TableManifest.ENTRY_CODEC);
+      if (mayAddGroup && isGroupable(ref, entry)) {
+        members.add(ref);
+      } else {
+        ByteString key = entry.getKey().toBytes();
+        indexEdits.put(key, Optional.of(entry));
+        indexedNodes.put(key, node);
+        writer.supersede(ref);
+      }
+    }
+    recentEntries.clear();
+    if (members.size() > groupSize / 2) {
+      groups.add(writer.write(NodeCodec.GROUP, members));
+    } else {
+      recentEntries.addAll(members);
+    }
+    return TableManifest.FILE_INDEX.update(writer, storedIndex, indexEdits, indexedNodes);
+  }
+
+  /** A file with its own object can stay for good. */
+  private static boolean isGroupable(NodeRef ref, FileEntry entry) {
+    return ref.length() <= MAX_GROUPED_ENTRY_BYTES
+        && entry.content().findFile().map(file -> file.location().isPacked()).orElse(true);
+  }
+
+  List<NodeRef> getGroups() {
+    return List.copyOf(groups);
+  }
+
+  List<NodeRef> getRecentEntries() {
+    return List.copyOf(recentEntries);
+  }
+}
