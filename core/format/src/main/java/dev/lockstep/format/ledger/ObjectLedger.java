@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ObjectLedger {
   static final Tree<ObjectRecord, LedgerSummary> TREE =
-      new Tree<>(
+      Tree.createForAscendingKeys(
           new TreeType<>(
               12,
               NodeCodec.<ObjectRecord>ofLeaf(

@@ -89,7 +89,8 @@ public final class Node {
     int size = bytes.size();
     return hasChildren()
         && bytes.byteAt(size - 1) == 0
-        && WireFormat.getTagFieldNumber(bytes.byteAt(size - 2)) == PackProtos.Node.PAYLOAD_FIELD_NUMBER
+        && WireFormat.getTagFieldNumber(bytes.byteAt(size - 2))
+            == PackProtos.Node.PAYLOAD_FIELD_NUMBER
         && getPayload().isEmpty();
   }
 

@@ -20,7 +20,7 @@ public record Dataset(String name, @Nullable NodeRef relations) {
   public static final Tree<Dataset, TreeType.NoSummary> TREE =
       new Tree<>(
           TreeType.withoutSummary(
-              32,
+              16,
               new NodeCodec<>() {
                 @Override
                 public ByteString encode(Dataset dataset, List<NodeRef> children) {

@@ -35,7 +35,7 @@ public final class VersionIndex {
 
   /** Summarized by the latest end. */
   public static final Tree<VersionRecord, Long> TREE =
-      new Tree<>(
+      Tree.createForAscendingKeys(
           new TreeType<>(
               16,
               NodeCodec.ofLeaf(VersionIndex::encode, VersionIndex::decode),

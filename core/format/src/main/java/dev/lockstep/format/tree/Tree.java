@@ -42,10 +42,24 @@ public final class Tree<V, S> {
 
   private final TreeType<V, S> type;
   private final NodeCodec<TreeNode<V, S>> codec;
+  private final boolean hasAscendingKeys;
 
   public Tree(TreeType<V, S> type) {
+    this(type, /* hasAscendingKeys= */ false);
+  }
+
+  private Tree(TreeType<V, S> type, boolean hasAscendingKeys) {
     this.type = type;
     this.codec = TreeNode.createCodec(type);
+    this.hasAscendingKeys = hasAscendingKeys;
+  }
+
+  /**
+   * Returns a tree for keys that mostly follow all existing ones. A split at its end leaves full
+   * nodes behind, so the tree is lower, and the path that each update rewrites is smaller.
+   */
+  public static <V, S> Tree<V, S> createForAscendingKeys(TreeType<V, S> type) {
+    return new Tree<>(type, /* hasAscendingKeys= */ true);
   }
 
   /** Returns an empty map of edits for {@link #update}. */
@@ -228,9 +242,9 @@ public final class Tree<V, S> {
     TreeNode<V, S> oldRoot =
         root == null ? new TreeNode<>(0, List.of()) : readForRewrite(writer, root);
     int height = oldRoot.height();
-    List<Slot<V, S>> slots = applyEdits(writer, oldRoot, edits);
+    List<Slot<V, S>> slots = applyEdits(writer, oldRoot, edits, /* isRightmost= */ true);
     while (slots.size() > type.maxNodeSize() || splitByBytes(height, slots).size() > 1) {
-      slots = writeNodes(writer, height++, slots);
+      slots = writeNodes(writer, height++, slots, /* isRightmost= */ true);
     }
     while (slots.size() == 1 && slots.getFirst() instanceof Subtree<V, S> onlyChild) {
       slots = readForRewrite(writer, onlyChild.ref()).slots();
@@ -246,11 +260,13 @@ public final class Tree<V, S> {
 
   /** Returns the slots that replace those of {@code node}; the caller splits them into nodes. */
   private List<Slot<V, S>> applyEdits(
-      NodeWriter writer, TreeNode<V, S> node, List<Edit<V, S>> edits) {
+      NodeWriter writer, TreeNode<V, S> node, List<Edit<V, S>> edits, boolean isRightmost) {
     if (edits.isEmpty()) {
       return node.slots();
     }
-    return node.height() == 0 ? applyToLeaf(node, edits) : applyToBranch(writer, node, edits);
+    return node.height() == 0
+        ? applyToLeaf(node, edits)
+        : applyToBranch(writer, node, edits, isRightmost);
   }
 
   private List<Slot<V, S>> applyToLeaf(TreeNode<V, S> leaf, List<Edit<V, S>> edits) {
@@ -284,7 +300,7 @@ public final class Tree<V, S> {
   }
 
   private List<Slot<V, S>> applyToBranch(
-      NodeWriter writer, TreeNode<V, S> branch, List<Edit<V, S>> edits) {
+      NodeWriter writer, TreeNode<V, S> branch, List<Edit<V, S>> edits, boolean isRightmost) {
     List<Slot<V, S>> children = branch.slots();
     List<Slot<V, S>> slots = new ArrayList<>();
     // The members of consecutive rewritten children, which are split anew as one run.
@@ -292,9 +308,10 @@ public final class Tree<V, S> {
     int end = 0;
     for (int i = 0; i < children.size(); i++) {
       Subtree<V, S> child = (Subtree<V, S>) children.get(i);
+      boolean isLastChild = i + 1 == children.size();
       int start = end;
       while (end < edits.size()
-          && (i + 1 == children.size()
+          && (isLastChild
               || KEY_ORDER.compare(edits.get(end).key, children.get(i + 1).key()) < 0)) {
         end++;
       }
@@ -304,14 +321,19 @@ public final class Tree<V, S> {
               && run.size() < type.maxNodeSize() / 2
               && (branch.height() > 1 || child.ref().length() <= MAX_LEAF_BYTES / 2);
       if (!childEdits.isEmpty() || runIsUnderfull) {
-        run.addAll(applyEdits(writer, readForRewrite(writer, child.ref()), childEdits));
+        run.addAll(
+            applyEdits(
+                writer,
+                readForRewrite(writer, child.ref()),
+                childEdits,
+                isRightmost && isLastChild));
       } else {
-        slots.addAll(writeNodes(writer, branch.height() - 1, run));
+        slots.addAll(writeNodes(writer, branch.height() - 1, run, /* isRightmost= */ false));
         run.clear();
         slots.add(child);
       }
     }
-    slots.addAll(writeNodes(writer, branch.height() - 1, run));
+    slots.addAll(writeNodes(writer, branch.height() - 1, run, isRightmost));
     return slots;
   }
 
@@ -334,21 +356,27 @@ public final class Tree<V, S> {
   }
 
   /** Writes {@code slots} as nodes, and returns the slots that reference them. */
-  private List<Slot<V, S>> writeNodes(NodeWriter writer, int height, List<Slot<V, S>> slots) {
+  private List<Slot<V, S>> writeNodes(
+      NodeWriter writer, int height, List<Slot<V, S>> slots, boolean isRightmost) {
     List<Slot<V, S>> subtrees = new ArrayList<>();
-    splitByBytes(height, slots)
-        .forEach(run -> subtrees.addAll(writeEvenNodes(writer, height, run)));
+    for (List<Slot<V, S>> run : splitByBytes(height, slots)) {
+      subtrees.addAll(writeRun(writer, height, run, isRightmost && hasAscendingKeys));
+    }
     return subtrees;
   }
 
-  /** Splits {@code slots} evenly into the fewest nodes. */
-  private List<Slot<V, S>> writeEvenNodes(NodeWriter writer, int height, List<Slot<V, S>> slots) {
+  /** Splits {@code slots} into the fewest nodes: evenly, or so that all but the last are full. */
+  private List<Slot<V, S>> writeRun(
+      NodeWriter writer, int height, List<Slot<V, S>> slots, boolean fillsNodes) {
     List<Slot<V, S>> subtrees = new ArrayList<>();
     int start = 0;
     for (int remainingNodes = Math.ceilDiv(slots.size(), type.maxNodeSize());
         remainingNodes > 0;
         remainingNodes--) {
-      int end = start + Math.ceilDiv(slots.size() - start, remainingNodes);
+      int end =
+          fillsNodes
+              ? Math.min(start + type.maxNodeSize(), slots.size())
+              : start + Math.ceilDiv(slots.size() - start, remainingNodes);
       TreeNode<V, S> node = new TreeNode<>(height, List.copyOf(slots.subList(start, end)));
       S summary = node.summarize(type);
       ByteString encoded = type.summaryCodec().encode(summary, List.of());

@@ -148,7 +148,9 @@ class EntryGroupsTest {
 
     HeadEditor.warmUp(cache, warehouse.getPointer(), compaction, 0);
 
-    assertThat(warehouse.getReadCount() - readCount).as("for 1,200 entries and their ledger records").isLessThan(200);
+    assertThat(warehouse.getReadCount() - readCount)
+        .as("for 1,200 entries and their ledger records")
+        .isLessThan(200);
     HeadEditor editor = HeadEditor.open(cache.getCachedOnlyReader(), warehouse.getPointer(), 1);
     editor.apply(compaction, "", Instant.EPOCH);
     warehouse.publish(editor.seal());

@@ -27,11 +27,13 @@ import org.junit.jupiter.api.Test;
 class TreeTest {
   private static final NodeCodec<Long> LONG_CODEC =
       NodeCodec.ofLeaf(value -> Value.ofLong(value).bytes(), bytes -> new Value(bytes).toLong());
-  private static final Tree<Long, Long> MAX_TREE =
-      new Tree<>(new TreeType<>(4, LONG_CODEC, LONG_CODEC, value -> value, Collections::max));
+  private static final TreeType<Long, Long> MAX_TYPE =
+      new TreeType<>(4, LONG_CODEC, LONG_CODEC, value -> value, Collections::max);
 
-  @Property(tries = 100, seed = "1")
-  void agreesWithSortedMapAtEveryVersion(@ForAll long seed) {
+  @Property(tries = 200, seed = "1")
+  void agreesWithSortedMapAtEveryVersion(@ForAll long seed, @ForAll boolean hasAscendingKeys) {
+    Tree<Long, Long> tree =
+        hasAscendingKeys ? Tree.createForAscendingKeys(MAX_TYPE) : new Tree<>(MAX_TYPE);
     Random random = new Random(seed);
     PackWriter pack = new PackWriter(1, 1);
     NodeWriter writer = pack.openScope("", _ -> List.of());
@@ -39,7 +41,7 @@ class TreeTest {
     Map<NodeRef, NavigableMap<Long, Long>> versions = new HashMap<>();
     NodeRef root = null;
     for (int step = 0; step < 40; step++) {
-      var edits = MAX_TREE.createEdits();
+      var edits = tree.createEdits();
       double removalShare = random.nextDouble();
       long start = random.nextLong(-100, 100);
       for (int i = random.nextInt(80); i > 0; i--) {
@@ -48,7 +50,7 @@ class TreeTest {
         edits.put(Value.ofLong(key).bytes(), Optional.ofNullable(value));
         expected.compute(key, (_, _) -> value);
       }
-      root = MAX_TREE.update(writer, root, edits);
+      root = tree.update(writer, root, edits);
       versions.put(root, new TreeMap<>(expected));
     }
 
@@ -59,15 +61,15 @@ class TreeTest {
     versions.forEach(
         (versionRoot, items) -> {
           long key = random.nextLong(-100, 160);
-          assertThat(Lists.transform(MAX_TREE.listAll(reader, versionRoot), Map.Entry::getValue))
+          assertThat(Lists.transform(tree.listAll(reader, versionRoot), Map.Entry::getValue))
               .containsExactlyElementsOf(items.values());
-          assertThat(MAX_TREE.find(reader, versionRoot, Value.ofLong(key).bytes()))
+          assertThat(tree.find(reader, versionRoot, Value.ofLong(key).bytes()))
               .isEqualTo(Optional.ofNullable(items.get(key)));
-          assertThat(MAX_TREE.findSummary(reader, versionRoot))
+          assertThat(tree.findSummary(reader, versionRoot))
               .isEqualTo(items.values().stream().max(Long::compare));
           assertThat(
                   Lists.transform(
-                      MAX_TREE.list(
+                      tree.list(
                           reader,
                           versionRoot,
                           Value.ofLong(key).bytes(),
@@ -81,6 +83,22 @@ class TreeTest {
                       .limit(3)
                       .toList());
         });
+  }
+
+  @Test
+  void fillsNodesWithAscendingKeys() {
+    Tree<Long, Long> tree = Tree.createForAscendingKeys(MAX_TYPE);
+    NodeWriter writer = new PackWriter(1, 1).openScope("", _ -> List.of());
+    NodeRef root = null;
+    for (long key = 0; key < 4 * 4 * 4; key++) {
+      var edits = tree.createEdits();
+      edits.put(Value.ofLong(key).bytes(), Optional.of(key));
+      root = tree.update(writer, root, edits);
+    }
+
+    assertThat(writer.readNodes(writer.listChildren(writer.listChildren(List.of(root)))))
+        .hasSize(4 * 4)
+        .allMatch(leaf -> tree.getValues(leaf).size() == 4);
   }
 
   @Test

@@ -385,7 +385,15 @@ class CleanupTest {
       warehouse.writeRows(table, List.of(KEPT_ROW));
     }
     String key =
-        warehouse.getTable(table).listEntries(Filter.all()).getLast().content().findFile().orElseThrow().location().objectKey();
+        warehouse
+            .getTable(table)
+            .listEntries(Filter.all())
+            .getLast()
+            .content()
+            .findFile()
+            .orElseThrow()
+            .location()
+            .objectKey();
     byte[] original = warehouse.objects.getObject(key);
 
     warehouse.objects.deleteObjects(List.of(key));

@@ -1,6 +1,5 @@
 package dev.lockstep.simulation.workload;
 
-import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.retention.SnapshotLease;
@@ -19,6 +18,7 @@ import dev.lockstep.simulation.cluster.Node;
 import dev.lockstep.simulation.cluster.Row;
 import dev.lockstep.simulation.cluster.Tables;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
