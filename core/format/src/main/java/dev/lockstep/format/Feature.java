@@ -12,7 +12,7 @@ public enum Feature {
   /** Relation trees hold row policies. */
   ROW_POLICIES(1),
 
-  /** Table manifests have groups of entries, and reference their added entries only once. */
+  /** Table manifests have groups of entries, and all nodes have compact references. */
   ENTRY_GROUPS(2),
 
   /** Schemas have a LATEST BY column, under which entries can be conditional. */

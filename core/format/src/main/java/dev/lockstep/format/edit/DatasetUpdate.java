@@ -3,6 +3,7 @@ package dev.lockstep.format.edit;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Messages;
+import dev.lockstep.format.pack.CompactRefs;
 import dev.lockstep.format.pack.Node;
 import dev.lockstep.format.pack.NodeBatch;
 import dev.lockstep.format.pack.NodeRef;
@@ -32,8 +33,8 @@ public record DatasetUpdate(
     var proto =
         RootProtos.DatasetUpdate.newBuilder()
             .setKey(key)
-            .addAllNodeRefs(NodeRef.encodeAll(nodes.nodes().keySet()))
-            .addAllSupersededRefs(NodeRef.encodeAll(nodes.superseded()))
+            .setNodeRefs(CompactRefs.encodeRefs(nodes.nodes().keySet()))
+            .setSupersededRefs(CompactRefs.encodeRefs(nodes.superseded()))
             .addAllChangedTables(Lists.transform(changedTables, TableName::toProto));
     nodes.nodes().values().forEach(node -> proto.addNodes(node.toBytes()));
     if (dataset != null) {
@@ -49,14 +50,14 @@ public record DatasetUpdate(
     var proto = Messages.parse(RootProtos.DatasetUpdate.parser(), bytes);
     Map<NodeRef, Node> nodes = new LinkedHashMap<>();
     Iterator<ByteString> contents = proto.getNodesList().iterator();
-    NodeRef.decodeAll(proto.getNodeRefsList())
+    CompactRefs.decodeRefs(proto.getNodeRefs())
         .forEach(ref -> nodes.put(ref, Node.parse(ref, contents.next())));
     return new DatasetUpdate(
         proto.getKey(),
         proto.getExists()
             ? new Dataset(proto.getName(), NodeRef.decode(proto.getRelationsList()))
             : null,
-        new NodeBatch(nodes, NodeRef.decodeAll(proto.getSupersededRefsList())),
+        new NodeBatch(nodes, CompactRefs.decodeRefs(proto.getSupersededRefs())),
         Lists.transform(proto.getChangedTablesList(), TableName::fromProto));
   }
 }

@@ -75,17 +75,36 @@ public final class MessageWriter {
     return this;
   }
 
+  /** Writes a number without a tag. */
+  MessageWriter writeRawVarint(long value) {
+    reserveBytes(MAX_VARINT_BYTES);
+    appendVarint(value);
+    return this;
+  }
+
+  /** Writes four little-endian bytes without a tag. */
+  MessageWriter writeRawFixed32(int value) {
+    reserveBytes(Integer.BYTES);
+    for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
+      buffer[size++] = (byte) (value >>> shift);
+    }
+    return this;
+  }
+
   public ByteString toByteString() {
     return ByteString.copyFrom(buffer, 0, size);
   }
 
   /** Writes the tag, and reserves space for one number and {@code contentBytes}. */
   private void startField(int fieldNumber, int wireType, int contentBytes) {
-    int requiredBytes = size + MAX_FIELD_HEADER_BYTES + contentBytes;
-    if (requiredBytes > buffer.length) {
-      buffer = Arrays.copyOf(buffer, Math.max(requiredBytes, 2 * buffer.length));
-    }
+    reserveBytes(MAX_FIELD_HEADER_BYTES + contentBytes);
     appendVarint(fieldNumber << WIRE_TYPE_BITS | wireType);
+  }
+
+  private void reserveBytes(int byteCount) {
+    if (size + byteCount > buffer.length) {
+      buffer = Arrays.copyOf(buffer, Math.max(size + byteCount, 2 * buffer.length));
+    }
   }
 
   private void appendVarint(long value) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Node {
   private record Decoded(NodeCodec<?> codec, Object value) {}
 
-  private static final int TYPICAL_REF_BYTES = 20;
+  private static final int MAX_HEADER_BYTES = 32;
 
   /** {@code payload} is a view of the node's bytes. */
   private record Envelope(List<NodeRef> children, ByteString payload) {}
@@ -34,11 +34,13 @@ public final class Node {
   }
 
   private static Node create(List<NodeRef> children, ByteString payload) {
+    ByteString refs = children.isEmpty() ? ByteString.EMPTY : CompactRefs.encodeRefs(children);
+    MessageWriter message = new MessageWriter(refs.size() + payload.size() + MAX_HEADER_BYTES);
+    if (!children.isEmpty()) {
+      message.writeBytes(PackProtos.Node.COMPACT_CHILDREN_FIELD_NUMBER, refs);
+    }
     ByteString bytes =
-        new MessageWriter(payload.size() + (children.size() + 2) * TYPICAL_REF_BYTES)
-            .writeRefs(PackProtos.Node.CHILDREN_FIELD_NUMBER, children)
-            .writeBytes(PackProtos.Node.PAYLOAD_FIELD_NUMBER, payload)
-            .toByteString();
+        message.writeBytes(PackProtos.Node.PAYLOAD_FIELD_NUMBER, payload).toByteString();
     return new Node(
         bytes, new Envelope(List.copyOf(children), bytes.substring(bytes.size() - payload.size())));
   }
@@ -61,7 +63,11 @@ public final class Node {
     Envelope current = envelope;
     if (current == null) {
       PackProtos.Node proto = Messages.parseWithoutCopying(PackProtos.Node.parser(), bytes);
-      current = new Envelope(NodeRef.decodeAll(proto.getChildrenList()), proto.getPayload());
+      List<NodeRef> children =
+          proto.getCompactChildren().isEmpty()
+              ? NodeRef.decodeAll(proto.getChildrenList())
+              : CompactRefs.decodeRefs(proto.getCompactChildren());
+      current = new Envelope(children, proto.getPayload());
       envelope = current;
     }
     return current;
@@ -81,7 +87,9 @@ public final class Node {
 
   /** Does not decode the node. References are always its first field. */
   boolean hasChildren() {
-    return WireFormat.getTagFieldNumber(bytes.byteAt(0)) == PackProtos.Node.CHILDREN_FIELD_NUMBER;
+    int fieldNumber = WireFormat.getTagFieldNumber(bytes.byteAt(0));
+    return fieldNumber == PackProtos.Node.COMPACT_CHILDREN_FIELD_NUMBER
+        || fieldNumber == PackProtos.Node.CHILDREN_FIELD_NUMBER;
   }
 
   /** See {@link NodeCodec#GROUP}. Nearly all other nodes are ruled out without decoding. */

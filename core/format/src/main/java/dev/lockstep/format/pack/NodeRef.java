@@ -32,17 +32,38 @@ public record NodeRef(
   private static final int NUMBERS_PER_REF = 8;
 
   static NodeRef create(PackId pack, int offset, ByteString bytes, List<NodeRef> children) {
-    long oldestPack = pack.checkpoint() ? NONE : pack.sequence();
-    long oldestCheckpoint = pack.checkpoint() ? pack.sequence() : NONE;
-    long checkpointBytes = pack.checkpoint() ? bytes.size() : 0;
+    int checksum = Checksums.compute(bytes.asReadOnlyByteBuffer());
+    NodeRef leaf = createLeaf(pack, offset, bytes.size(), checksum);
+    long oldestPack = leaf.oldestPack;
+    long oldestCheckpoint = leaf.oldestCheckpoint;
+    long checkpointBytes = leaf.checkpointBytes;
     for (NodeRef child : children) {
       oldestPack = Math.min(oldestPack, child.oldestPack);
       oldestCheckpoint = Math.min(oldestCheckpoint, child.oldestCheckpoint);
       checkpointBytes += child.checkpointBytes;
     }
-    int checksum = Checksums.compute(bytes.asReadOnlyByteBuffer());
     return new NodeRef(
         pack, offset, bytes.size(), checksum, oldestPack, oldestCheckpoint, checkpointBytes);
+  }
+
+  static NodeRef createLeaf(PackId pack, int offset, int length, int checksum) {
+    boolean isCheckpoint = pack.checkpoint();
+    return new NodeRef(
+        pack,
+        offset,
+        length,
+        checksum,
+        isCheckpoint ? NONE : pack.sequence(),
+        isCheckpoint ? pack.sequence() : NONE,
+        isCheckpoint ? length : 0);
+  }
+
+  /** Returns whether {@link #createLeaf} restores all components. */
+  boolean isLikeLeaf() {
+    NodeRef leaf = createLeaf(pack, offset, length, checksum);
+    return oldestPack == leaf.oldestPack
+        && oldestCheckpoint == leaf.oldestCheckpoint
+        && checkpointBytes == leaf.checkpointBytes;
   }
 
   /** Flattens references into a packed protobuf field, which halves their size against messages. */
@@ -93,11 +114,11 @@ public record NodeRef(
     return numbers.isEmpty() ? null : decodeAll(numbers).getFirst();
   }
 
-  private static long encodeAge(PackId pack, long sequence) {
+  static long encodeAge(PackId pack, long sequence) {
     return sequence == NONE ? 0 : pack.sequence() - sequence + 1;
   }
 
-  private static long decodeAge(PackId pack, long age) {
+  static long decodeAge(PackId pack, long age) {
     return age == 0 ? NONE : pack.sequence() - age + 1;
   }
 

@@ -1,0 +1,95 @@
+package dev.lockstep.format.pack;
+
+import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import dev.lockstep.format.Messages;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Encodes each reference of a list relative to the previous one. pack.proto defines the layout, and
+ * journal/entry-groups.md has its gain over {@link NodeRef#encodeAll}.
+ */
+public final class CompactRefs {
+  private static final int CHECKPOINT_FLAG = 1;
+  private static final int EPOCH_FLAG = 2;
+  private static final int SUBTREE_FLAG = 4;
+  private static final int FLAG_BITS = 3;
+  private static final int TYPICAL_REF_BYTES = 16;
+  private static final PackId INITIAL_PACK = new PackId(false, 0, 0);
+
+  private CompactRefs() {}
+
+  public static ByteString encodeRefs(Collection<NodeRef> refs) {
+    MessageWriter output = new MessageWriter((refs.size() + 1) * TYPICAL_REF_BYTES);
+    PackId previous = INITIAL_PACK;
+    for (NodeRef ref : refs) {
+      PackId pack = ref.pack();
+      boolean hasEpoch = pack.epoch() != previous.epoch();
+      boolean hasSubtree = !ref.isLikeLeaf();
+      output.writeRawVarint(
+          CodedOutputStream.encodeZigZag64(pack.sequence() - previous.sequence()) << FLAG_BITS
+              | (pack.checkpoint() ? CHECKPOINT_FLAG : 0)
+              | (hasEpoch ? EPOCH_FLAG : 0)
+              | (hasSubtree ? SUBTREE_FLAG : 0));
+      if (hasEpoch) {
+        output.writeRawVarint(pack.epoch());
+      }
+      output
+          .writeRawVarint(ref.offset())
+          .writeRawVarint(ref.length())
+          .writeRawFixed32(ref.checksum());
+      if (hasSubtree) {
+        output
+            .writeRawVarint(NodeRef.encodeAge(pack, ref.oldestPack()))
+            .writeRawVarint(NodeRef.encodeAge(pack, ref.oldestCheckpoint()))
+            .writeRawVarint(ref.checkpointBytes());
+      }
+      previous = pack;
+    }
+    return output.toByteString();
+  }
+
+  public static List<NodeRef> decodeRefs(ByteString bytes) {
+    ImmutableList.Builder<NodeRef> refs = ImmutableList.builder();
+    CodedInputStream input = bytes.newCodedInput();
+    try {
+      for (PackId previous = INITIAL_PACK; !input.isAtEnd(); ) {
+        NodeRef ref = readRef(input, previous);
+        refs.add(ref);
+        previous = ref.pack();
+      }
+    } catch (IOException e) {
+      throw Messages.createMalformedError(e);
+    }
+    return refs.build();
+  }
+
+  private static NodeRef readRef(CodedInputStream input, PackId previous) throws IOException {
+    long header = input.readUInt64();
+    PackId decodedPack =
+        new PackId(
+            (header & CHECKPOINT_FLAG) != 0,
+            (header & EPOCH_FLAG) != 0 ? input.readUInt64() : previous.epoch(),
+            previous.sequence() + CodedInputStream.decodeZigZag64(header >>> FLAG_BITS));
+    // The references of one update key a cache, where they can share an object.
+    PackId pack = decodedPack.equals(previous) ? previous : decodedPack;
+    int offset = input.readUInt32();
+    int length = input.readUInt32();
+    int checksum = input.readFixed32();
+    if ((header & SUBTREE_FLAG) == 0) {
+      return NodeRef.createLeaf(pack, offset, length, checksum);
+    }
+    return new NodeRef(
+        pack,
+        offset,
+        length,
+        checksum,
+        NodeRef.decodeAge(pack, input.readUInt64()),
+        NodeRef.decodeAge(pack, input.readUInt64()),
+        input.readUInt64());
+  }
+}
