@@ -38,6 +38,11 @@ public interface Scheduler extends MonotonicClock, Executor {
     execute(task);
   }
 
+  /** Like {@link #executeDedicated}, for a task that every commit waits for. */
+  default void executeCritical(Runnable task) {
+    executeDedicated(task);
+  }
+
   /** Blocks until {@code future} is done or {@code timeout} passes, and returns whether it is. */
   boolean waitFor(CompletableFuture<?> future, Duration timeout);
 

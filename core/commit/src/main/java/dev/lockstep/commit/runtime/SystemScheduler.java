@@ -3,6 +3,7 @@ package dev.lockstep.commit.runtime;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import dev.lockstep.common.CriticalThreads;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LazyTimeouts;
@@ -57,6 +58,11 @@ public final class SystemScheduler implements Scheduler {
   @Override
   public void executeDedicated(Runnable task) {
     Thread.ofPlatform().name("dedicated").daemon().start(task);
+  }
+
+  @Override
+  public void executeCritical(Runnable task) {
+    CriticalThreads.startThread(task);
   }
 
   @Override

@@ -92,7 +92,7 @@ final class TermFence {
 
   /** Like {@link #startTask}, for a loop whose delay would stall every commit or cost the epoch. */
   void startDedicatedTask(String name, Runnable task) {
-    startTask(scheduler::executeDedicated, name, task);
+    startTask(scheduler::executeCritical, name, task);
   }
 
   private void startTask(Executor executor, String name, Runnable task) {
