@@ -35,6 +35,10 @@ case $command in
   bench) java_options+=(-XX:+UseZGC) ;;
   cluster | sql | log | '' | -*) java_options+=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC) ;;
 esac
+# Less inlining halves C2's work, with which a new process competes; see journal/cold-start-capacity.md.
+if [[ $command =~ ^(node|store|catalog|bench)$ ]]; then
+  java_options+=(-XX:InlineSmallCode=1000 -XX:MaxInlineLevel=7 -XX:FreqInlineSize=120)
+fi
 # Short pauses and few page faults; see journal/node-runtime.md.
 if [[ $command == node ]]; then
   java_options+=(-XX:MaxHeapFreeRatio=100)
