@@ -26,6 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +36,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A {@link SyntheticLoad} runs against two more nodes in this JVM, whose warehouse is in memory,
  * so that the request paths, forwarding and the feed get loaded and compiled. Real queries end it,
- * as they do the same. So do real commits, if there are no queries to prepare for.
+ * as they do the same. Real commits replace the synthetic ones, and end the load on a node without
+ * spare cores, if there are no queries to prepare for.
  *
  * <p>If the cluster has working sets, the synthetic load only accompanies their {@link
  * StartupReplay}, and the node is ready when both have ended. Otherwise it is ready at once.
@@ -64,6 +66,11 @@ final class WarmUp implements AutoCloseable {
 
   /** More real statements or commits in one round show that the node has load of its own. */
   private static final int MAX_REAL_STATEMENTS_PER_ROUND = 10;
+
+  /** C2 compiles a method after thousands of calls, which only spare cores can afford. */
+  private static final int CORES_PER_SYNTHETIC_CLIENT = 2;
+
+  private static final int MAX_SYNTHETIC_CLIENTS = 3;
 
   private static final NodeConfig.Resources SYNTHETIC_RESOURCES =
       new NodeConfig.Resources(64 << 20, 256 << 20, 1);
@@ -171,11 +178,11 @@ final class WarmUp implements AutoCloseable {
                 createSyntheticConfig(
                     "warm-up", EnumSet.complementOf(queryDuty), directory, secret),
                 backends);
-        Node _ =
+        Node replica =
             Node.start(
                 createSyntheticConfig("warm-up-replica", queryDuty, directory, secret), backends);
         SyntheticStoreLoad storeLoad = new SyntheticStoreLoad()) {
-      SyntheticLoad load = new SyntheticLoad(entry.getUrl(), secret);
+      SyntheticLoad load = new SyntheticLoad(List.of(entry.getUrl(), replica.getUrl()), secret);
       load.createTables();
       long pageCount = warmer.getClientPageCount();
       while (roundCount < MAX_SYNTHETIC_ROUNDS
@@ -183,19 +190,54 @@ final class WarmUp implements AutoCloseable {
           && !(clock.hasElapsed(startNanos, MAX_SYNTHETIC_TIME)
               && services.membership().getView().hasRoutes())
           && stopSignal.getCount() > 0
-          && !pollCommitLoad()
-          && warmer.getClientPageCount() - pageCount <= MAX_REAL_STATEMENTS_PER_ROUND) {
+          && warmer.getClientPageCount() - pageCount <= getMaxRealRequestCount()) {
         pageCount = warmer.getClientPageCount();
-        load.sendCommit();
-        storeLoad.sendReads();
-        if (config.duties().contains(Duty.QUERY)) {
-          load.sendQueries();
+        boolean hasCommitLoad = pollCommitLoad();
+        if (hasCommitLoad && getClientCount() == 1) {
+          break;
         }
+        storeLoad.sendReads();
+        // The first rounds can delay readiness.
+        runRound(load, roundCount < MIN_SYNTHETIC_ROUNDS ? 1 : getClientCount(), hasCommitLoad);
         roundCount++;
       }
     }
     MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     return roundCount;
+  }
+
+  private void runRound(SyntheticLoad load, int clientCount, boolean hasCommitLoad) {
+    var _ =
+        Futures.mapConcurrently(
+            IntStream.range(0, clientCount).boxed().toList(),
+            clientIndex -> {
+              // One commit remains, so that the queries read new files.
+              if (clientIndex == 0 || !hasCommitLoad) {
+                load.sendCommit();
+              }
+              if (config.duties().contains(Duty.QUERY)) {
+                IntStream.range(0, clientCount).forEach(_ -> load.sendQueries());
+                if (clientIndex == 0) {
+                  load.sendNewShape();
+                }
+              }
+              return true;
+            },
+            Futures.VIRTUAL_THREADS);
+  }
+
+  private int getClientCount() {
+    return config.duties().contains(Duty.QUERY)
+        ? Math.clamp(
+            config.resources().queryThreadCount() / CORES_PER_SYNTHETIC_CLIENT,
+            1,
+            MAX_SYNTHETIC_CLIENTS)
+        : 1;
+  }
+
+  /** A round of several clients takes longer. */
+  private int getMaxRealRequestCount() {
+    return MAX_REAL_STATEMENTS_PER_ROUND * getClientCount();
   }
 
   /**
@@ -205,7 +247,7 @@ final class WarmUp implements AutoCloseable {
   private boolean pollCommitLoad() {
     long previousCount = commitRequestCount;
     commitRequestCount = services.transactions().getCommitRequestCount();
-    return commitRequestCount - previousCount > MAX_REAL_STATEMENTS_PER_ROUND
+    return commitRequestCount - previousCount > getMaxRealRequestCount()
         && !services.membership().getView().hasRoutes();
   }
 

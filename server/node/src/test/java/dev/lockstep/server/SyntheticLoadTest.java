@@ -5,20 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A failed warm-up is only logged, so nothing else would reveal a request that became invalid. */
 class SyntheticLoadTest {
   @Test
-  void commitsAndQueriesThroughTheApi(@TempDir Path directory) throws IOException {
+  void commitsAndQueriesThroughTheApi(@TempDir Path directory) {
     try (TestCluster cluster = new TestCluster(directory)) {
       TestClient client = cluster.startNode();
-      SyntheticLoad load = new SyntheticLoad(client.url(), TestCluster.ADMIN_TOKEN);
+      SyntheticLoad load = new SyntheticLoad(List.of(client.url()), TestCluster.ADMIN_TOKEN);
 
       load.createTables();
       load.sendCommit();
       load.sendQueries();
+      load.sendNewShape();
 
       assertThat(client.query("SELECT count(*) FROM sample.facts").expectRows())
           .isEqualTo("[[40]]");
