@@ -1,21 +1,35 @@
 # Pages fail while all nodes warm up on saturated cores
 
-**Open.** No data is lost and no answer is wrong.
+- Status: fixed
 
-**Symptom.** In two `chaos` runs with all nine processes on six cores, `token-revocation` followed `catalog-restore`, so unbounded queries
-reached nodes that were all still warming up. In 45 s, 49 of 1,588 pages succeeded, while 1,009 commit requests were answered. In the other run,
-whose cores also ran two more clusters, one of about 1,600 did. The rest mostly got `OVERLOADED` or timed out after 20 s. Service resumed by itself, at about the end of the
-warm-up, which took 47 to 65 s. After a restore that `sequencer-pause` followed, in a warehouse of only 21 versions, the warm-up took 15 to 18 s,
-and 765 of 2,340 pages succeeded. On warm nodes, the same unbounded queries failed no page in 30 s. Commit 1439f83f was not compared.
+## Symptom
 
-**Cause.** Not established. One statement spent 6 s in planning, and another 23 s in DuckDB for 13 ms of CPU time. A hypothesis is that DuckDB's processes,
-which run under `nice`, get no core while the nodes saturate the machine, and that a cold node needs them for every new plan.
+In a `chaos` run with all nine processes on six cores, `token-revocation` followed `catalog-restore`. In 45 s, 49 of 1,588 pages succeeded, while 1,009 commit requests were answered.
 
-**Fix.** None yet.
+## Cause
 
-**Test.** None in CI. It occurred in the second round of this run:
+The guess that DuckDB's processes got no core was wrong. The scheduler refused the pages, although only about a dozen statements waited for a slot.
+
+- A slot was granted to a parked thread, and stayed occupied while that thread waited for a carrier. Commits hold no slot after their first wait, and the retries after the outage
+  put about a hundred of their threads into the JVM's run queue. Statements had at most one per core there, and got that share.
+- That wait counted as the statement's cost. So short shapes were demoted, and then queued again after each millisecond.
+
+## Fix
+
+A grant that is unused after 4 ms frees its core, and a statement's time starts when its thread runs. One run per row, on four cores of a busy machine:
 
 ```sh
-taskset -c 0-5 bin/lockstep chaos --dir /tmp/chaos --duration 7m --seed 43 --faults \
-  sequencer-kill,sequencer-pause,sequencer-partition,node-partition,every-witness-kill,store-empty-disk,store-503-burst,catalog-restore,node-empty-disk,node-pause,two-node-kill,cache-corrupt,token-revocation
+taskset -c 0-3 bin/lockstep chaos --dir /tmp/chaos --duration 70s --seed 2 --faults catalog-restore,token-revocation
 ```
+
+| Build | Pages that succeeded, from 30 to 60 s after the restore |
+|---|--:|
+| `781fbe73` | 240 of 1,140 |
+| With the other changes of [the cold start](../cold-start-capacity.md) | 341 of 1,599 |
+| With this fix too, from 25 to 55 s | 1,405 of 1,529 |
+
+Commits lose CPU time to those pages: 201 requests succeeded in that interval, against 242 and 304. In the first 15 s after the restore, two thirds of the pages still failed.
+
+## Tests
+
+`SlotSchedulerTest.grantsTheSlotAgainWhileItsThreadWaitsForCarrier` and `chargesNoStatementForItsWaitForCarrier`.

@@ -27,10 +27,11 @@ public final class MemoryBudget {
   /** A lease up to this size is never refused. */
   static final long MAX_FREE_BYTES = 64 << 10;
 
+  private final BargingLock lock = new BargingLock();
   private final long heapBytes;
   private final LoadQueue loadQueue;
 
-  // Guarded by this.
+  // Guarded by lock.
   private final Map<Thread, Long> largeBytesByOwner = new HashMap<>();
   private long largeBytes;
 
@@ -65,15 +66,19 @@ public final class MemoryBudget {
     return loadQueue;
   }
 
-  public synchronized long getUsedBytes() {
-    return usedBytes;
+  public long getUsedBytes() {
+    try (var _ = lock.acquireLock()) {
+      return usedBytes;
+    }
   }
 
   /**
    * {@code listener} must shrink the segment cache by the given bytes, counted from its full size.
    */
-  public synchronized void setCacheListener(LongConsumer listener) {
-    cacheListener = listener;
+  public void setCacheListener(LongConsumer listener) {
+    try (var _ = lock.acquireLock()) {
+      cacheListener = listener;
+    }
   }
 
   /** Opens a lease for the request that runs on this thread. */
@@ -97,22 +102,24 @@ public final class MemoryBudget {
   }
 
   /** Accounts for the new size of a lease if it fits. */
-  private synchronized boolean tryResizeLease(
-      Kind kind, Thread owner, long oldBytes, long newBytes) {
-    long largeIncrease = kind == Kind.BUFFER ? 0 : countIfLarge(newBytes) - countIfLarge(oldBytes);
-    if (newBytes > oldBytes
-        && !canGrow(kind, owner, newBytes, newBytes - oldBytes, largeIncrease)) {
-      return false;
+  private boolean tryResizeLease(Kind kind, Thread owner, long oldBytes, long newBytes) {
+    try (var _ = lock.acquireLock()) {
+      long largeIncrease =
+          kind == Kind.BUFFER ? 0 : countIfLarge(newBytes) - countIfLarge(oldBytes);
+      if (newBytes > oldBytes
+          && !canGrow(kind, owner, newBytes, newBytes - oldBytes, largeIncrease)) {
+        return false;
+      }
+      if (kind == Kind.SESSION) {
+        sessionBytes += largeIncrease;
+      } else if (largeIncrease != 0) {
+        largeBytesByOwner.merge(owner, largeIncrease, Long::sum);
+        largeBytesByOwner.remove(owner, 0L);
+      }
+      largeBytes += largeIncrease;
+      addUsedBytes(newBytes - oldBytes);
+      return true;
     }
-    if (kind == Kind.SESSION) {
-      sessionBytes += largeIncrease;
-    } else if (largeIncrease != 0) {
-      largeBytesByOwner.merge(owner, largeIncrease, Long::sum);
-      largeBytesByOwner.remove(owner, 0L);
-    }
-    largeBytes += largeIncrease;
-    addUsedBytes(newBytes - oldBytes);
-    return true;
   }
 
   /**
@@ -137,12 +144,14 @@ public final class MemoryBudget {
   }
 
   /** Small loads leave a part of the small leases' quarter to requests, which cannot wait. */
-  synchronized boolean tryReserveSmallLoad(long byteCount) {
-    boolean fits = getSmallBytes() + byteCount <= heapBytes / 16 * 3;
-    if (fits) {
-      addUsedBytes(byteCount);
+  boolean tryReserveSmallLoad(long byteCount) {
+    try (var _ = lock.acquireLock()) {
+      boolean fits = getSmallBytes() + byteCount <= heapBytes / 16 * 3;
+      if (fits) {
+        addUsedBytes(byteCount);
+      }
+      return fits;
     }
-    return fits;
   }
 
   /**
@@ -150,28 +159,34 @@ public final class MemoryBudget {
    *
    * @param isBlocked accepts the owners of leases that cannot end before this load
    */
-  synchronized boolean tryResizeLargeLoad(
+  boolean tryResizeLargeLoad(
       boolean wasLarge, long oldBytes, long newBytes, Predicate<Thread> isBlocked) {
-    long otherLoadBytes = largeLoadBytes - (wasLarge ? oldBytes : 0);
-    boolean fitsHalf = largeBytes + otherLoadBytes + newBytes <= heapBytes / 2;
-    boolean fits =
-        otherLoadBytes == 0
-            ? fitsHalf || largeBytesByOwner.keySet().stream().allMatch(isBlocked)
-            : fitsHalf && usedBytes - largeBytes + newBytes - oldBytes <= heapBytes / 4;
-    if (fits) {
-      largeLoadBytes = otherLoadBytes + newBytes;
-      addUsedBytes(newBytes - oldBytes);
+    try (var _ = lock.acquireLock()) {
+      long otherLoadBytes = largeLoadBytes - (wasLarge ? oldBytes : 0);
+      boolean fitsHalf = largeBytes + otherLoadBytes + newBytes <= heapBytes / 2;
+      boolean fits =
+          otherLoadBytes == 0
+              ? fitsHalf || largeBytesByOwner.keySet().stream().allMatch(isBlocked)
+              : fitsHalf && usedBytes - largeBytes + newBytes - oldBytes <= heapBytes / 4;
+      if (fits) {
+        largeLoadBytes = otherLoadBytes + newBytes;
+        addUsedBytes(newBytes - oldBytes);
+      }
+      return fits;
     }
-    return fits;
   }
 
-  synchronized void releaseLoad(boolean isLarge, long byteCount) {
-    largeLoadBytes -= isLarge ? byteCount : 0;
-    addUsedBytes(-byteCount);
+  void releaseLoad(boolean isLarge, long byteCount) {
+    try (var _ = lock.acquireLock()) {
+      largeLoadBytes -= isLarge ? byteCount : 0;
+      addUsedBytes(-byteCount);
+    }
   }
 
-  synchronized void setAwaitedLoadBytes(long byteCount) {
-    awaitedLoadBytes = byteCount;
+  void setAwaitedLoadBytes(long byteCount) {
+    try (var _ = lock.acquireLock()) {
+      awaitedLoadBytes = byteCount;
+    }
   }
 
   private long getSmallBytes() {

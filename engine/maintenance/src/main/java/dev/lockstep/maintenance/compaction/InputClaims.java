@@ -2,6 +2,7 @@ package dev.lockstep.maintenance.compaction;
 
 import com.google.common.collect.Comparators;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.common.BargingLock;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import java.time.Duration;
@@ -34,6 +35,7 @@ final class InputClaims {
 
   private record Failure(long failedAtNanos, Duration delay, Duration maxDelay) {}
 
+  private final BargingLock lock = new BargingLock();
   private final Scheduler scheduler;
   private final Set<Input> claimedInputs = ConcurrentHashMap.newKeySet();
   private final Map<Input, Failure> failures = new ConcurrentHashMap<>();
@@ -52,13 +54,15 @@ final class InputClaims {
   }
 
   /** Claims all inputs of {@code plan}, or returns false if another plan has one of them. */
-  synchronized boolean tryClaim(CompactionPlan plan) {
-    List<Input> inputs = listInputs(plan.table(), plan.listClaimedEntries());
-    if (inputs.stream().anyMatch(claimedInputs::contains)) {
-      return false;
+  boolean tryClaim(CompactionPlan plan) {
+    try (var _ = lock.acquireLock()) {
+      List<Input> inputs = listInputs(plan.table(), plan.listClaimedEntries());
+      if (inputs.stream().anyMatch(claimedInputs::contains)) {
+        return false;
+      }
+      claimedInputs.addAll(inputs);
+      return true;
     }
-    claimedInputs.addAll(inputs);
-    return true;
   }
 
   void releaseClaim(CompactionPlan plan) {

@@ -1,6 +1,7 @@
 package dev.lockstep.scan.cache;
 
 import com.google.common.collect.EvictingQueue;
+import dev.lockstep.common.BargingLock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -15,11 +16,12 @@ public final class CacheBudget {
   private static final int PROBATION_DIVISOR = 4;
   private static final int MAX_GHOST_COUNT = 50_000;
 
+  private final BargingLock lock = new BargingLock();
   private final long capacityBytes;
   private final int maxValueCount;
   private final Consumer<Object> evictionListener;
 
-  // Guarded by this.
+  // Guarded by lock.
   private final SlotQueue probation = new SlotQueue();
   private final SlotQueue main = new SlotQueue();
 
@@ -46,13 +48,15 @@ public final class CacheBudget {
     return capacityBytes;
   }
 
-  public synchronized long getUsedBytes() {
-    return probation.getByteCount() + main.getByteCount();
+  public long getUsedBytes() {
+    try (var _ = lock.acquireLock()) {
+      return probation.getByteCount() + main.getByteCount();
+    }
   }
 
   void admit(CacheSlot<?> slot, long byteCount, Runnable setValue) {
     List<Object> evicted = new ArrayList<>();
-    synchronized (this) {
+    try (var _ = lock.acquireLock()) {
       boolean isReused =
           main.equals(slot.queue)
               || (slot.evictionClock >= 0 && clock - slot.evictionClock < capacityBytes / 2);
@@ -73,7 +77,7 @@ public final class CacheBudget {
   /** Keeps {@code byteCount} of the capacity free, but at most three quarters. */
   public void setBorrowedBytes(long byteCount) {
     List<Object> evicted = new ArrayList<>();
-    synchronized (this) {
+    try (var _ = lock.acquireLock()) {
       borrowedBytes = Math.min(byteCount, capacityBytes / 4 * 3);
       evictExcess(evicted);
     }
@@ -106,7 +110,7 @@ public final class CacheBudget {
 
   void release(CacheSlot<?> slot) {
     List<Object> evicted = new ArrayList<>(1);
-    synchronized (this) {
+    try (var _ = lock.acquireLock()) {
       evict(slot, evicted);
     }
     evicted.forEach(evictionListener);
@@ -115,7 +119,7 @@ public final class CacheBudget {
   /** Evicts the values that were not used during the last {@code maxIdleSweepCount} calls. */
   public void evictIdleValues(int maxIdleSweepCount) {
     List<CacheSlot<?>> slots = new ArrayList<>();
-    synchronized (this) {
+    try (var _ = lock.acquireLock()) {
       probation.copyTo(slots);
       main.copyTo(slots);
     }

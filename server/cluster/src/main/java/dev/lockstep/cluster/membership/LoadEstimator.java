@@ -1,5 +1,6 @@
 package dev.lockstep.cluster.membership;
 
+import dev.lockstep.common.BargingLock;
 import dev.lockstep.common.MonotonicClock;
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ final class LoadEstimator {
   /** Bounds the work of encoding a view. */
   private static final int MAX_JOIN_COUNT = 2048;
 
+  private final BargingLock lock = new BargingLock();
   private final MonotonicClock clock;
   private final Map<String, Double> loadsByDataset = new HashMap<>();
   private final Map<String, Double> refusedLoadsByDataset = new HashMap<>();
@@ -31,44 +33,57 @@ final class LoadEstimator {
     this.lastDecayNanos = clock.getNanos();
   }
 
-  synchronized void addBusyTime(String dataset, Duration busyTime) {
-    loadsByDataset.merge(dataset, divideByTimeConstant(busyTime), Double::sum);
+  void addBusyTime(String dataset, Duration busyTime) {
+    try (var _ = lock.acquireLock()) {
+      loadsByDataset.merge(dataset, divideByTimeConstant(busyTime), Double::sum);
+    }
   }
 
   /** The load is the demand: a saturated replica that reported only its work would get no help. */
-  synchronized void addRefusals(String dataset, long pageCount) {
-    Duration refusedTime = REFUSED_PAGE_TIME.multipliedBy(pageCount);
-    addBusyTime(dataset, refusedTime);
-    refusedLoadsByDataset.merge(dataset, divideByTimeConstant(refusedTime), Double::sum);
+  void addRefusals(String dataset, long pageCount) {
+    try (var _ = lock.acquireLock()) {
+      Duration refusedTime = REFUSED_PAGE_TIME.multipliedBy(pageCount);
+      addBusyTime(dataset, refusedTime);
+      refusedLoadsByDataset.merge(dataset, divideByTimeConstant(refusedTime), Double::sum);
+    }
   }
 
   /** Returns the part of the last {@link #getLoads} that was refused. */
-  synchronized Map<String, Double> getRefusedLoads() {
-    return Map.copyOf(refusedLoadsByDataset);
+  Map<String, Double> getRefusedLoads() {
+    try (var _ = lock.acquireLock()) {
+      return Map.copyOf(refusedLoadsByDataset);
+    }
   }
 
-  synchronized void addJoin(DatasetJoin join) {
-    if (lastReportNanosByJoin.size() < MAX_JOIN_COUNT || lastReportNanosByJoin.containsKey(join)) {
-      lastReportNanosByJoin.put(join, clock.getNanos());
+  void addJoin(DatasetJoin join) {
+    try (var _ = lock.acquireLock()) {
+      if (lastReportNanosByJoin.size() < MAX_JOIN_COUNT
+          || lastReportNanosByJoin.containsKey(join)) {
+        lastReportNanosByJoin.put(join, clock.getNanos());
+      }
     }
   }
 
   /**
    * Returns the joins reported within {@link #JOIN_TIMEOUT}, in the order of their first report.
    */
-  synchronized List<DatasetJoin> getJoins() {
-    lastReportNanosByJoin.values().removeIf(nanos -> clock.hasElapsed(nanos, JOIN_TIMEOUT));
-    return List.copyOf(lastReportNanosByJoin.keySet());
+  List<DatasetJoin> getJoins() {
+    try (var _ = lock.acquireLock()) {
+      lastReportNanosByJoin.values().removeIf(nanos -> clock.hasElapsed(nanos, JOIN_TIMEOUT));
+      return List.copyOf(lastReportNanosByJoin.keySet());
+    }
   }
 
-  synchronized Map<String, Double> getLoads() {
-    double decay = Math.exp(-divideByTimeConstant(clock.getElapsedSince(lastDecayNanos)));
-    lastDecayNanos = clock.getNanos();
-    for (Map<String, Double> loads : List.of(loadsByDataset, refusedLoadsByDataset)) {
-      loads.replaceAll((_, load) -> load * decay);
-      loads.values().removeIf(load -> load < MIN_LOAD);
+  Map<String, Double> getLoads() {
+    try (var _ = lock.acquireLock()) {
+      double decay = Math.exp(-divideByTimeConstant(clock.getElapsedSince(lastDecayNanos)));
+      lastDecayNanos = clock.getNanos();
+      for (Map<String, Double> loads : List.of(loadsByDataset, refusedLoadsByDataset)) {
+        loads.replaceAll((_, load) -> load * decay);
+        loads.values().removeIf(load -> load < MIN_LOAD);
+      }
+      return Map.copyOf(loadsByDataset);
     }
-    return Map.copyOf(loadsByDataset);
   }
 
   private static double divideByTimeConstant(Duration duration) {

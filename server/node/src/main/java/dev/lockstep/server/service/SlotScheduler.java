@@ -2,6 +2,8 @@ package dev.lockstep.server.service;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.annotations.VisibleForTesting;
+import dev.lockstep.common.BargingLock;
 import dev.lockstep.common.CarrierWatchdog;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -50,6 +52,12 @@ public final class SlotScheduler {
   /** After this long, a statement that reaches no checkpoint stops holding back new ones. */
   static final Duration MAX_HOLD_TIME = Duration.ofMillis(250);
 
+  /**
+   * A grant whose thread has waited this long for a carrier frees its core. Other work fills the
+   * JVM's run queue then, in which statements get only the share of their number.
+   */
+  static final Duration MAX_HANDOFF_TIME = Duration.ofMillis(4);
+
   /** Bounds the new statements that wait for the store or for DuckDB without a slot. */
   static final int MIN_STARTED_LIMIT = 16;
 
@@ -72,6 +80,7 @@ public final class SlotScheduler {
     }
   }
 
+  @VisibleForTesting final BargingLock lock = new BargingLock();
   private final int coreCount;
   private final MonotonicClock clock;
   private final WorkClass newStatements;
@@ -164,9 +173,11 @@ public final class SlotScheduler {
     }
   }
 
-  private synchronized void checkQueueDelay(WorkClass workClass) {
-    if (workClass.queue.refusesArrival()) {
-      throw createRefusal();
+  private void checkQueueDelay(WorkClass workClass) {
+    try (var _ = lock.acquireLock()) {
+      if (workClass.queue.refusesArrival()) {
+        throw createRefusal();
+      }
     }
   }
 
@@ -188,54 +199,62 @@ public final class SlotScheduler {
     return poller != null;
   }
 
-  public synchronized int getWaiterCount() {
-    return workClasses.stream().mapToInt(workClass -> workClass.queue.size()).sum();
+  public int getWaiterCount() {
+    try (var _ = lock.acquireLock()) {
+      return workClasses.stream().mapToInt(workClass -> workClass.queue.size()).sum();
+    }
   }
 
   public long getRefusalCount() {
     return refusalCount.sum();
   }
 
-  private synchronized void enqueueSlot(Slot slot, boolean keepsTurn) {
-    WorkClass workClass = slot.workClass;
-    if (!slot.hasStarted) {
-      checkQueueDelay(workClass);
+  private void enqueueSlot(Slot slot, boolean keepsTurn) {
+    try (var _ = lock.acquireLock()) {
+      WorkClass workClass = slot.workClass;
+      if (!slot.hasStarted) {
+        checkQueueDelay(workClass);
+      }
+      workClass.virtualNanos = Math.max(workClass.virtualNanos, virtualNanos);
+      // The thread of a suspended portal would otherwise wait for itself.
+      heldSlots.removeIf(held -> held.thread.equals(slot.thread));
+      slot.isGranted = false;
+      slot.isAcquiring = true;
+      if (keepsTurn) {
+        workClass.queue.addFirst(slot);
+      } else {
+        workClass.queue.addLast(slot);
+      }
+      dispatchSlots();
     }
-    workClass.virtualNanos = Math.max(workClass.virtualNanos, virtualNanos);
-    // The thread of a suspended portal would otherwise wait for itself.
-    heldSlots.removeIf(held -> held.thread.equals(slot.thread));
-    slot.isGranted = false;
-    slot.isAcquiring = true;
-    if (keepsTurn) {
-      workClass.queue.addFirst(slot);
-    } else {
-      workClass.queue.addLast(slot);
-    }
-    dispatchSlots();
   }
 
-  private synchronized void dispatchSlots() {
-    if (hasWaiters()) {
-      refuseExpiredSlots();
-    }
-    for (WorkClass next = findNextClass(); next != null && reserveCore(); next = findNextClass()) {
-      Slot slot = next.queue.removeFirst();
-      virtualNanos = Math.max(virtualNanos, next.virtualNanos);
-      slot.grantNanos = clock.getNanos();
-      heldSlots.add(slot);
-      if (isUnstartedStatement(slot)) {
-        slot.admissionNanos = slot.grantNanos;
-        startedSlots.add(slot);
+  private void dispatchSlots() {
+    try (var _ = lock.acquireLock()) {
+      if (hasWaiters()) {
+        refuseExpiredSlots();
       }
-      slot.hasStarted = true;
-      slot.isGranted = true;
-      slot.unparkThread();
-    }
-    isContended = computeContention();
-    hasBacklog = newStatements.queue.size() >= Math.max(MIN_BACKLOG_SIZE, coreCount);
-    Slot current = poller;
-    if (current == null || current.isGranted) {
-      electPoller();
+      for (WorkClass next = findNextClass();
+          next != null && reserveCore();
+          next = findNextClass()) {
+        Slot slot = next.queue.removeFirst();
+        virtualNanos = Math.max(virtualNanos, next.virtualNanos);
+        slot.grantNanos = clock.getNanos();
+        heldSlots.add(slot);
+        if (isUnstartedStatement(slot)) {
+          slot.admissionNanos = slot.grantNanos;
+          startedSlots.add(slot);
+        }
+        slot.hasStarted = true;
+        slot.isGranted = true;
+        slot.unparkThread();
+      }
+      isContended = computeContention();
+      hasBacklog = newStatements.queue.size() >= Math.max(MIN_BACKLOG_SIZE, coreCount);
+      Slot current = poller;
+      if (current == null || current.isGranted) {
+        electPoller();
+      }
     }
   }
 
@@ -328,45 +347,53 @@ public final class SlotScheduler {
   }
 
   /** Returns whether {@code slot} held a core. */
-  private synchronized boolean releaseCore(Slot slot) {
-    if (!heldSlots.remove(slot)) {
-      return false;
-    }
-    slot.workClass.virtualNanos += slot.recordUse() / slot.workClass.weight;
+  private boolean releaseCore(Slot slot) {
+    try (var _ = lock.acquireLock()) {
+      if (!heldSlots.remove(slot)) {
+        return false;
+      }
+      // A thread that has not run yet will use its quantum without a slot.
+      long nanos = slot.isAcquiring ? QUANTUM.toNanos() : slot.recordUse();
+      slot.workClass.virtualNanos += nanos / slot.workClass.weight;
 
-    return true;
+      return true;
+    }
   }
 
-  private synchronized void removeSlot(Slot slot) {
-    releaseCore(slot);
-    startedSlots.remove(slot);
-    slot.workClass.queue.remove(slot);
-    if (poller == slot) {
-      poller = null;
+  private void removeSlot(Slot slot) {
+    try (var _ = lock.acquireLock()) {
+      releaseCore(slot);
+      startedSlots.remove(slot);
+      slot.workClass.queue.remove(slot);
+      if (poller == slot) {
+        poller = null;
+      }
+      dispatchSlots();
     }
-    dispatchSlots();
   }
 
   /** Queues {@code slot} for another quantum, in the class that its use so far deserves. */
-  private synchronized void requeueSlot(Slot slot) {
-    WorkClass previous = slot.workClass;
-    if (releaseCore(slot)) {
-      slot.quantumCount++;
-      startedSlots.remove(slot);
+  private void requeueSlot(Slot slot) {
+    try (var _ = lock.acquireLock()) {
+      WorkClass previous = slot.workClass;
+      if (releaseCore(slot)) {
+        slot.quantumCount++;
+        startedSlots.remove(slot);
+      }
+      WorkClass next =
+          slot.quantumCount == 0
+              ? resumedStatements
+              : getClassForTime(QUANTUM.multipliedBy(slot.quantumCount));
+      if (next.weight <= previous.weight) {
+        slot.workClass = next;
+      }
+      if (next.weight < previous.weight && next.queue.isEmpty()) {
+        // The statement has just had a turn, which was charged to another class.
+        next.virtualNanos =
+            Math.max(next.virtualNanos, virtualNanos + QUANTUM.toNanos() / next.weight);
+      }
+      enqueueSlot(slot, previous == mediumStatements && slot.workClass == mediumStatements);
     }
-    WorkClass next =
-        slot.quantumCount == 0
-            ? resumedStatements
-            : getClassForTime(QUANTUM.multipliedBy(slot.quantumCount));
-    if (next.weight <= previous.weight) {
-      slot.workClass = next;
-    }
-    if (next.weight < previous.weight && next.queue.isEmpty()) {
-      // The statement has just had a turn, which was charged to another class.
-      next.virtualNanos =
-          Math.max(next.virtualNanos, virtualNanos + QUANTUM.toNanos() / next.weight);
-    }
-    enqueueSlot(slot, previous == mediumStatements && slot.workClass == mediumStatements);
   }
 
   private WorkClass getClassForTime(Duration slotTime) {
@@ -390,7 +417,7 @@ public final class SlotScheduler {
     private final Cancellation cancellation;
     private WorkClass workClass;
     private long admissionNanos;
-    private long grantNanos;
+    private volatile long grantNanos;
     private long quantumCount;
     private long usedNanos;
     private boolean hasStarted;
@@ -470,6 +497,8 @@ public final class SlotScheduler {
     private void awaitTurn() {
       if (!isGranted) {
         awaitGrant();
+        // The wait for a carrier is not the statement's cost, and must not demote its shape.
+        grantNanos = clock.getNanos();
       }
       isAcquiring = false;
     }
@@ -497,12 +526,17 @@ public final class SlotScheduler {
     }
 
     private boolean isRevocable() {
-      return !isAcquiring && (isParked() || clock.hasElapsed(grantNanos, MAX_HOLD_TIME));
+      return isAcquiring
+          ? clock.hasElapsed(grantNanos, MAX_HANDOFF_TIME)
+          : isParked() || clock.hasElapsed(grantNanos, MAX_HOLD_TIME);
     }
 
     private boolean isParked() {
+      boolean wasWaitingForLock = BargingLock.isWaiter(thread);
       Thread.State state = thread.getState();
-      return state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING;
+      return (state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING)
+          && !wasWaitingForLock
+          && !BargingLock.isWaiter(thread);
     }
 
     private void unparkThread() {

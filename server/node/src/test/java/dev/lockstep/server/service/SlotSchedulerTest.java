@@ -1,19 +1,23 @@
 package dev.lockstep.server.service;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.common.Futures;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryCancelledException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import jdk.management.VirtualThreadSchedulerMXBean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -79,7 +83,7 @@ class SlotSchedulerTest {
       CompletableFuture<?> waiter =
           enqueueWork("medium", () -> scheduler.admitStatement(new Cancellation(), mediumTime));
       // The lock keeps the waiter from revoking the slot.
-      synchronized (scheduler) {
+      try (var _ = scheduler.lock.acquireLock()) {
         nanos.addAndGet(WaitQueue.INTERVAL.toNanos());
         assertThatThrownBy(() -> scheduler.checkAdmissible(mediumTime))
             .hasMessageContaining("retry later");
@@ -159,6 +163,65 @@ class SlotSchedulerTest {
     }
     waiter.join();
     assertThat(order).containsExactly("short");
+  }
+
+  @Test
+  void grantsTheSlotAgainWhileItsThreadWaitsForCarrier() {
+    AtomicBoolean isBusy = new AtomicBoolean(true);
+    try {
+      try (var _ = scheduler.admitStatement(new Cancellation(), Duration.ZERO)) {
+        var _ = enqueueStatement("first", new Cancellation());
+        occupyCarriers(isBusy);
+      }
+      nanos.addAndGet(SlotScheduler.MAX_HANDOFF_TIME.toNanos());
+
+      CompletableFuture<?> second =
+          CompletableFuture.runAsync(
+              () -> scheduler.admitStatement(new Cancellation(), Duration.ZERO).close(),
+              Thread.ofPlatform().daemon()::start);
+
+      assertThat(second).succeedsWithin(Duration.ofSeconds(30));
+      assertThat(order).isEmpty();
+    } finally {
+      isBusy.set(false);
+    }
+  }
+
+  @Test
+  void chargesNoStatementForItsWaitForCarrier() {
+    AtomicBoolean isBusy = new AtomicBoolean(true);
+    CompletableFuture<SlotScheduler.Slot> slot = new CompletableFuture<>();
+    CompletableFuture<?> waiter;
+    try (var _ = scheduler.admitStatement(new Cancellation(), Duration.ZERO)) {
+      waiter =
+          enqueueWork(
+              "waiter",
+              () -> {
+                slot.complete(scheduler.admitStatement(new Cancellation(), Duration.ZERO));
+                return slot.join();
+              });
+      occupyCarriers(isBusy);
+    }
+
+    nanos.addAndGet(SlotScheduler.QUANTUM.toNanos());
+    isBusy.set(false);
+    waiter.join();
+
+    assertThat(slot.join().getUsedTime()).isLessThan(SlotScheduler.QUANTUM);
+  }
+
+  private static void occupyCarriers(AtomicBoolean isBusy) {
+    VirtualThreadSchedulerMXBean carriers =
+        requireNonNull(ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class));
+    AtomicLong mountedCount = new AtomicLong();
+    for (int index = 0; index < carriers.getParallelism(); index++) {
+      Thread.startVirtualThread(
+          () -> {
+            mountedCount.incrementAndGet();
+            spinUntil(() -> !isBusy.get());
+          });
+    }
+    spinUntil(() -> mountedCount.get() == carriers.getParallelism());
   }
 
   private CompletableFuture<?> enqueueStatement(String name, Cancellation cancellation) {
