@@ -84,6 +84,10 @@ public final class ColumnBuffer {
         + (long) ParquetEncoder.VALUE_COPY_COUNT * bytes.getSize();
   }
 
+  public int getMaxRowCount() {
+    return maxRowCount;
+  }
+
   public int getNullCount() {
     return nullCount;
   }

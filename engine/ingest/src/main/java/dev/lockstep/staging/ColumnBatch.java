@@ -27,11 +27,15 @@ public final class ColumnBatch {
 
   /** Returns empty buffers, or nothing if {@code rowCount} is zero or exceeds one row group. */
   public static Optional<ColumnBatch> allocate(TableSchema schema, int rowCount) {
-    int maxRowCount =
-        Math.min(ParquetEncoder.MAX_ROW_GROUP_ROW_COUNT, MAX_VALUE_COUNT / schema.columns().size());
-    return rowCount == 0 || rowCount > maxRowCount
+
+    return rowCount == 0 || rowCount > getMaxRowCount(schema)
         ? Optional.empty()
         : Optional.of(new ColumnBatch(schema, rowCount));
+  }
+
+  public static int getMaxRowCount(TableSchema schema) {
+    return Math.min(
+        ParquetEncoder.MAX_ROW_GROUP_ROW_COUNT, MAX_VALUE_COUNT / schema.columns().size());
   }
 
   /** Returns the buffers in schema order. Rows beyond the end of a buffer are NULL. */

@@ -158,6 +158,20 @@ class ColumnarLoadTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"10000000000", "-10000000000", "184467440737095516.17"})
+  void copiesArrowDecimalsUpToThePrecisionOfTheColumn(String excess) throws Exception {
+    TableSchema schema = TestInput.createSchema("price DECIMAL(12,2)");
+    String rows =
+        "SELECT unnest([9999999999.99, -9999999999.99, -0.01, NULL])::DECIMAL(38, 2) AS price";
+    assertStagedRows(stager.stageRows(schema, InputFiles.open(writeFile(rows, ARROW))), rows);
+
+    RowSource invalid =
+        InputFiles.open(writeFile("SELECT '%s'::DECIMAL(38, 2) AS price".formatted(excess), ARROW));
+    assertThatThrownBy(() -> stager.stageRows(schema, invalid))
+        .hasMessageContaining("out of range");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {ROWS, "SELECT repeat('a', range) AS note FROM range(5000)"})
   void parallelArrowFingerprintEqualsSerialOne(String rows) throws Exception {
     Path file = writeFile(rows, ARROW);

@@ -11,12 +11,19 @@ import com.google.common.hash.Hashing;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.input.InputFiles;
+import dev.lockstep.input.InputFormat;
+import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.JsonRows;
 import dev.lockstep.input.MemoryRows;
 import dev.lockstep.input.json.ScanningJsonFactory;
 import dev.lockstep.input.value.JsonText;
+import dev.lockstep.parquet.ColumnReader;
+import dev.lockstep.parquet.ParquetDecoder;
+import dev.lockstep.parquet.ParquetFooter;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +31,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -85,6 +93,67 @@ class JsonBatchTest extends StagingTestBase {
     assertThat(downloadFile(actual)).hasSameBinaryContentAs(downloadFile(expected));
     assertThat(actual.file().withLocation(expected.file().location())).isEqualTo(expected.file());
     assertThat(actual.keyHashes()).isEqualTo(expected.keyHashes());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true, true", "3000, true, true", "130000, true, false", "130000, false, false"})
+  void loadsFilesAndLargeBatchesByColumn(int rowCount, boolean isFile, boolean isOneBatch)
+      throws IOException {
+    TableSchema schema = TestRows.createSchema(TYPES);
+    List<Map<String, Object>> rows = generateRows(rowCount);
+    byte[] lines =
+        rows.stream()
+            .map(JsonBatchTest::formatRow)
+            .collect(Collectors.joining("\r\n"))
+            .getBytes(StandardCharsets.UTF_8);
+    RowSource json =
+        isFile
+            ? InputFiles.open(lines, InputFormat.NDJSON, "input", InputOptions.DEFAULT)
+            : parseRows(rows);
+    RowSource withoutRowPath =
+        new RowSource() {
+          @Override
+          public RowReader openReader(TableSchema target) {
+            throw new AssertionError("the columnar path failed");
+          }
+
+          @Override
+          public Optional<ColumnReader> openColumnReader(TableSchema target) throws IOException {
+            return json.openColumnReader(target);
+          }
+
+          @Override
+          public Optional<ColumnBatch> readBatch(TableSchema target) throws IOException {
+            return isOneBatch ? json.readBatch(target) : Optional.empty();
+          }
+
+          @Override
+          public void updateFingerprint(Hasher hasher) {}
+        };
+
+    List<Object[]> actual = new ArrayList<>();
+    for (StagedFile file : stager.stageRows(schema, withoutRowPath)) {
+      actual.addAll(decodeFile(file));
+    }
+    List<Object[]> expected = new ArrayList<>();
+    for (StagedFile file : stager.stageRows(schema, MemoryRows.of(rows))) {
+      expected.addAll(decodeFile(file));
+    }
+
+    assertThat(expected).hasSize(rowCount);
+    assertSameRows(actual, expected);
+  }
+
+  private List<Object[]> decodeFile(StagedFile file) throws IOException {
+    try (FileChannel channel = FileChannel.open(downloadFile(file))) {
+      ParquetFooter footer = ParquetFooter.read(channel);
+      ParquetDecoder decoder = new ParquetDecoder(channel, footer, footer.getColumns());
+      List<Object[]> rows = new ArrayList<>();
+      for (Object[] row = decoder.readRow(); row != null; row = decoder.readRow()) {
+        rows.add(row.clone());
+      }
+      return rows;
+    }
   }
 
   /** Returns runs of rows with equal names, so that expected names both match and mismatch. */

@@ -1,5 +1,6 @@
 package dev.lockstep.input.arrow;
 
+import com.google.common.math.LongMath;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
@@ -23,10 +24,12 @@ import org.apache.arrow.vector.BaseLargeVariableWidthVector;
 import org.apache.arrow.vector.BaseVariableWidthVector;
 import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.BitVector;
+import org.apache.arrow.vector.DecimalVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.Float4Vector;
 import org.apache.arrow.vector.Float8Vector;
 import org.apache.arrow.vector.IntVector;
+import org.apache.arrow.vector.SmallIntVector;
 import org.apache.arrow.vector.TimeStampVector;
 import org.apache.arrow.vector.VariableWidthFieldVector;
 import org.apache.arrow.vector.types.TimeUnit;
@@ -135,7 +138,7 @@ public final class ArrowColumnReader implements ColumnReader {
   }
 
   /** Returns what copies the non-null value of a row, or null if values need a conversion. */
-  private static @Nullable IntConsumer findDirectCopier(FieldVector vector, ColumnBuffer target) {
+  private @Nullable IntConsumer findDirectCopier(FieldVector vector, ColumnBuffer target) {
     if (vector.getField().getDictionary() != null
         || ArrowCursor.findExtensionName(vector) != null) {
       return null;
@@ -148,6 +151,13 @@ public final class ArrowColumnReader implements ColumnReader {
           row -> target.addLong(integers.get(row));
       case BigIntVector integers when kind == TypeKind.BIGINT ->
           row -> target.addLong(integers.get(row));
+      case SmallIntVector integers when kind == TypeKind.SMALLINT ->
+          row -> target.addLong(integers.get(row));
+      case DecimalVector decimals
+          when kind == TypeKind.DECIMAL
+              && !target.isBinary()
+              && decimals.getScale() == target.getColumn().type().scale() ->
+          createDecimalCopier(decimals, target);
       case Float4Vector floats when kind == TypeKind.FLOAT ->
           row -> target.addFloat(floats.get(row));
       case Float8Vector doubles when kind == TypeKind.DOUBLE ->
@@ -163,6 +173,21 @@ public final class ArrowColumnReader implements ColumnReader {
             target.addBytes(text, 0, text.length);
           };
       default -> null;
+    };
+  }
+
+  /** Arrow does not enforce a vector's precision, so the converter refuses a value beyond it. */
+  private IntConsumer createDecimalCopier(DecimalVector decimals, ColumnBuffer target) {
+    long limit = LongMath.pow(10, target.getColumn().type().precision());
+    return row -> {
+      long offset = (long) row * DecimalVector.TYPE_WIDTH;
+      long low = decimals.getDataBuffer().getLong(offset);
+      long high = decimals.getDataBuffer().getLong(offset + Long.BYTES);
+      if (high == low >> (Long.SIZE - 1) && low > -limit && low < limit) {
+        target.addLong(low);
+      } else {
+        target.addObject(converter.convertValue(decimals.getObject(row), target.getColumn()));
+      }
     };
   }
 

@@ -6,11 +6,13 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.MemoryRows;
 import dev.lockstep.input.reader.NamedRow;
 import dev.lockstep.input.reader.RowFingerprint;
+import dev.lockstep.parquet.ColumnReader;
 import dev.lockstep.staging.ColumnBatch;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +23,13 @@ public final class JsonBatch implements RowSource {
   private final List<JsonPage> pages = new ArrayList<>();
   private int rowCount;
 
-  public JsonBatch() {
-    pages.add(new JsonPage());
+  static JsonBatch readPages(JsonColumnReader.Pages source) throws IOException {
+    JsonBatch batch = new JsonBatch();
+    for (JsonPage page = source.readPage(); page != null; page = source.readPage()) {
+      batch.pages.add(page);
+      page.getRuns().forEach(run -> batch.rowCount += run.getRowCount());
+    }
+    return batch;
   }
 
   public int getRowCount() {
@@ -40,7 +47,9 @@ public final class JsonBatch implements RowSource {
   }
 
   private JsonPage getWritablePage() {
-    if (pages.getLast().isFull()) {
+    if (pages.isEmpty()) {
+      pages.add(new JsonPage());
+    } else if (pages.getLast().isFull()) {
       pages.add(pages.getLast().createSuccessor());
     }
     return pages.getLast();
@@ -67,13 +76,24 @@ public final class JsonBatch implements RowSource {
   }
 
   @Override
-  public Optional<ColumnBatch> readBatch(TableSchema schema) {
+  public Optional<ColumnBatch> readBatch(TableSchema schema) throws IOException {
     Optional<ColumnBatch> batch = ColumnBatch.allocate(schema, rowCount);
     if (batch.isPresent()) {
-      JsonPageCopier copier = new JsonPageCopier(schema);
-      pages.forEach(page -> copier.copyPage(page, batch.get().getBuffers()));
+      createColumnReader(schema).fillBuffers(batch.get().getBuffers());
     }
     return batch;
+  }
+
+  @Override
+  public Optional<ColumnReader> openColumnReader(TableSchema schema) {
+    return rowCount > ColumnBatch.getMaxRowCount(schema)
+        ? Optional.of(createColumnReader(schema))
+        : Optional.empty();
+  }
+
+  private ColumnReader createColumnReader(TableSchema schema) {
+    Iterator<JsonPage> remaining = pages.iterator();
+    return new JsonColumnReader(schema, () -> remaining.hasNext() ? remaining.next() : null);
   }
 
   @Override

@@ -69,6 +69,12 @@ final class JsonPage implements RowFingerprint.Values {
       return rowCount;
     }
 
+    Run sliceRows(int firstRowIndex, int count) {
+      Run slice = new Run(names, getValueIndex(firstRowIndex, 0));
+      slice.rowCount = count;
+      return slice;
+    }
+
     int getValueIndex(int rowIndex, int fieldIndex) {
       return firstValueIndex + rowIndex * fieldCount + fieldIndex;
     }

@@ -35,9 +35,9 @@ public final class JsonRowParser {
     this.parser = parser;
   }
 
-  /** Returns the number of values that {@link #parseRow} has read of its current row. */
-  int getValueCount() {
-    return values.size();
+  /** Returns the number of fields that have been read of the last row with new names. */
+  int getFieldCount() {
+    return names.size();
   }
 
   /** Parses the object that starts at the current token. */

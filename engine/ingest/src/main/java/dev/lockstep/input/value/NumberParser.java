@@ -86,6 +86,9 @@ final class NumberParser {
       throw new InvalidInputException(
           "it exceeds the limit of %d characters".formatted(MAX_LENGTH));
     }
+    if (!mayBeGrouped && !Objects.equals(decimalSeparator, ',') && isSimpleDecimal(text)) {
+      return text;
+    }
     boolean hasComma = text.indexOf(',') >= 0;
     if (decimalSeparator == null
         && (hasComma || mayBeGrouped)
@@ -110,5 +113,17 @@ final class NumberParser {
               : "expected digits, without a unit or symbol; if the text stands for NULL, set the option null_value");
     }
     return plain;
+  }
+
+  /** Recognizes the most common subset of {@link #PLAIN} without a matcher. */
+  private static boolean isSimpleDecimal(String text) {
+    int start = text.startsWith("-") ? 1 : 0;
+    int pointIndex = text.indexOf('.', start + 1);
+    for (int index = start; index < text.length(); index++) {
+      if (index != pointIndex && (text.charAt(index) < '0' || text.charAt(index) > '9')) {
+        return false;
+      }
+    }
+    return text.length() > start;
   }
 }

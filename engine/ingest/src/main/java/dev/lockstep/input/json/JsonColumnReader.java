@@ -1,0 +1,98 @@
+package dev.lockstep.input.json;
+
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.value.ValueConverter;
+import dev.lockstep.parquet.ColumnBuffer;
+import dev.lockstep.parquet.ColumnReader;
+import dev.lockstep.staging.ColumnMatcher;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Converts pages of JSON rows to all columns of a table, with the default options. */
+final class JsonColumnReader implements ColumnReader {
+  interface Pages extends Closeable {
+    @Nullable JsonPage readPage() throws IOException;
+
+    @Override
+    default void close() throws IOException {}
+  }
+
+  private final List<Column> columns;
+  private final Pages pages;
+  private final ColumnMatcher matcher;
+  private final ValueConverter converter;
+  private List<String> matchedNames = List.of();
+  private int[] columnIndexes = {};
+  private @Nullable JsonPage page;
+  private int runIndex;
+
+  /** The rows of the current run that earlier buffers have taken. */
+  private int copiedRowCount;
+
+  JsonColumnReader(TableSchema schema, Pages pages) {
+    this.columns = schema.columns();
+    this.pages = pages;
+    this.matcher = new ColumnMatcher(schema);
+    this.converter = new ValueConverter(schema, InputOptions.DEFAULT);
+  }
+
+  @Override
+  public List<Column> getColumns() {
+    return columns;
+  }
+
+  @Override
+  public void fillBuffers(List<ColumnBuffer> buffers) throws IOException {
+    int rowCount = 0;
+    int maxRowCount = buffers.getFirst().getMaxRowCount();
+    boolean isFull = false;
+    for (JsonPage source = seekRun(); source != null && !isFull; source = seekRun()) {
+      JsonPage.Run run = source.getRuns().get(runIndex);
+      if (!run.getNames().equals(matchedNames)) {
+        columnIndexes = matcher.matchColumns(run.getNames());
+        matchedNames = run.getNames();
+      }
+      int count = Math.min(run.getRowCount() - copiedRowCount, maxRowCount - rowCount);
+      JsonPage.Run rows = run.sliceRows(copiedRowCount, count);
+      for (int fieldIndex = 0; fieldIndex < columnIndexes.length; fieldIndex++) {
+        if (columnIndexes[fieldIndex] != ColumnMatcher.IGNORED) {
+          ColumnBuffer buffer = buffers.get(columnIndexes[fieldIndex]);
+          buffer.padWithNulls(rowCount);
+          source.copyField(rows, fieldIndex, converter, buffer);
+          isFull |= buffer.getWritableRowCount() == 0;
+        }
+      }
+      rowCount += count;
+      isFull |= rowCount == maxRowCount;
+      copiedRowCount += count;
+      if (copiedRowCount == run.getRowCount()) {
+        copiedRowCount = 0;
+        runIndex++;
+      }
+    }
+    for (ColumnBuffer buffer : buffers) {
+      buffer.padWithNulls(rowCount);
+    }
+  }
+
+  /** Returns the page with the next rows, or null at the end. */
+  private @Nullable JsonPage seekRun() throws IOException {
+    while (page == null || runIndex == page.getRuns().size()) {
+      page = pages.readPage();
+      runIndex = 0;
+      if (page == null) {
+        break;
+      }
+    }
+    return page;
+  }
+
+  @Override
+  public void close() throws IOException {
+    pages.close();
+  }
+}
