@@ -10,10 +10,10 @@ final class CompactWriter {
   static final int TYPE_INT = 5;
   static final int TYPE_BINARY = 8;
   static final int TYPE_STRUCT = 12;
-  private static final int TYPE_LONG = 6;
-  private static final int TYPE_LIST = 9;
-  private static final int TYPE_BITS = 4;
-  private static final int LONG_LIST_MARKER = 15;
+  static final int TYPE_LONG = 6;
+  static final int TYPE_LIST = 9;
+  static final int TYPE_BITS = 4;
+  static final int LONG_LIST_MARKER = 15;
 
   private final ByteSink output;
 

@@ -208,9 +208,12 @@ final class PageReader {
   private PageHeader readHeader() throws IOException {
     for (int maxLength = TYPICAL_HEADER_BYTES; ; maxLength *= 16) {
       ByteBuffer input = source.readRange(offset, Math.clamp(endOffset - offset, 0, maxLength));
-      PageHeader header = new PageHeader();
+      PageHeader header = OwnMetadata.tryReadPageHeader(input);
       try {
-        ThriftStructs.readStruct(input, header);
+        if (header == null) {
+          header = new PageHeader();
+          ThriftStructs.readStruct(input, header);
+        }
       } catch (IOException e) {
         if (input.limit() < maxLength || maxLength > MAX_PAGE_BYTES / 16) {
           throw e;

@@ -155,9 +155,13 @@ public final class ParquetFooter {
 
   private static ParquetFooter parse(ByteBuffer tail, long fileSize) {
     long bodyLength = fileSize - tail.remaining();
-    FileMetaData metadata = new FileMetaData();
+    FileMetaData metadata;
     try {
-      ThriftStructs.readStruct(tail, metadata);
+      metadata = OwnMetadata.tryReadFooter(tail);
+      if (metadata == null) {
+        metadata = new FileMetaData();
+        ThriftStructs.readStruct(tail, metadata);
+      }
     } catch (IOException e) {
       Matcher unknownEnum = UNKNOWN_ENUM_ERROR.matcher(String.valueOf(e.getCause()));
       if (unknownEnum.find()) {
