@@ -28,6 +28,7 @@ final class BatchEncoder {
   private final List<Column> columns;
   private final List<Vector> vectors;
   private int rowCount;
+  private long maxObjectBytes;
 
   BatchEncoder(List<Column> columns, int expectedRowCount) {
     this.columns = columns;
@@ -62,7 +63,11 @@ final class BatchEncoder {
 
   void addBatch(Batch batch) {
     for (int index = 0; index < vectors.size(); index++) {
-      vectors.get(index).appendRange(batch.getVector(index), 0, batch.rowCount());
+      Vector source = batch.getVector(index);
+      if (source.getLayout() == Layout.OBJECTS) {
+        maxObjectBytes += estimateObjectBytes(source, batch.rowCount());
+      }
+      vectors.get(index).appendRange(source, 0, batch.rowCount());
     }
     rowCount += batch.rowCount();
   }
@@ -105,24 +110,57 @@ final class BatchEncoder {
 
   void writeRows(int[] range, int maxRowGroupRowCount, ParquetEncoder encoder) {
     encoder.reserveRows(range.length);
-    List<Vector> objectVectors =
-        vectors.stream().filter(vector -> vector.getLayout() == Layout.OBJECTS).toList();
+    Vector[] objectVectors =
+        vectors.stream()
+            .filter(vector -> vector.getLayout() == Layout.OBJECTS)
+            .toArray(Vector[]::new);
     for (int end = 0; end < range.length; ) {
       int start = end;
-      for (long byteCount = 0;
-          end < range.length
-              && end - start < maxRowGroupRowCount
-              && byteCount < RowGroupLimits.TARGET_BYTES;
-          end++) {
-        byteCount += (long) vectors.size() * DataFile.BYTES_PER_VALUE;
-        for (Vector vector : objectVectors) {
-          byteCount += measureValue(vector, range[end]);
-        }
-      }
-      int[] rowIndexes = Arrays.copyOfRange(range, start, end);
+      end =
+          findRowGroupEnd(
+              objectVectors,
+              range,
+              start,
+              Math.min(range.length - start, maxRowGroupRowCount) + start);
+      int[] rowIndexes =
+          end - start == range.length ? range : Arrays.copyOfRange(range, start, end);
       encoder.writeRowGroup(
           rowIndexes.length, (target, index) -> copyValues(vectors.get(index), rowIndexes, target));
     }
+  }
+
+  private int findRowGroupEnd(Vector[] objectVectors, int[] range, int start, int maxEnd) {
+    long fixedRowBytes = (long) vectors.size() * DataFile.BYTES_PER_VALUE;
+    if (maxObjectBytes + fixedRowBytes * (maxEnd - start) < RowGroupLimits.TARGET_BYTES) {
+      return maxEnd;
+    }
+    int end = start;
+    for (long byteCount = 0; end < maxEnd && byteCount < RowGroupLimits.TARGET_BYTES; end++) {
+      byteCount += fixedRowBytes;
+      for (Vector vector : objectVectors) {
+        byteCount += measureValue(vector, range[end]);
+      }
+    }
+    return end;
+  }
+
+  /**
+   * Returns at least the size of the first {@code count} values, from the dictionary if that is
+   * shorter.
+   */
+  private static long estimateObjectBytes(Vector vector, int count) {
+    Vector dictionary = vector.getDictionary();
+    long byteCount = 0;
+    if (dictionary != null && dictionary.getSize() < count) {
+      for (int index = 0; index < dictionary.getSize(); index++) {
+        byteCount = Math.max(byteCount, (long) count * measureValue(dictionary, index));
+      }
+    } else {
+      for (int row = 0; row < count; row++) {
+        byteCount += measureValue(vector, row);
+      }
+    }
+    return byteCount;
   }
 
   private static int measureValue(Vector vector, int row) {

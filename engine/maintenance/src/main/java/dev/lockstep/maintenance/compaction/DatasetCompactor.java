@@ -25,7 +25,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
@@ -103,11 +102,7 @@ public final class DatasetCompactor {
     this.misdescribedFiles = new MisdescribedFiles(context.store(), scratchDirectory, engine);
     this.claims = new InputClaims(scheduler);
     SortOrders sortOrders =
-        new SortOrders(
-            table -> {
-              OptionalInt local = engine.findLookupColumn(table.getId());
-              return local.isPresent() ? local : duties.findLookupColumn(table);
-            });
+        new SortOrders(table -> engine.findLookupColumn(table.getId()), duties::findLookupColumn);
     this.runner =
         new PlanRunner(
             context,

@@ -72,6 +72,10 @@ final class FileWeights {
     return entry.content().findFile().orElseThrow();
   }
 
+  static long sumRowCounts(List<FileEntry> entries) {
+    return entries.stream().mapToLong(entry -> getFile(entry).rowCount()).sum();
+  }
+
   long getWeight(FileEntry entry) {
     DataFile file = getFile(entry);
     long decodedBytes = getDecodedBytes(entry);

@@ -29,17 +29,29 @@ final class SortOrders {
       Set.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
   private static final int MIN_ROWS_PER_VALUE = 8;
 
-  private final Function<Table, OptionalInt> lookupFinder;
+  /** The order of fewer rows is not worth a call to a replica for each merge. */
+  private static final int MIN_REFRESH_ROW_COUNT = 4_096;
+
+  private final Function<Table, OptionalInt> localFinder;
+  private final Function<Table, OptionalInt> replicaFinder;
+  private final Cache<Long, OptionalInt> replicaAnswers =
+      Caffeine.newBuilder()
+          .maximumSize(100_000)
+          .executor(Runnable::run)
+          .expireAfterWrite(Duration.ofMinutes(5))
+          .build();
 
   /** By table id. Merged files no longer show how their commits were partitioned. */
   private final Cache<Long, Integer> partitionColumnIds =
       Caffeine.newBuilder().maximumSize(100_000).expireAfterWrite(Duration.ofDays(1)).build();
 
   /**
-   * {@code lookupFinder} returns what {@link dev.lockstep.query.QueryEngine#findLookupColumn} does.
+   * The finders return {@link dev.lockstep.query.QueryEngine#findLookupColumn} of this node and of
+   * a replica.
    */
-  SortOrders(Function<Table, OptionalInt> lookupFinder) {
-    this.lookupFinder = lookupFinder;
+  SortOrders(Function<Table, OptionalInt> localFinder, Function<Table, OptionalInt> replicaFinder) {
+    this.localFinder = localFinder;
+    this.replicaFinder = replicaFinder;
   }
 
   List<Column> chooseColumns(Table table, List<FileEntry> inputs) {
@@ -47,7 +59,7 @@ final class SortOrders {
     if (!schema.clustering().isEmpty() || schema.hasPrimaryKey()) {
       return schema.getSortColumns();
     }
-    OptionalInt lookupId = lookupFinder.apply(table);
+    OptionalInt lookupId = findLookupColumn(table, inputs);
     Optional<Integer> firstId =
         lookupId.isPresent()
             ? Optional.of(lookupId.getAsInt())
@@ -56,6 +68,19 @@ final class SortOrders {
             firstId.flatMap(schema::findColumn).stream(), schema.getSortColumns().stream())
         .distinct()
         .toList();
+  }
+
+  private OptionalInt findLookupColumn(Table table, List<FileEntry> inputs) {
+    OptionalInt local = localFinder.apply(table);
+    if (local.isPresent()) {
+      return local;
+    }
+    OptionalInt answer = replicaAnswers.getIfPresent(table.getId());
+    if (answer == null || FileWeights.sumRowCounts(inputs) >= MIN_REFRESH_ROW_COUNT) {
+      answer = replicaFinder.apply(table);
+      replicaAnswers.put(table.getId(), answer);
+    }
+    return answer;
   }
 
   /** Finds a column that prunes the commits' files, which an order by time alone would undo. */
@@ -77,7 +102,7 @@ final class SortOrders {
     long valueCount = 0;
     int fileCount = 0;
     for (DataFile file : files) {
-      ColumnBounds bounds = file.bounds().columns().get(column.id());
+      ColumnBounds bounds = file.bounds().decodeColumn(column.id());
       List<Value> values = bounds == null ? List.of() : listValues(bounds, column.type().kind());
       if (!values.isEmpty() && file.rowCount() >= (long) MIN_ROWS_PER_VALUE * values.size()) {
         distinctValues.addAll(values);

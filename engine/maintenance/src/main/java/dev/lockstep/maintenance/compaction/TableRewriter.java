@@ -42,6 +42,7 @@ final class TableRewriter {
   private final Stager stager;
   private final Table table;
   private final TableSchema schema;
+  private final List<Integer> columnIds;
   private final List<Column> sortColumns;
   private final long inputRowCount;
 
@@ -65,9 +66,9 @@ final class TableRewriter {
     this.stager = stager;
     this.table = plan.table();
     this.schema = ImportIds.extendSchema(table.getSchema(), merge.inputs());
+    this.columnIds = schema.getColumnIds();
     this.sortColumns = sortColumns;
-    this.inputRowCount =
-        merge.inputs().stream().map(FileWeights::getFile).mapToLong(DataFile::rowCount).sum();
+    this.inputRowCount = FileWeights.sumRowCounts(merge.inputs());
     long missingValueCount =
         merge.inputs().stream().map(FileWeights::getFile).mapToLong(this::countMissingValues).sum();
     this.inputDecodedBytes =
@@ -78,6 +79,9 @@ final class TableRewriter {
   }
 
   private long countMissingValues(DataFile file) {
+    if (file.columnIds().equals(columnIds)) {
+      return 0;
+    }
     Set<Integer> storedIds = Set.copyOf(file.columnIds());
     return file.rowCount()
         * schema.columns().stream().filter(column -> !storedIds.contains(column.id())).count();
