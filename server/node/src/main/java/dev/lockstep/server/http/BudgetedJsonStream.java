@@ -4,7 +4,7 @@ import dev.lockstep.common.MemoryBudget;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.stream.IntStream;
+import java.nio.ByteBuffer;
 
 /**
  * Reserves the heap that JSON will take once parsed, before the parser sees it. The size of the
@@ -14,11 +14,8 @@ final class BudgetedJsonStream extends FilterInputStream {
   /** An object header, a reference and padding, for each row and each value. */
   private static final int HEAP_BYTES_PER_ELEMENT = 32;
 
-  /** A table, because branches on the input would be mispredicted. */
-  private static final int[] HEAP_BYTES_BY_INPUT_BYTE =
-      IntStream.range(0, 1 << Byte.SIZE)
-          .map(value -> ",{[".indexOf(value) >= 0 ? HEAP_BYTES_PER_ELEMENT : 1)
-          .toArray();
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final long SEVEN_BITS = 0x7f * LOW_BITS;
 
   private final MemoryBudget.Lease memory;
 
@@ -30,11 +27,34 @@ final class BudgetedJsonStream extends FilterInputStream {
   @Override
   public int read(byte[] buffer, int offset, int length) throws IOException {
     int byteCount = super.read(buffer, offset, length);
-    long heapBytes = 0;
-    for (int index = offset; index < offset + byteCount; index++) {
-      heapBytes += HEAP_BYTES_BY_INPUT_BYTE[Byte.toUnsignedInt(buffer[index])];
+    if (byteCount > 0) {
+      long elementCount = countElements(ByteBuffer.wrap(buffer, offset, byteCount));
+      memory.reserveBytes(byteCount + (HEAP_BYTES_PER_ELEMENT - 1) * elementCount);
     }
-    memory.reserveBytes(heapBytes);
     return byteCount;
+  }
+
+  /** Counts commas and opening brackets, eight bytes at a time. */
+  static int countElements(ByteBuffer text) {
+    int count = 0;
+    int index = text.position();
+    for (; index <= text.limit() - Long.BYTES; index += Long.BYTES) {
+      count += countElements(text.getLong(index));
+    }
+    for (; index < text.limit(); index++) {
+      count += countElements(text.get(index));
+    }
+    return count;
+  }
+
+  private static int countElements(long word) {
+    // The two brackets differ in one bit.
+    return Long.bitCount(markBytes(word, ',') | markBytes(word | (('{' ^ '[') * LOW_BITS), '{'));
+  }
+
+  /** Returns the high bit of each byte of {@code word} that equals {@code value}. */
+  private static long markBytes(long word, char value) {
+    long difference = word ^ (value * LOW_BITS);
+    return ~(((difference & SEVEN_BITS) + SEVEN_BITS) | difference | SEVEN_BITS);
   }
 }
