@@ -59,8 +59,8 @@ class OwnMetadataTest {
     if (actual != null) {
       FileMetaData expected = new FileMetaData();
       ThriftStructs.readStruct(input, expected);
-// Thrift's equals() fails on a union with an unknown member.
-assertThat(actual).hasToString(expected.toString());
+      // Thrift's equals() fails on a union with an unknown member.
+      assertThat(actual).hasToString(expected.toString());
     }
     return actual != null;
   }

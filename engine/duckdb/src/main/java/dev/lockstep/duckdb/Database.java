@@ -57,6 +57,8 @@ public final class Database implements AutoCloseable {
             Maps.toMap(
                 List.of(Workload.values()), workload -> workload.getMemoryBytes(memoryLimitBytes)));
     timer.setRemoveOnCancelPolicy(true);
+    // Scheduling wakes the thread only for the earliest task, which a timeout then rarely is.
+    var _ = timer.scheduleWithFixedDelay(() -> {}, 1, 1, TimeUnit.SECONDS);
   }
 
   /** Starts the clock of a unit of work. The caller must close it. */

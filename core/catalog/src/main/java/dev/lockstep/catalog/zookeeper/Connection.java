@@ -2,6 +2,7 @@ package dev.lockstep.catalog.zookeeper;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.lockstep.common.LazyTimeouts;
 import dev.lockstep.common.MonotonicClock;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -75,7 +76,8 @@ final class Connection {
     while (true) {
       long waitNanos = Math.min(deadlineNanos - clock.getNanos(), RESPONSE_TIMEOUT.toNanos());
       try {
-        return response.get(waitNanos, NANOSECONDS);
+        LazyTimeouts.awaitFuture(response, Duration.ofNanos(waitNanos));
+        return response.get();
       } catch (TimeoutException e) {
         if (waitNanos < RESPONSE_TIMEOUT.toNanos()) {
           throw e;

@@ -7,13 +7,13 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.Empty;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.LazyTimeouts;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /**
@@ -138,7 +138,7 @@ public final class RpcClient implements AutoCloseable {
 
   private static boolean awaitCompletion(CompletableFuture<?> future) {
     try {
-      future.get(POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+      LazyTimeouts.awaitFuture(future, POLL_INTERVAL);
       return true;
     } catch (TimeoutException e) {
       return false;
