@@ -1,6 +1,7 @@
 package dev.lockstep.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
@@ -14,6 +15,7 @@ import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.input.JsonRows;
@@ -234,6 +236,35 @@ class ExternalFilesTest extends WarehouseTestBase {
             staged.tableId(), List.of(new StagedFile(described, Optional.empty()))));
   }
 
+  @Test
+  void appliesLatestByToStagedFilesAndRefusesAClientThatIgnoresIt() {
+    long version =
+        warehouse.execute(
+            "CREATE OR REPLACE TABLE fleet.vehicles (id INT PRIMARY KEY, t INT NOT NULL) LATEST BY (t)",
+            "INSERT INTO fleet.vehicles VALUES (1, 9)");
+    Table table = warehouse.getSnapshot(version).getTable(TableName.parse(VEHICLES));
+    TableSchema oldClientSchema =
+        TableSchema.fromProto(
+            table.getSchema().toProto().toBuilder().clearLatestByColumnId().build());
+    String rows = "[{'id': 1, 't': 1}, {'id': 2, 't': 5}, {'id': 2, 't': 4}]".replace('\'', '"');
+
+    Attempt oldAttempt = openAttempt("old");
+    assertThatThrownBy(
+            () ->
+                warehouse
+                    .getManager()
+                    .commit(
+                        createClientRequest(
+                            oldAttempt, stageUpsert(oldAttempt, table, oldClientSchema, rows))))
+        .hasMessageContaining("upgrade the client");
+    Attempt attempt = openAttempt("new");
+    warehouse
+        .getManager()
+        .commit(createClientRequest(attempt, stageUpsert(attempt, table, table.getSchema(), rows)));
+
+    assertThat(readTable(VEHICLES)).containsExactly("1|9", "2|5");
+  }
+
   private static Operation createImport(String uri) {
     return new Operation.Import(TableName.parse(EVENTS), List.of(uri));
   }
@@ -256,10 +287,14 @@ class ExternalFilesTest extends WarehouseTestBase {
 
   private Operation stageUpsert(Attempt attempt) {
     Table table = warehouse.getSnapshot(initialVersion).getTable(TableName.parse(VEHICLES));
+    return stageUpsert(attempt, table, table.getSchema(), "[{\"id\": 2}]");
+  }
+
+  private Operation stageUpsert(Attempt attempt, Table table, TableSchema schema, String rows) {
     Stager stager =
         Stager.createPartial(
             warehouse.getStore(), attempt.getStagingPrefix(), directory, new Random(1));
-    List<StagedFile> files = stager.stageRows(table.getSchema(), JsonRows.parse("[{\"id\": 2}]"));
+    List<StagedFile> files = stager.stageRows(schema, JsonRows.parse(rows));
     stager.finish(ByteString.EMPTY);
     return new Operation.Upsert(table.getName(), new RowInput.Staged(table.getId(), files));
   }

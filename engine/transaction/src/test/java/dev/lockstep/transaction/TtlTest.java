@@ -3,16 +3,19 @@ package dev.lockstep.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.root.CommitInfo;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MaintenanceMetrics;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import dev.lockstep.maintenance.expiry.RowExpirer;
 import dev.lockstep.query.QueryEngine;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +69,35 @@ class TtlTest extends WarehouseTestBase {
             warehouse.commit(
                 BaseVersion.of(version), TestWarehouse.createUpsert(TRIPS, "{'id':1}")));
     warehouse.commit(BaseVersion.of(version), TestWarehouse.createUpsert(TRIPS, "{'id':2}"));
+  }
+
+  @Test
+  void ignoresTheWallClockOfItsOwnNode() {
+    warehouse.execute(SET_TTL);
+    MaintenanceContext context = warehouse.createMaintenanceContext();
+    Scheduler skewed =
+        Reflection.newProxy(
+            Scheduler.class,
+            (_, method, arguments) ->
+                method.getName().equals("getWallTime")
+                    ? Instant.parse("2999-01-01T00:00:00Z")
+                    : method.invoke(context.scheduler(), arguments));
+    expirer =
+        new RowExpirer(
+            new MaintenanceContext(
+                context.catalog(),
+                context.store(),
+                context.nodes(),
+                context.committer(),
+                context.heads(),
+                context.retention(),
+                context.snapshots(),
+                skewed),
+            warehouse.getEngine(),
+            MaintenanceDuties.ALL,
+            metrics);
+
+    assertThat(expireAndListIds()).containsExactly("2", "3");
   }
 
   @Test

@@ -6,22 +6,26 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.query.sql.Constant;
 import dev.lockstep.query.sql.ConstantFolder;
+import dev.lockstep.query.sql.TruncationUnit;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The side of a comparison that depends on the row.
  *
  * @param type the type of the operand, which an untyped string takes
- * @param unitMicros for a timestamp column, the unit to which it is truncated; otherwise 1
+ * @param unit the unit to which a timestamp column is truncated, if any
  */
-record Operand(Column column, ColumnType type, long unitMicros) {
-  static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
+record Operand(Column column, ColumnType type, @Nullable TruncationUnit unit) {
+  private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
+  private static final long MAX_UNIT_MICROS = 366 * MICROS_PER_DAY;
 
   /** A FLOAT represents every integer up to this magnitude. */
   private static final double MAX_EXACT_FLOAT = 1 << 24;
@@ -96,14 +100,15 @@ record Operand(Column column, ColumnType type, long unitMicros) {
   }
 
   private EqualRange roundTimestamp(long micros) {
-    if (unitMicros == 1) {
+    if (unit == null) {
       return createPoint(Value.ofLong(micros));
     }
-    checkStorable(micros > Long.MIN_VALUE + unitMicros && micros < Long.MAX_VALUE - unitMicros);
+    checkStorable(
+        micros > Long.MIN_VALUE + MAX_UNIT_MICROS && micros < Long.MAX_VALUE - MAX_UNIT_MICROS);
     return new EqualRange(
         column.id(),
-        Value.ofLong(Math.ceilDiv(micros, unitMicros) * unitMicros),
-        Value.ofLong((Math.floorDiv(micros, unitMicros) + 1) * unitMicros),
+        Value.ofLong(Timestamps.toMicros(unit.roundUp(Timestamps.toLocalDateTime(micros)))),
+        Value.ofLong(Timestamps.toMicros(unit.roundUp(Timestamps.toLocalDateTime(micros + 1)))),
         false);
   }
 }

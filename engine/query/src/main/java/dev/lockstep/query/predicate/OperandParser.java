@@ -9,21 +9,15 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.query.sql.ConstantFolder;
+import dev.lockstep.query.sql.TruncationUnit;
 import dev.lockstep.sql.lexer.Token;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 
 /** Parses the two sides of a comparison: a column, possibly truncated, and a constant. */
 final class OperandParser {
-  private static final Map<String, Long> MICROS_BY_UNIT =
-      Map.of(
-          "'second'", TimeUnit.SECONDS.toMicros(1),
-          "'minute'", TimeUnit.MINUTES.toMicros(1),
-          "'hour'", TimeUnit.HOURS.toMicros(1),
-          "'day'", Operand.MICROS_PER_DAY);
 
   /** These bind more tightly than a comparison, so they are part of its operand. */
   private static final Set<String> OPERAND_SYMBOLS = Set.of("+", "-", "*", "/", "%", "||", "::");
@@ -34,6 +28,7 @@ final class OperandParser {
           "ALL", "AND", "ANY", "BETWEEN", "CASE", "ESCAPE", "GLOB", "ILIKE", "IN", "IS", "ISNULL",
           "LIKE", "NOT", "NOTNULL", "OR", "SIMILAR", "SOME");
 
+  private static final Pattern UNIT_LITERAL = Pattern.compile("'[a-zA-Z]+'");
   private static final Set<String> LITERAL_KEYWORDS = Set.of("TRUE", "FALSE", "NULL");
 
   private final TableName table;
@@ -58,19 +53,23 @@ final class OperandParser {
     }
     if (range.isCallOf("date_trunc")) {
       List<TokenRange> arguments = range.skip(1).getContent().split(",");
-      Long unitMicros = MICROS_BY_UNIT.get(Ascii.toLowerCase(arguments.getFirst().toSql()));
-      return unitMicros == null || arguments.size() != 2
+      String literal = arguments.getFirst().toSql();
+      TruncationUnit unit =
+          UNIT_LITERAL.matcher(literal).matches()
+              ? TruncationUnit.findByName(literal.substring(1, literal.length() - 1)).orElse(null)
+              : null;
+      return unit == null || arguments.size() != 2
           ? Optional.empty()
           : findColumn(arguments.getLast())
-              .map(column -> new Operand(column, column.type(), unitMicros))
+              .map(column -> new Operand(column, column.type(), unit))
               .filter(Operand::isTimestamp);
     }
-    return findColumn(range).map(column -> new Operand(column, column.type(), 1));
+    return findColumn(range).map(column -> new Operand(column, column.type(), null));
   }
 
   private Optional<Operand> findDateOperand(TokenRange argument) {
     return findColumn(argument)
-        .map(column -> new Operand(column, ColumnType.of(TypeKind.DATE), Operand.MICROS_PER_DAY))
+        .map(column -> new Operand(column, ColumnType.of(TypeKind.DATE), TruncationUnit.DAY))
         .filter(operand -> operand.isTimestamp() || operand.getKind() == TypeKind.DATE);
   }
 

@@ -6,13 +6,8 @@ import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.format.schema.TypeKind;
-import java.time.DayOfWeek;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
-import java.time.temporal.IsoFields;
-import java.time.temporal.TemporalAdjuster;
-import java.time.temporal.TemporalAdjusters;
-import java.time.temporal.TemporalUnit;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -42,28 +37,14 @@ record TimeConversion(
 
   TimeConversion addCast(TypeKind target) {
     return target == TypeKind.DATE
-        ? addRounding(target, ChronoUnit.DAYS, day -> day)
+        ? addRounding(target, TruncationUnit.DAY)
         : new TimeConversion(column, target, lowerBound, upperBound);
   }
 
   /** Returns null for an unknown {@code unit}. */
   @Nullable TimeConversion addTruncation(String unit) {
     TypeKind target = kind == TypeKind.DATE ? TypeKind.TIMESTAMP : kind;
-    return switch (Ascii.toLowerCase(unit)) {
-      case "second", "seconds" -> addRounding(target, ChronoUnit.SECONDS, time -> time);
-      case "minute", "minutes" -> addRounding(target, ChronoUnit.MINUTES, time -> time);
-      case "hour", "hours" -> addRounding(target, ChronoUnit.HOURS, time -> time);
-      case "day", "days" -> addRounding(target, ChronoUnit.DAYS, day -> day);
-      case "week", "weeks" -> addRounding(target, ChronoUnit.WEEKS, DayOfWeek.MONDAY);
-      case "month", "months" ->
-          addRounding(target, ChronoUnit.MONTHS, TemporalAdjusters.firstDayOfMonth());
-      case "quarter", "quarters" ->
-          addRounding(
-              target, IsoFields.QUARTER_YEARS, day -> day.with(IsoFields.DAY_OF_QUARTER, 1));
-      case "year", "years" ->
-          addRounding(target, ChronoUnit.YEARS, TemporalAdjusters.firstDayOfYear());
-      default -> null;
-    };
+    return TruncationUnit.findByName(unit).map(found -> addRounding(target, found)).orElse(null);
   }
 
   /** Local time is not monotonic, but lies within one day of UTC. Returns null for a DATE. */
@@ -78,19 +59,12 @@ record TimeConversion(
             time -> upperBound.apply(time.plusDays(dayCount)));
   }
 
-  /** {@code toStart} moves a day to the start of a {@code unit} that has several days. */
-  private TimeConversion addRounding(TypeKind target, TemporalUnit unit, TemporalAdjuster toStart) {
-    UnaryOperator<LocalDateTime> roundUp =
-        time -> {
-          LocalDateTime start =
-              time.truncatedTo(unit.isTimeBased() ? unit : ChronoUnit.DAYS).with(toStart);
-          return start.equals(time) ? time : start.plus(1, unit);
-        };
+  private TimeConversion addRounding(TypeKind target, TruncationUnit unit) {
     return new TimeConversion(
         column,
         target,
-        time -> lowerBound.apply(roundUp.apply(time)),
-        time -> upperBound.apply(roundUp.apply(time)));
+        time -> lowerBound.apply(unit.roundUp(time)),
+        time -> upperBound.apply(unit.roundUp(time)));
   }
 
   /** Returns a filter that holds wherever the result compares with {@code constants} as given. */

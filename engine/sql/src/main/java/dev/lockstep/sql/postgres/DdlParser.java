@@ -218,7 +218,7 @@ final class DdlParser {
       acceptColumnTest(table);
       return cursor.copyFrom(start) + readColumn();
     }
-    if (cursor.accept("drop")) {
+    if (!cursor.isAt("drop", "ttl") && cursor.accept("drop")) {
       cursor.accept("column");
       acceptColumnTest(table);
       context.checkNoDependentView(table, Optional.of(cursor.readName()), List.of());

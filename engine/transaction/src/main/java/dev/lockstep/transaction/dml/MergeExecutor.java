@@ -3,10 +3,12 @@ package dev.lockstep.transaction.dml;
 import static dev.lockstep.format.schema.Identifiers.quote;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
@@ -132,10 +134,45 @@ final class MergeExecutor {
 
   /** Returns a filter that every target row that affects the result satisfies. */
   private Filter computeTargetFilter(Merge merge, List<ResultColumn> sourceColumns) {
-    if (merge.clauses().stream()
-        .anyMatch(clause -> clause.matchKind() == MatchKind.NOT_MATCHED_BY_SOURCE)) {
+    List<Filter> filters = new ArrayList<>();
+    for (WhenClause clause : merge.clauses()) {
+      if (clause.matchKind() == MatchKind.NOT_MATCHED_BY_SOURCE) {
+        filters.add(deriveFilter(merge, clause.condition()));
+      }
+    }
+    if (!filters.contains(Filter.all())) {
+      filters.add(
+          Filter.and(
+              List.of(
+                  deriveFilter(merge, merge.condition()),
+                  computeJoinFilter(merge, sourceColumns))));
+    }
+    return Filter.or(filters);
+  }
+
+  /** Returns the operands of {@code condition} that compare the target with constants. */
+  private Filter deriveFilter(Merge merge, @Nullable SqlFragment condition) {
+    if (condition == null || merge.hasDuplicateName()) {
       return Filter.all();
     }
+    TableName visibleName =
+        new TableName(merge.target().table().dataset(), merge.target().getVisibleName());
+    return Filter.and(
+        condition.splitConjunction().stream()
+            .filter(
+                operand ->
+                    operand.tokens().stream()
+                        .noneMatch(
+                            token ->
+                                token.isIdentifier()
+                                    && Ascii.equalsIgnoreCase(
+                                        token.getUnquotedText(), merge.sourceAlias())))
+            .flatMap(operand -> session.bindPredicate(visibleName, operand.toString()).stream())
+            .map(RowPredicate::filter)
+            .toList());
+  }
+
+  private Filter computeJoinFilter(Merge merge, List<ResultColumn> sourceColumns) {
     Map<Column, String> joinColumns = JoinColumns.find(merge, query, sourceColumns);
     if (joinColumns.isEmpty() || session.mayHaveCollation(SOURCE)) {
       return Filter.all();

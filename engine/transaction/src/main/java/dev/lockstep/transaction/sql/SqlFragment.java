@@ -108,7 +108,15 @@ public record SqlFragment(List<Token> tokens) {
     }
     List<SqlFragment> operands = new ArrayList<>();
     do {
-      operands.add(cursor.readFragment("an expression", "AND", "OR", "BETWEEN"));
+      int start = cursor.getPosition();
+      cursor.readFragment("an expression", "AND", "OR", "BETWEEN");
+      if (cursor.accept("BETWEEN")) {
+        cursor.readFragment("a lower bound", "AND", "OR", "BETWEEN");
+        if (cursor.accept("AND")) {
+          cursor.readFragment("an upper bound", "AND", "OR", "BETWEEN");
+        }
+      }
+      operands.add(cursor.getFragmentSince(start));
     } while (cursor.accept("AND"));
     return cursor.isAtEnd() ? operands : List.of();
   }
