@@ -4,9 +4,6 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.math.Quantiles;
-import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.format.schema.TableName;
-import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,8 +41,14 @@ final class LatestByBenchmark {
   }
 
   @ParameterizedTest
-  @CsvSource({"5000, 0", "5000, 15", "5000000, 0", "5000000, 15"})
-  void measureUpsertsAndReads(int keyCount, int latePercent) {
+  @CsvSource({
+    "5000, 0, true",
+    "5000, 15, true",
+    "5000000, 0, true",
+    "5000000, 15, true",
+    "5000000, 15, false"
+  })
+  void measureUpsertsAndReads(int keyCount, int latePercent, boolean isQueried) {
     String rows =
         "SELECT range AS id, range %% 100 AS t, 0 AS v FROM range(%d)".formatted(keyCount);
     warehouse.execute(
@@ -58,7 +61,8 @@ final class LatestByBenchmark {
         runCommit(
             generateRows(keyCount, latePercent),
             random.nextInt(keyCount),
-            commit % COMMITS_PER_COMPACTION == 0);
+            commit % COMMITS_PER_COMPACTION == 0,
+            isQueried);
       }
       for (String name : millisByName.keySet()) {
         System.out.printf(
@@ -69,10 +73,16 @@ final class LatestByBenchmark {
     }
   }
 
-  private void runCommit(String rows, int lookupKey, boolean compacts) {
+  private void runCommit(String rows, int lookupKey, boolean compacts, boolean isQueried) {
     for (String table : time % 2 == 0 ? TABLES : TABLES.reversed()) {
       Operation upsert = TestWarehouse.createUpsert(table, rows);
       measureAction("upsert " + table, () -> warehouse.commit(BaseVersion.LATEST, upsert));
+      if (!isQueried) {
+        if (compacts) {
+          measureAction("warm_compaction " + table, () -> compactTable(table));
+        }
+        continue;
+      }
       measureAction(
           "lookup " + table, () -> warehouse.query("FROM " + table + " WHERE id = " + lookupKey));
       measureAction("first_scan " + table, () -> warehouse.query(SCAN + table));
@@ -82,7 +92,7 @@ final class LatestByBenchmark {
         measureAction("cold_compaction " + table, () -> compactTable(table));
       }
     }
-    if (compacts) {
+    if (compacts && isQueried) {
       TABLES.forEach(table -> warehouse.query(SCAN + table));
     }
   }
@@ -100,14 +110,7 @@ final class LatestByBenchmark {
   }
 
   private void compactTable(String name) {
-    Snapshot snapshot;
-    do {
-      snapshot = warehouse.getSnapshot(warehouse.getLatestVersion());
-      Table table = snapshot.getTable(TableName.parse(name));
-      if (!compactor.compactLargeFiles(snapshot, table, /* agedVersion= */ 0, () -> {})) {
-        compactor.compactTables(snapshot, List.of(table), /* agedVersion= */ 0);
-      }
-    } while (snapshot.getVersion() < warehouse.getLatestVersion());
+    warehouse.compactUntilIdle(compactor, name, /* agedVersion= */ 0);
   }
 
   private void measureAction(String name, Runnable action) {

@@ -224,14 +224,8 @@ final class LatestByModelTest {
   }
 
   private void compactUntilIdle() {
-    Snapshot snapshot;
-    do {
-      snapshot = warehouse.getSnapshot(warehouse.getLatestVersion());
-      Table table = snapshot.getTable(TABLE);
-      if (!compactor.compactLargeFiles(snapshot, table, Long.MAX_VALUE - 1, () -> {})) {
-        compactor.compactTables(snapshot, List.of(table), Long.MAX_VALUE - 1);
-      }
-    } while (snapshot.getVersion() < warehouse.getLatestVersion());
+    warehouse.compactUntilIdle(compactor, TABLE.toString(), Long.MAX_VALUE - 1);
+    Snapshot snapshot = warehouse.getSnapshot(warehouse.getLatestVersion());
     Table table = snapshot.getTable(TABLE);
     assertThat(table.listEntries(Filter.all()))
         .noneMatch(entry -> MergeRule.isConditional(table.getSchema(), entry));

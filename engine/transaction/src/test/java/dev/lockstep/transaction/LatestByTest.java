@@ -71,6 +71,37 @@ class LatestByTest extends WarehouseTestBase {
         .containsExactly("true", "true", "true");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void comparesLateRowsWithLargeFiles(boolean compactsFirst) {
+    String rows =
+        "SELECT 'tenant ' || range // 1000 AS tenant, range %% 1000 AS id, %s AS t, md5(range::VARCHAR) AS v FROM range(200000)";
+    warehouse.execute(
+        "CREATE OR REPLACE TABLE fleet.positions PRIMARY KEY (tenant, id) LATEST BY (t) AS "
+            + rows.formatted("10"),
+        "INSERT OR REPLACE INTO fleet.positions " + rows.formatted("if(id % 2 = 0, 20, 0)"));
+    if (compactsFirst) {
+      warehouse.compactUntilIdle(warehouse.createCompactor(), POSITIONS, Long.MAX_VALUE - 1);
+    }
+    warehouse.execute("DELETE FROM fleet.positions WHERE tenant = 'tenant 7' AND t = 20");
+    upsertRows(
+        "{'tenant':'tenant 7','id':2,'t':1}, {'tenant':'tenant 7','id':3,'t':2}, {'tenant':'tenant 199','id':4,'t':15}, {'tenant':'tenant 199','id':5,'t':16}, {'tenant':'new','id':5,'t':3}");
+
+    for (int round = 0; round < 2; round++) {
+      warehouse.getEngine().clearCaches();
+      assertThat(warehouse.query("SELECT t FROM fleet.positions WHERE v IS NULL ORDER BY t"))
+          .containsExactly("1", "3", "16");
+      assertThat(
+              warehouse.query(
+                  "SELECT t FROM fleet.positions WHERE tenant = 'tenant 150' AND id = 501"))
+          .containsExactly("10");
+      assertThat(warehouse.query("SELECT t, count(*) FROM fleet.positions GROUP BY t ORDER BY t"))
+          .containsExactly("1|1", "3|1", "10|99999", "16|1", "20|99500");
+      warehouse.getEngine().clearCaches();
+      warehouse.compactUntilIdle(warehouse.createCompactor(), POSITIONS, Long.MAX_VALUE - 1);
+    }
+  }
+
   @Test
   void readsALongChainOfUnresolvedWrites() {
     for (int commit = 0; commit < 3; commit++) {

@@ -19,6 +19,7 @@ import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.input.JsonRows;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
@@ -128,6 +129,18 @@ public final class TestWarehouse implements AutoCloseable {
         MaintenanceDuties.ALL,
         new MaintenanceMetrics(),
         maxOutputBytes);
+  }
+
+  public void compactUntilIdle(DatasetCompactor compactor, String name, long agedVersion) {
+    Snapshot snapshot;
+    do {
+      snapshot = getSnapshot(getLatestVersion());
+      Table table = snapshot.getTable(TableName.parse(name));
+      if (!compactor.compactLargeFiles(snapshot, table, agedVersion, () -> {})) {
+        compactor.compactTables(snapshot, List.of(table), agedVersion);
+      }
+    } while (snapshot.getVersion() < getLatestVersion());
+    assertThat(compactor.listFailingTableIds()).isEmpty();
   }
 
   public CountingObjectStore getStore() {

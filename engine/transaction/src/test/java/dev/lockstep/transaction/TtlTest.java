@@ -6,7 +6,6 @@ import com.google.common.reflect.Reflection;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.root.CommitInfo;
-import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceContext;
@@ -176,13 +175,7 @@ class TtlTest extends WarehouseTestBase {
   private void compactTrips() {
     DatasetCompactor compactor = warehouse.createCompactor(/* maxOutputBytes= */ 32 << 10);
     compactor.expediteDeletes(getTrips());
-    Snapshot snapshot;
-    do {
-      snapshot = warehouse.getSnapshot(warehouse.getLatestVersion());
-      if (!compactor.compactLargeFiles(snapshot, getTrips(), Long.MAX_VALUE - 1, () -> {})) {
-        compactor.compactTables(snapshot, List.of(getTrips()), Long.MAX_VALUE - 1);
-      }
-    } while (snapshot.getVersion() < warehouse.getLatestVersion());
+    warehouse.compactUntilIdle(compactor, TRIPS, Long.MAX_VALUE - 1);
   }
 
   private Table getTrips() {

@@ -23,9 +23,7 @@ public final class KeyIndex {
     hashes = new int[rowCount];
     for (DecodedColumn column : columns) {
       for (int row = 0; row < hashes.length; row++) {
-        long value = column.codes.isNull(row) ? 1 : column.hashKey(row);
-        long hash = (hashes[row] * HASH_MULTIPLIER + value) * HASH_MULTIPLIER;
-        hashes[row] = (int) (((hash ^ (hash >>> Integer.SIZE)) * HASH_MULTIPLIER) >>> Integer.SIZE);
+        hashes[row] = extendHash(hashes[row], column, row);
       }
     }
     firstRows = createRowArray(IntMath.ceilingPowerOfTwo(2 * hashes.length));
@@ -41,6 +39,12 @@ public final class KeyIndex {
     nextRows = duplicates;
   }
 
+  private static int extendHash(int previousHash, DecodedColumn column, int row) {
+    long value = column.codes.isNull(row) ? 1 : column.hashKey(row);
+    long hash = (previousHash * HASH_MULTIPLIER + value) * HASH_MULTIPLIER;
+    return (int) (((hash ^ (hash >>> Integer.SIZE)) * HASH_MULTIPLIER) >>> Integer.SIZE);
+  }
+
   private static int[] createRowArray(int length) {
     int[] rows = new int[length];
     Arrays.fill(rows, NO_ROW);
@@ -49,7 +53,10 @@ public final class KeyIndex {
 
   /** Returns the bucket that has the key of a row of {@code source}, or else an empty one. */
   private int findBucket(KeyIndex source, int sourceRow) {
-    int hash = source.hashes[sourceRow];
+    return findBucket(source.columns, sourceRow, source.hashes[sourceRow]);
+  }
+
+  private int findBucket(DecodedColumn[] source, int sourceRow, int hash) {
     int mask = firstRows.length - 1;
     for (int bucket = hash & mask; ; bucket = (bucket + 1) & mask) {
       int row = firstRows[bucket];
@@ -64,6 +71,15 @@ public final class KeyIndex {
     return firstRows[findBucket(source, sourceRow)];
   }
 
+  /** Like {@link #findRow(KeyIndex, int)}, for key columns that have no index. */
+  public int findRow(DecodedColumn[] source, int sourceRow) {
+    int hash = 0;
+    for (DecodedColumn column : source) {
+      hash = extendHash(hash, column, sourceRow);
+    }
+    return firstRows[findBucket(source, sourceRow, hash)];
+  }
+
   int getRowCount() {
     return hashes.length;
   }
@@ -73,8 +89,12 @@ public final class KeyIndex {
   }
 
   boolean hasEqualKey(int row, KeyIndex other, int otherRow) {
+    return hasEqualKey(row, other.columns, otherRow);
+  }
+
+  private boolean hasEqualKey(int row, DecodedColumn[] otherColumns, int otherRow) {
     for (int i = 0; i < columns.length; i++) {
-      if (!columns[i].hasEqualKey(row, other.columns[i], otherRow)) {
+      if (!columns[i].hasEqualKey(row, otherColumns[i], otherRow)) {
         return false;
       }
     }

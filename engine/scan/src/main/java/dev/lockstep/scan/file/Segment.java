@@ -376,8 +376,12 @@ public final class Segment implements BoundsSource {
 
   /** Returns what {@link #loadKeyIndex} would read. */
   public List<FileRange> listKeyRanges(List<ColumnRef> keyColumns) {
+    return hasKeyIndex(keyColumns) ? List.of() : listRequiredRanges(keyColumns);
+  }
+
+  public boolean hasKeyIndex(List<ColumnRef> keyColumns) {
     CacheSlot<KeyIndex> slot = keyIndexes.get(keyColumns);
-    return slot != null && slot.peek() != null ? List.of() : listRequiredRanges(keyColumns);
+    return slot != null && slot.peek() != null;
   }
 
   /** Returns the index of the rows by {@code keyColumns}. It may block. */

@@ -1,12 +1,12 @@
 package dev.lockstep.scan.table;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.table.MergeRule;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.column.DecodedColumn;
-import dev.lockstep.scan.column.KeyIndex;
 import dev.lockstep.scan.column.RowSet;
 import dev.lockstep.scan.file.BoundsSource;
 import dev.lockstep.scan.file.ColumnRef;
@@ -18,7 +18,6 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +33,9 @@ final class PredecessorSearch {
       Comparator.comparingLong((ScanEntry entry) -> entry.getEntry().sequence())
           .thenComparing(entry -> !entry.getEntry().isDelete());
 
+  /** {@code maxValue} covers the file and all older ones, and is null if it is unknown. */
+  private record OlderFile(ScanEntry entry, @Nullable Value maxValue) {}
+
   private final ScanContext context;
   private final TableView view;
   private final SegmentSplit target;
@@ -41,14 +43,13 @@ final class PredecessorSearch {
   private final RowSet.Builder rejectedRows;
 
   /** The files that remain to be searched, oldest first. */
-  private final Deque<ScanEntry> files = new ArrayDeque<>();
+  private final Deque<OlderFile> files = new ArrayDeque<>();
 
   /** The segments of the files that were taken from {@link #files}, newest first. */
   private final Deque<SegmentSplit> segments = new ArrayDeque<>();
 
   private final List<ScanEntry> predicates = new ArrayList<>();
-  private final int[] undecidedRows;
-  private int undecidedCount;
+  private final UndecidedRows undecidedRows;
   private int fetchedSegmentCount;
 
   PredecessorSearch(ScanContext context, TableView view, SegmentSplit target) {
@@ -57,25 +58,46 @@ final class PredecessorSearch {
     this.target = target;
     this.latestBy = ColumnRef.of(view.getSchema().findLatestByColumn().orElseThrow());
     this.rejectedRows = new RowSet.Builder(RowSet.EMPTY, target.segment().getRowCount());
+    this.undecidedRows = new UndecidedRows(context, view, target.segment());
     for (ScanEntry entry : listOlderEntries()) {
-      if (!entry.hasFile()) {
+      if (entry.hasFile()) {
+        addFile(entry);
+      } else {
         predicates.add(entry);
-      } else if (!files.isEmpty() || (!entry.getEntry().isDelete() && mayHaveGreaterValue(entry))) {
-        files.add(entry);
       }
     }
-    this.undecidedCount = files.isEmpty() ? 0 : target.segment().getRowCount();
-    this.undecidedRows = IntStream.range(0, undecidedCount).toArray();
+  }
+
+  /** Omits the files before the first that can reject a row. */
+  private void addFile(ScanEntry entry) {
+    boolean mayReject = !entry.getEntry().isDelete() && mayHaveGreaterValue(entry);
+    if (!files.isEmpty()) {
+      Value olderMax = files.getLast().maxValue;
+      files.add(
+          new OlderFile(
+              entry, mayReject ? selectGreater(olderMax, findMaxValue(entry)) : olderMax));
+    } else if (mayReject) {
+      files.add(new OlderFile(entry, findMaxValue(entry)));
+    }
+  }
+
+  private static @Nullable Value selectGreater(@Nullable Value left, @Nullable Value right) {
+    return left == null || right == null ? null : Comparators.max(left, right);
+  }
+
+  private @Nullable Value findMaxValue(BoundsSource rows) {
+    ColumnBounds bounds = rows.findBounds(latestBy.id());
+    return bounds == null ? null : bounds.max();
   }
 
   private List<ScanEntry> listOlderEntries() {
     long sequence = target.entry().getEntry().sequence();
     List<ScanEntry> entries = new ArrayList<>();
     view.visitEntries(
-        this::mayShareKey,
+        undecidedRows::mayShareKey,
         entry -> {
           if (MergeRule.supersedes(sequence, entry.getEntry().sequence())
-              && (!entry.hasFile() || mayShareKey(entry))) {
+              && (!entry.hasFile() || undecidedRows.mayShareKey(entry))) {
             entries.add(entry);
           }
         });
@@ -83,14 +105,10 @@ final class PredecessorSearch {
     return entries;
   }
 
-  private boolean mayShareKey(BoundsSource rows) {
-    return DeletionVectors.mayShareKey(view.getPrimaryKey(), target, rows);
-  }
-
   private boolean mayHaveGreaterValue(BoundsSource rows) {
-    ColumnBounds older = rows.findBounds(latestBy.id());
+
     ColumnBounds newer = target.findBounds(latestBy.id());
-    Value max = older == null ? null : older.max();
+    Value max = findMaxValue(rows);
     Value min = newer == null ? null : newer.min();
     return max == null || min == null || max.compareTo(min) > 0;
   }
@@ -104,7 +122,7 @@ final class PredecessorSearch {
    * rows {@code knownRejections} must have in the next call.
    */
   @Nullable SegmentSplit advanceSearch(Function<SegmentSplit, @Nullable RowSet> knownRejections) {
-    while (undecidedCount > 0 && fetchSegments()) {
+    while (!undecidedRows.isEmpty() && fetchSegments()) {
       SegmentSplit older = segments.element();
       if (!trySearchSegment(older, knownRejections.apply(older))) {
         return older;
@@ -119,26 +137,13 @@ final class PredecessorSearch {
   /** Returns false if no segment remains. */
   private boolean fetchSegments() {
     while (segments.isEmpty() && !files.isEmpty()) {
-      List<ScanEntry> batch = new ArrayList<>();
-      List<FileRange> footers = new ArrayList<>();
-      while (!files.isEmpty() && batch.size() < MAX_CONCURRENT_LOADS) {
-        batch.add(files.removeLast());
-        footers.addAll(batch.getLast().getHandle().listRequiredRanges());
-      }
-      view.getStore().loadRanges(context, footers);
-      for (ScanEntry file : batch) {
-        for (Segment segment : file.getHandle().loadSegments(context, view.getSchema().columns())) {
-          if (mayShareKey(segment)) {
-            segments.add(new SegmentSplit(file, segment));
-          }
-        }
-      }
+      openNextFiles();
     }
     if (fetchedSegmentCount == 0) {
       List<FileRange> ranges = new ArrayList<>();
       for (SegmentSplit split : Iterables.limit(segments, MAX_CONCURRENT_LOADS)) {
         ranges.addAll(split.segment().listKeyRanges(view.getPrimaryKey()));
-        if (mayHaveGreaterValue(split)) {
+        if (mayReject(split)) {
           ranges.addAll(split.segment().listRequiredRanges(List.of(latestBy)));
         }
         fetchedSegmentCount++;
@@ -148,29 +153,60 @@ final class PredecessorSearch {
     return !segments.isEmpty();
   }
 
-  /** Returns false, with no effect, if a key matches and {@code olderRejections} is unknown. */
-  private boolean trySearchSegment(SegmentSplit older, @Nullable RowSet olderRejections) {
-    KeyIndex keys = target.segment().loadKeyIndex(context, view.getPrimaryKey());
-    KeyIndex olderKeys = older.segment().loadKeyIndex(context, view.getPrimaryKey());
-    boolean mayReject = !older.entry().getEntry().isDelete() && mayHaveGreaterValue(older);
-    Comparison comparison = null;
-    int remainingCount = 0;
-    for (int index = 0; index < undecidedCount; index++) {
-      int row = undecidedRows[index];
-      int olderRow = olderKeys.findRow(keys, row);
-      if (olderRow == KeyIndex.NO_ROW
-          || (olderRejections != null && olderRejections.contains(olderRow))) {
-        undecidedRows[remainingCount++] = row;
-      } else if (olderRejections == null) {
-        return false;
-      } else if (mayReject) {
-        comparison = comparison == null ? loadComparison(older) : comparison;
-        if (comparison.rejectsRow(row, olderRow)) {
-          rejectedRows.addRow(row);
+  /** Large files wait for the smaller ones before them, which often decide all rows. */
+  private void openNextFiles() {
+    Value maxValue = files.getLast().maxValue;
+    if (maxValue != null) {
+      undecidedRows.removeRowsFrom(latestBy, maxValue);
+    }
+    if (undecidedRows.isEmpty()) {
+      files.clear();
+      return;
+    }
+    boolean isLarge = ReadAhead.isInLargeFile(files.getLast().entry);
+    if (isLarge) {
+      undecidedRows.compileKeyFilter();
+    }
+    List<ScanEntry> batch = new ArrayList<>();
+    List<FileRange> footers = new ArrayList<>();
+    while (!files.isEmpty()
+        && batch.size() < MAX_CONCURRENT_LOADS
+        && ReadAhead.isInLargeFile(files.getLast().entry) == isLarge) {
+      ScanEntry file = files.removeLast().entry;
+      if (undecidedRows.mayShareKey(file)) {
+        batch.add(file);
+        footers.addAll(file.getHandle().listRequiredRanges());
+      }
+    }
+    view.getStore().loadRanges(context, footers);
+    for (ScanEntry file : batch) {
+      for (Segment segment : file.getHandle().loadSegments(context, view.getSchema().columns())) {
+        if (undecidedRows.mayShareKey(segment)) {
+          segments.add(new SegmentSplit(file, segment));
         }
       }
     }
-    undecidedCount = remainingCount;
+  }
+
+  private boolean mayReject(SegmentSplit older) {
+    return !older.entry().getEntry().isDelete() && mayHaveGreaterValue(older);
+  }
+
+  /** Returns false, with no effect, if a key matches and {@code olderRejections} is unknown. */
+  private boolean trySearchSegment(SegmentSplit older, @Nullable RowSet olderRejections) {
+    List<UndecidedRows.Match> matches = undecidedRows.listMatches(older.segment());
+    if (matches.isEmpty() || olderRejections == null) {
+      return matches.isEmpty();
+    }
+    Comparison comparison = mayReject(older) ? loadComparison(older) : null;
+    for (UndecidedRows.Match match : matches) {
+      if (!olderRejections.contains(match.olderRow())) {
+        undecidedRows.removeRow(match.row());
+        if (comparison != null && comparison.rejectsRow(match.row(), match.olderRow())) {
+          rejectedRows.addRow(match.row());
+        }
+      }
+    }
     return true;
   }
 
