@@ -9,6 +9,9 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [library-choices](library-choices.md): The library for each piece of plumbing
 - [root-structure](root-structure.md): One root for 200,000 tables
 - [row-changes](row-changes.md): Upserts, overwrites and deletes without reading old rows
+- [latest-by](latest-by.md): Keeping the row with the latest event time
+- [ttl](ttl.md): Expiring rows without trusting a clock
+- [change-scan](change-scan.md): Reading the rows that differ between two versions
 - [stored-predicates](stored-predicates.md): The stored form of a delete's condition
 - [parquet-encoding](parquet-encoding.md): Encoding and decoding small Parquet files
 
