@@ -46,3 +46,8 @@ Second series:
 - One tokenization was expected to help simple queries, but its gain is below the noise. It stays because the search for literals needs those tokens.
 - Slots for literals save 20 to 35% of a simple query with new literals. They cost a repeated text 2 to 11%, since its literals are now parsed each time.
   They stay, because a dashboard's time range moves.
+
+## Typed literals and lists
+
+`dashboards` writes its time range as `TIMESTAMP '...'` and its stores as an `IN` list, so nearly every statement was translated: a fifth of a session's CPU time.
+Compared `DATE`, `TIMESTAMP` and `TIMESTAMPTZ` literals, and the first 16 literals of a list, are now slots. The key still has the table names and the length of each list.

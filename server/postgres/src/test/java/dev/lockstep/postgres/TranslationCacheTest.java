@@ -72,6 +72,16 @@ class TranslationCacheTest extends EndpointTestBase {
             1),
         arguments("[x FOR x IN [code] IF x = $1] IS NULL", List.of("a", "b"), 1),
         arguments("price = $1", List.of("1.5", "100.125", "1.5"), 2),
+        arguments(
+            "ts >= TIMESTAMP $1 AND ts < TIMESTAMPTZ $1 + interval '1 day' AND ts::date = DATE $1",
+            List.of("2026-01-01 10:00", "2026-07-01"),
+            1),
+        arguments("n IN (500, $1, 600) AND price NOT IN ($1)", List.of(70, 80, 90), 1),
+        arguments("code IN ($1, 'z')", List.of("a", "it's"), 1),
+        arguments(
+            "[x FOR x IN [ts] IF x = TIMESTAMP $1] IS NULL",
+            List.of("2026-01-01", "2026-07-01"),
+            1),
         arguments("true ORDER BY $1", List.of(1, 2, 1), 2));
   }
 

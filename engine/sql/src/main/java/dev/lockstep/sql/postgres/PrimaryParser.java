@@ -233,7 +233,8 @@ final class PrimaryParser {
         || (cursor.peekToken(2).text().matches("\\d{1,9}")
             && (cursor.peekKeyword(3).equals(")") || cursor.peekKeyword(3).equals(",")))) {
       TypeName name = TypeName.readScalar(cursor);
-      if (cursor.peekToken(0).kind() == Token.Kind.STRING) {
+      Token value = cursor.peekToken(0);
+      if (value.kind() == Token.Kind.STRING || QueryShape.isLiteralPlaceholder(value)) {
         return Optional.of(name.castValue(context, readAtom()));
       }
     }

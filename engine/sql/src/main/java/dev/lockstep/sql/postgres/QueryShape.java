@@ -1,6 +1,7 @@
 package dev.lockstep.sql.postgres;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +23,11 @@ public record QueryShape(
     Map<Integer, Integer> valueIndexesByToken) {
   private static final List<String> COMPARISON_TOKENS =
       List.of("=", "<>", "!=", "<", "<=", ">", ">=", "between", "and");
+  private static final List<String> TIME_TYPES = List.of("date", "timestamp", "timestamptz");
+
+  /** A longer list rarely has the same length twice. */
+  private static final int MAX_LIST_LENGTH = 16;
+
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
   private static final int MAX_BIGINT_DIGITS = 18;
 
@@ -74,10 +80,35 @@ public record QueryShape(
                   && DIGIT.matchesAllOf(token.text())
                   && (next == null
                       || next.matches(")")
+                      || (next.matches(",") && isListElement(tokens, index))
                       || (next.kind() == Token.Kind.WORD && !next.separator().isEmpty()));
           default -> false;
         };
-    return isWholeLiteral && COMPARISON_TOKENS.stream().anyMatch(tokens.get(index - 1)::matches);
+    return isWholeLiteral
+        && (matchesAny(tokens, index - 1, COMPARISON_TOKENS)
+            || isListElement(tokens, index)
+            || (token.kind() == Token.Kind.STRING
+                && matchesAny(tokens, index - 1, TIME_TYPES)
+                && matchesAny(tokens, index - 2, COMPARISON_TOKENS)));
+  }
+
+  /** Returns whether only literals of its kind precede the token at {@code index} in an IN list. */
+  private static boolean isListElement(List<Token> tokens, int index) {
+    for (int start = index; start >= 2 && index - start < 2 * MAX_LIST_LENGTH; start -= 2) {
+      if (!tokens.get(start - 1).matches(",")
+          || tokens.get(start - 2).kind() != tokens.get(index).kind()) {
+        return tokens.get(start - 1).matches("(") && tokens.get(start - 2).matches("in");
+      }
+    }
+    return false;
+  }
+
+  private static boolean matchesAny(List<Token> tokens, int index, List<String> texts) {
+    return index >= 0 && Iterables.any(texts, tokens.get(index)::matches);
+  }
+
+  static boolean isLiteralPlaceholder(Token token) {
+    return token.kind() == Token.Kind.PARAMETER && token.text().indexOf(Slots.DELIMITER) >= 0;
   }
 
   /**

@@ -194,9 +194,9 @@ public final class CatalogRewriter {
 
   /** Returns the type of a function such as {@code to_regclass}, whose macro returns the OID. */
   private static Optional<String> findReturnedAlias(String functionName) {
-    return OidAliases.TYPES.keySet().stream()
-        .filter(type -> functionName.equals("to_" + type))
-        .findFirst();
+    return functionName.startsWith("to_")
+        ? Optional.of(functionName.substring("to_".length())).filter(OidAliases.TYPES::containsKey)
+        : Optional.empty();
   }
 
   private void useAlias(String type) {
