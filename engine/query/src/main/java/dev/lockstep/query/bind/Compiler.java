@@ -3,6 +3,7 @@ package dev.lockstep.query.bind;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.duckdb.Execution;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.sql.ConstantEvaluator;
 import dev.lockstep.query.sql.ConstantFolder;
@@ -12,6 +13,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The caches that the binders of all statements share. Thread-safe. */
@@ -25,13 +27,17 @@ public final class Compiler {
   private final InstantSource clock;
   final boolean pruningEnabled;
 
+  /** Whether the node keeps the metadata of a table up to date. */
+  final Predicate<TableName> isFollowed;
+
   private final Cache<String, List<ResultColumn>> viewColumns =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CACHED_CHARACTERS)
           .weigher((String sql, List<ResultColumn> _) -> sql.length())
           .build();
 
-  public Compiler(InstantSource clock, boolean pruningEnabled) {
+  public Compiler(InstantSource clock, boolean pruningEnabled, Predicate<TableName> isFollowed) {
+    this.isFollowed = isFollowed;
     this.clock = clock;
     this.pruningEnabled = pruningEnabled;
   }

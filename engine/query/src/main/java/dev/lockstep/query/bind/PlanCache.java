@@ -118,6 +118,7 @@ public final class PlanCache {
             parameters,
             context,
             compiler.resolveNow(context),
+            compiler.isFollowed,
             sql -> compiler.getParser().parseForPlanning(execution, sql));
     Shape shape = shapes.get(statement.shapeKey, _ -> new Shape());
     checkSupported(shape.failureCount.get() < MAX_FAILURE_COUNT, shape.lastFailure);

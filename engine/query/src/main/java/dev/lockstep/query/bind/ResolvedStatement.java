@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ final class ResolvedStatement {
   private final QueryContext context;
   private final RelationResolver resolver;
   private final Instant now;
+  private final Predicate<TableName> isFollowed;
   private final Function<String, StatementParser.Parsed> parser;
   private final Query root;
   private int relationCount;
@@ -58,10 +60,12 @@ final class ResolvedStatement {
       List<String> parameters,
       QueryContext context,
       Instant now,
+      Predicate<TableName> isFollowed,
       Function<String, StatementParser.Parsed> parser) {
     this.context = context;
     this.resolver = new RelationResolver(context);
     this.now = now;
+    this.isFollowed = isFollowed;
     this.parser = parser;
     this.root = resolveQuery(parsed, parameters, context.defaultDataset(), 0);
   }
@@ -89,7 +93,10 @@ final class ResolvedStatement {
       checkSupported(!Iterables.any(elements, HexLiterals::occursIn), "hexadecimal string");
       values.add(new VariableValue(elements, use.level()));
     }
-    resolver.prefetchTables(template, defaultDataset);
+    if (template.scans().size() > 1
+        && !Iterables.all(resolver.listReadableNames(template, defaultDataset), isFollowed::test)) {
+      resolver.prefetchTables(template, defaultDataset);
+    }
     for (Scan scan : template.scans()) {
       checkSupported(
           ++relationCount <= Findings.MAX_RELATION_COUNT && depth < Findings.MAX_VIEW_DEPTH,

@@ -31,17 +31,19 @@ record Components(
       MonotonicClock clock,
       InstantSource wallClock) {
     Database database = new Database(directory, config.threadCount(), config.memoryLimitBytes());
-    return new Components(
-        config,
-        clock,
-        database,
-        new Compiler(wallClock, config.pruningEnabled()),
+    ScanService scanner =
         new ScanService(
             store,
             directory.resolveSibling("data-cache"),
             config.decodedFileBytes(),
             config.diskCacheBytes(),
-            clock),
+            clock);
+    return new Components(
+        config,
+        clock,
+        database,
+        new Compiler(wallClock, config.pruningEnabled(), scanner::isFollowed),
+        scanner,
         new TemporaryFiles(directory.resolve("temporary"), config.diskCacheBytes()));
   }
 

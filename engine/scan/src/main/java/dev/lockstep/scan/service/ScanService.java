@@ -207,8 +207,12 @@ public final class ScanService implements TableScanner, AutoCloseable {
 
   /** Returns whether {@code table} was scanned recently, so that its commits are followed. */
   public boolean isFollowed(Table table) {
-    CommitFollower follower = followers.get(Identifiers.normalize(table.getName().dataset()));
-    return follower != null && follower.getWatches().containsKey(table.getName());
+    return isFollowed(table.getName());
+  }
+
+  public boolean isFollowed(TableName name) {
+    CommitFollower follower = followers.get(Identifiers.normalize(name.dataset()));
+    return follower != null && follower.getWatches().containsKey(name);
   }
 
   /** Fetches the first packed files of several scans, with one request for those of one pack. */
