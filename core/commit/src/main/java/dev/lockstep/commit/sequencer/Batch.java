@@ -21,10 +21,16 @@ final class Batch {
 
   private final List<Resolution> resolutions = new ArrayList<>();
   private final CompletableFuture<RootPointer> publication = new CompletableFuture<>();
+  private boolean isUrgent;
 
   void addResolution(OpenIntent intent, @Nullable KeyOutcome outcome) {
     intent.markInBatch();
+    isUrgent |= intent.isUrgent();
     resolutions.add(new Resolution(intent, outcome));
+  }
+
+  boolean isUrgent() {
+    return isUrgent;
   }
 
   List<Resolution> getResolutions() {

@@ -23,6 +23,7 @@ import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.PinnedNodes;
 import dev.lockstep.format.root.RootPointer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -98,6 +99,11 @@ final class BatchBuilder {
   boolean isFull() {
     return batch.getResolutions().size() >= MAX_BATCH_INTENTS
         || editor.getSizeBytes() >= MAX_BATCH_BYTES;
+  }
+
+  Duration getSealInterval() {
+    return SealPolicy.getSealInterval(
+        publisher.countBatches(), batch.getResolutions().size(), batch.isUrgent());
   }
 
   /** Returns the future answer to {@code proposal}. After an exception the intent is still open. */

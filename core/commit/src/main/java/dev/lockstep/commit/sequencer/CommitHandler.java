@@ -60,6 +60,7 @@ final class CommitHandler {
   private final Publisher publisher;
   private final Reservations reservations;
   private final WriteDigester digester = new WriteDigester();
+  private final ExpectedReruns expectedReruns = new ExpectedReruns();
 
   CommitHandler(
       SequencerContext context,
@@ -193,6 +194,9 @@ final class CommitHandler {
           ErrorCode.UNAVAILABLE,
           "the store lacks writes of the submitting node, as after a restart on an older copy; nothing was applied");
     }
+    if (expectedReruns.removeConflict(changeSet)) {
+      intent.markUrgent();
+    }
     SequencerResponse response = proposeCommit(intent, changeSet, probes, request, screenedVersion);
     if (response.hasNeedsValidation()) {
       // The commits that left it undecided have been published since, so they can prove a conflict.
@@ -281,6 +285,8 @@ final class CommitHandler {
 
   private SequencerResponse submitConflict(
       OpenIntent intent, ChangeSet changeSet, SubmitRequest request, String message) {
+    expectedReruns.addConflict(changeSet);
+    intent.markUrgent();
     if (!request.getRecordsRowConflict()) {
       reservations.recordRound(intent.getIntent(), changeSet, request.getValidatedVersion());
       return discardAttempt(intent, ErrorCode.CONFLICT, message);

@@ -58,6 +58,7 @@ final class OpenIntent {
 
   private final List<RunningSubmit> runningSubmits = new ArrayList<>();
   private volatile String dataset = "";
+  private volatile boolean isUrgent;
   private State state = State.WRITING;
   private Intent intent;
   private volatile @Nullable DecodedChanges decodedChanges;
@@ -97,6 +98,15 @@ final class OpenIntent {
 
   void setDataset(String newDataset) {
     dataset = newDataset;
+  }
+
+  /** Returns whether the {@link SealPolicy} should not delay the attempt's batch to save PUTs. */
+  boolean isUrgent() {
+    return isUrgent;
+  }
+
+  void markUrgent() {
+    isUrgent = true;
   }
 
   /** Decodes {@code bytes} once for all the requests of this attempt. */

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +56,12 @@ final class Publisher {
   private final StandbyFeed standbyFeed;
   private final Signal changed;
   private final Deque<Pending> pipeline = new ArrayDeque<>();
+
+  /**
+   * The highest sequence of a pack of this term whose {@link VersionMarker} is stored. A restore
+   * reads only the newest marker, so that one covers all earlier packs.
+   */
+  private final AtomicLong markedSequence = new AtomicLong();
 
   private CompletableFuture<?> cacheUpdate = CompletableFuture.completedFuture(true);
   private volatile RootEntry published;
@@ -125,11 +132,12 @@ final class Publisher {
     }
     standbyFeed.offerPack(content.pack());
     notifyListener(() -> context.hooks().listener().onSealed(content.pack()));
+    fence.startTask("storing a version marker", () -> storeMarker(content.pack()));
     fence.startTask(
         "storing a pack",
         () -> {
           context.witnesses().sendDelta(previous, content.pack());
-          storePack(content.pack());
+          content.pack().encodeObjects().forEach(context.store()::putIfAbsent);
           if (previous.head().pack().epoch() != fence.getEpoch()) {
             checkNotRestored();
           }
@@ -138,14 +146,17 @@ final class Publisher {
         });
   }
 
-  private void storePack(SealedPack pack) {
-    VersionMarker marker =
-        new VersionMarker(
-            pack.getPackId(), pack.getPointer().version(), published.pointer().version());
-    CompletableFuture<?> markerWrite =
-        CompletableFuture.runAsync(() -> marker.writeMarker(context.store()), context.scheduler());
-    pack.encodeObjects().forEach(context.store()::putIfAbsent);
-    context.scheduler().getResult(markerWrite);
+  private void storeMarker(SealedPack pack) {
+    new VersionMarker(pack.getPackId(), pack.getPointer().version(), published.pointer().version())
+        .writeMarker(context.store());
+    markedSequence.accumulateAndGet(pack.getPackId().sequence(), Math::max);
+    changed.wakeWaiters();
+  }
+
+  private boolean isStoredAndMarked(Pending pending) {
+    Content content = pending.content();
+    return pending.isStored().get()
+        && (content == null || content.pack().getPackId().sequence() <= markedSequence.get());
   }
 
   private void deleteEarlierMarkers(PackId publishedPack) {
@@ -212,7 +223,7 @@ final class Publisher {
     int intentCount = 0;
     for (Pending pending : pipeline) {
       intentCount += pending.batch().getResolutions().size();
-      if (!pending.isStored().get() || intentCount > MAX_INTENTS_PER_TRANSACTION) {
+      if (!isStoredAndMarked(pending) || intentCount > MAX_INTENTS_PER_TRANSACTION) {
         break;
       }
       group.add(pending);

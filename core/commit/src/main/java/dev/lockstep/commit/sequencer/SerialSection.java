@@ -1,6 +1,5 @@
 package dev.lockstep.commit.sequencer;
 
-import com.google.common.collect.Comparators;
 import dev.lockstep.commit.outcome.StoredOutcome;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.request.Responses;
@@ -14,13 +13,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
-/**
- * The one task that orders proposals, and decides when a batch is sealed. An idle sequencer seals
- * at once; a busy one seals once per {@link #MIN_SEAL_INTERVAL}, so batches grow with the load.
- */
+/** The one task that orders proposals, and seals batches as the {@link SealPolicy} allows. */
 final class SerialSection {
-  private static final Duration MIN_SEAL_INTERVAL = Duration.ofMillis(10);
-  private static final Duration SEAL_INTERVAL_PER_BATCH = Duration.ofMillis(2);
   private static final Duration DEFERRAL_POLL_INTERVAL = Duration.ofMillis(10);
 
   /** Per attempt. Bounds the delay from a series of reservations, whose holders may be dead. */
@@ -147,20 +141,12 @@ final class SerialSection {
   private boolean canSeal() {
     return !builder.isEmpty()
         && publisher.hasCapacity()
-        && (publisher.countBatches() == 0
-            || builder.isFull()
-            || scheduler.hasElapsed(sealedAtNanos, getSealInterval()));
-  }
-
-  /** A slow store gets fewer packs, so the pipeline seldom fills and stalls. */
-  private Duration getSealInterval() {
-    return Comparators.max(
-        MIN_SEAL_INTERVAL, SEAL_INTERVAL_PER_BATCH.multipliedBy(publisher.countBatches()));
+        && (builder.isFull() || scheduler.hasElapsed(sealedAtNanos, builder.getSealInterval()));
   }
 
   private Duration getWaitTimeout() {
     if (!builder.isEmpty() && publisher.hasCapacity()) {
-      return getSealInterval().minus(scheduler.getElapsedSince(sealedAtNanos));
+      return builder.getSealInterval().minus(scheduler.getElapsedSince(sealedAtNanos));
     }
     return deferred.isEmpty() ? IDLE_TIMEOUT : DEFERRAL_POLL_INTERVAL;
   }
