@@ -194,7 +194,7 @@ public final class BenchCommand implements CommandPlugin {
       }
       LocalCluster cluster = LocalCluster.open(connection.getDirectory().orElseThrow());
       try (ClusterSchedule schedule =
-          new ClusterSchedule(cluster, target::fetchSequencerName, restartsNodes, faults)) {
+          new ClusterSchedule(cluster, target::fetchSequencerName, restartsNodes, faults, null)) {
         return report.runBench(settings, target, probes, checks, schedule);
       }
     }

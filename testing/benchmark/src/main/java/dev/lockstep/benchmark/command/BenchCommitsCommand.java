@@ -2,11 +2,17 @@ package dev.lockstep.benchmark.command;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.lockstep.benchmark.data.Dataset;
+import dev.lockstep.benchmark.members.MemberProcesses;
 import dev.lockstep.benchmark.run.RetentionChecks;
 import dev.lockstep.benchmark.run.RunSettings;
 import dev.lockstep.benchmark.targets.LockstepTarget;
+import dev.lockstep.benchmark.targets.Probe;
+import dev.lockstep.benchmark.targets.Probes;
+import dev.lockstep.benchmark.workload.DatasetLayout;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +72,18 @@ final class BenchCommitsCommand implements Callable<Integer> {
           "Faults at these times after the warm-up, such as 10s=kill_sequencer,20s=recover,50s=freeze_sequencer.")
   private Map<Duration, ClusterSchedule.Fault> faultsByTime = new HashMap<>();
 
+  @Option(
+      names = "--members",
+      paramLabel = "N",
+      description = "Query nodes without a query engine, which join after the preload.")
+  private int memberCount;
+
+  @Option(
+      names = "--member-query-rate",
+      paramLabel = "PER_SECOND",
+      description = "Their version checks and metadata reads, in total.")
+  private double memberQueryRate = 6_670;
+
   @Mixin private final RunOptions run = new RunOptions();
   @Mixin private final ReportOptions report = new ReportOptions();
 
@@ -73,16 +91,32 @@ final class BenchCommitsCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     RunSettings settings = run.createSettings();
     List<ClusterSchedule.Fault> faults = listFaultsByInterval(settings);
+    MemberProcesses.Settings memberSettings =
+        new MemberProcesses.Settings(
+            memberCount,
+            memberQueryRate,
+            DatasetLayout.createDatasets(settings.workload()).stream().map(Dataset::name).toList());
+    checkArgument(
+        memberCount == 0 || settings.queriesPerSecond() == 0,
+        "--members cannot answer the queries of --query-rate");
     try (DedicatedCluster cluster = DedicatedCluster.start(clusterOptions);
         LockstepTarget target = cluster.createTarget();
+        MemberProcesses members = new MemberProcesses(cluster.getDirectory(), memberSettings);
         ClusterSchedule schedule =
             new ClusterSchedule(
                 cluster.getProcesses(),
                 target::fetchSequencerName,
                 /* restartsNodes= */ false,
-                faults)) {
+                faults,
+                members)) {
+      List<Probe> probes = new ArrayList<>(cluster.createProbes());
+      probes.add(Probes.createProcessProbe("members", members::streamProcesses));
       return report.runBench(
-          settings, target, cluster.createProbes(), RetentionChecks.NONE, schedule);
+          settings,
+          target,
+          probes,
+          RetentionChecks.NONE,
+          new MemberSchedule(members, memberCount, cluster::countLightweightMembers, schedule));
     }
   }
 

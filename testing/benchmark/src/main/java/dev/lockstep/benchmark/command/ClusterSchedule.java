@@ -1,5 +1,9 @@
 package dev.lockstep.benchmark.command;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.benchmark.members.MemberProcesses;
 import dev.lockstep.cli.cluster.LocalCluster;
 import dev.lockstep.cli.cluster.Role;
 import java.io.IOException;
@@ -10,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Restarts the nodes of a local cluster after the preload, and injects one fault per interval. */
 final class ClusterSchedule implements ReportOptions.Hooks, AutoCloseable {
@@ -19,6 +24,8 @@ final class ClusterSchedule implements ReportOptions.Hooks, AutoCloseable {
     KILL_NODE,
     KILL_SEQUENCER,
     FREEZE_SEQUENCER,
+    /** Kills a tenth of the lightweight members. */
+    KILL_MEMBERS,
     KILL_CATALOG_LEADER,
     FREEZE_CATALOG_LEADER,
     /** Restarts the killed processes, and resumes the frozen ones. */
@@ -34,14 +41,18 @@ final class ClusterSchedule implements ReportOptions.Hooks, AutoCloseable {
   private final Supplier<String> sequencerName;
   private final boolean restartsNodes;
   private final Queue<Fault> faults;
+  private final @Nullable MemberProcesses members;
   private final List<String> killedNames = new ArrayList<>();
   private final List<String> frozenNames = new ArrayList<>();
+  private boolean hasKilledMembers;
 
   ClusterSchedule(
       LocalCluster cluster,
       Supplier<String> sequencerName,
       boolean restartsNodes,
-      List<Fault> faults) {
+      List<Fault> faults,
+      @Nullable MemberProcesses members) {
+    this.members = members;
     this.restartsNodes = restartsNodes;
     this.cluster = cluster;
     this.sequencerName = sequencerName;
@@ -58,12 +69,14 @@ final class ClusterSchedule implements ReportOptions.Hooks, AutoCloseable {
   @Override
   public Optional<String> runBeforeInterval() {
     return Optional.ofNullable(faults.poll())
+        .filter(fault -> fault != Fault.NONE)
         .map(fault -> fault + " " + runStep(() -> injectFault(fault)));
   }
 
   /** Leaves no process killed or frozen. */
   @Override
   public void close() {
+    hasKilledMembers = false; // They have left for the audit.
     runStep(this::recoverProcesses);
   }
 
@@ -99,6 +112,7 @@ final class ClusterSchedule implements ReportOptions.Hooks, AutoCloseable {
       case KILL_NODE -> killProcess(findOtherNode(sequencerName.get()));
       case KILL_SEQUENCER -> killProcess(sequencerName.get());
       case FREEZE_SEQUENCER -> freezeProcess(sequencerName.get());
+      case KILL_MEMBERS -> killMembers();
       case KILL_CATALOG_LEADER -> killProcess(findCatalogLeader());
       case FREEZE_CATALOG_LEADER -> freezeProcess(findCatalogLeader());
       case RECOVER -> recoverProcesses();
@@ -111,6 +125,12 @@ final class ClusterSchedule implements ReportOptions.Hooks, AutoCloseable {
     return List.of(name);
   }
 
+  private List<String> killMembers() throws InterruptedException {
+    checkArgument(members != null, "kill_members needs 'bench commits --members'");
+    hasKilledMembers = true;
+    return List.of(members.killProcess());
+  }
+
   private List<String> freezeProcess(String name) throws IOException, InterruptedException {
     cluster.pauseProcess(name);
     frozenNames.add(name);
@@ -119,6 +139,10 @@ final class ClusterSchedule implements ReportOptions.Hooks, AutoCloseable {
 
   private List<String> recoverProcesses() throws IOException, InterruptedException {
     List<String> names = new ArrayList<>();
+    if (hasKilledMembers) {
+      hasKilledMembers = false;
+      requireNonNull(members).startProcesses();
+    }
     while (!frozenNames.isEmpty()) {
       names.add(frozenNames.removeFirst());
       cluster.resumeProcess(names.getLast());

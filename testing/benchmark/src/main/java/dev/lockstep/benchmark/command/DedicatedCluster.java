@@ -1,6 +1,8 @@
 package dev.lockstep.benchmark.command;
 
+import dev.lockstep.benchmark.members.MemberProcesses;
 import dev.lockstep.benchmark.targets.LockstepTarget;
+import dev.lockstep.benchmark.targets.NodeClient;
 import dev.lockstep.benchmark.targets.Probe;
 import dev.lockstep.benchmark.targets.Probes;
 import dev.lockstep.benchmark.targets.QueryProtocol;
@@ -93,6 +95,23 @@ final class DedicatedCluster implements AutoCloseable {
                 .withNodeOptions(options.nodeOptions),
             placement),
         dutiesByName);
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  /** Returns the lightweight members in the view of the query node. */
+  long countLightweightMembers() {
+    try (NodeClient node =
+        new NodeClient(listUrls(Duty.QUERY).getFirst(), processes.getSettings().token())) {
+      return node.fetchJson("/v1/nodes")
+          .required("nodes")
+          .valueStream()
+          .filter(
+              member -> member.required("name").asText().startsWith(MemberProcesses.NAME_PREFIX))
+          .count();
+    }
   }
 
   LocalCluster getProcesses() {

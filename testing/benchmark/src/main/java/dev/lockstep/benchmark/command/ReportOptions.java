@@ -35,6 +35,8 @@ public final class ReportOptions {
   interface Hooks {
     default void runBeforeWarmUp() {}
 
+    default void runBeforeAudit() {}
+
     /** Called at the start of each measured sample interval. Returns a line of progress. */
     default Optional<String> runBeforeInterval() {
       return Optional.empty();
@@ -93,6 +95,9 @@ public final class ReportOptions {
             appendCsv(sample);
             if (sample.elapsedSeconds() >= 0) {
               hooks.runBeforeInterval().ifPresent(progress::println);
+            }
+            if (sample.elapsedSeconds() >= settings.duration().toNanos() / 1e9) {
+              hooks.runBeforeAudit();
             }
           }
 

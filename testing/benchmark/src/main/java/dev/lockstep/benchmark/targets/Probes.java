@@ -36,6 +36,10 @@ public final class Probes {
       Pattern.compile("(?m)^(\\w+(?:\\{.*})?) (-?[0-9][0-9.eE+-]*)$");
   private static final Pattern RESIDENT_KIB_LINE = Pattern.compile("VmRSS:\\s*(\\d+) kB");
 
+  // In /proc/PID/io: the reads and writes of sockets and files.
+  private static final Pattern IO_BYTES_LINE = Pattern.compile("[rw]char: (\\d+)");
+  private static final Pattern IO_CALLS_LINE = Pattern.compile("sysc[rw]: (\\d+)");
+
   /** The fields cutime and cstime of /proc/PID/stat. */
   private static final Pattern CHILD_TICKS = Pattern.compile("^.*\\)(?: \\S+){13} (\\d+) (\\d+)");
 
@@ -58,14 +62,32 @@ public final class Probes {
       List<ProcessHandle> tree =
           processes
               .get()
-              .flatMap(process -> Stream.concat(Stream.of(process), process.descendants()))
+              .flatMap(process -> Stream.concat(Stream.of(process), streamDescendants(process)))
               .toList();
       return Map.of(
           Probe.formatSeries(Probe.CPU_SECONDS, role),
           tree.stream().mapToDouble(Probes::readCpuSeconds).sum(),
           Probe.formatSeries("resident_bytes", role),
-          tree.stream().mapToDouble(Probes::readResidentBytes).sum());
+          tree.stream().mapToDouble(Probes::readResidentBytes).sum(),
+          Probe.formatSeries("io_bytes_total", role),
+          sumIoCounters(tree, IO_BYTES_LINE),
+          Probe.formatSeries("io_calls_total", role),
+          sumIoCounters(tree, IO_CALLS_LINE));
     };
+  }
+
+  /**
+   * The descendants of the generator are the servers that it has started, which have own probes.
+   */
+  private static Stream<ProcessHandle> streamDescendants(ProcessHandle process) {
+    return process.equals(ProcessHandle.current()) ? Stream.empty() : process.descendants();
+  }
+
+  private static double sumIoCounters(List<ProcessHandle> processes, Pattern line) {
+    return processes.stream()
+        .flatMap(process -> line.matcher(readProcessFile(process, "io")).results())
+        .mapToDouble(match -> Double.parseDouble(requireNonNull(match.group(1))))
+        .sum();
   }
 
   /** Includes the children that have exited, which are no longer among the descendants. */

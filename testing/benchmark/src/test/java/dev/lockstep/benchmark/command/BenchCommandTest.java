@@ -90,6 +90,7 @@ class BenchCommandTest {
     int exitCode =
         execute(
             "bench commits --datasets 2 --tables 16 --writers 8 --warm-up 1s --duration 4s --faults 1s=kill_sequencer"
+                + " --members 2 --member-query-rate 20"
                 + " --ingest-nodes 1 --maintenance-nodes 0 --node-option disable=warm_up --dir",
             directory.toString());
 
@@ -99,6 +100,7 @@ class BenchCommandTest {
         .containsPattern("commit +16 ")
         .containsPattern("worst_dataset_goodput_percent +100.00")
         .contains("cores{ingest}", "PASSED");
+    assertThat(directory.resolve("logs/members.log")).content().contains("connected to witness");
   }
 
   @ParameterizedTest
