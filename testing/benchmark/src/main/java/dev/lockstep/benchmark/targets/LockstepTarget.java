@@ -146,6 +146,7 @@ public final class LockstepTarget implements Target {
   private final List<Integer> queryNodes;
   private final List<Integer> commitNodes;
   private final Map<String, List<Integer>> preferredNodesByDataset = new ConcurrentHashMap<>();
+  private final Map<String, Double> commitRefusalCounts = new ConcurrentHashMap<>();
   private final LongAdder retryCount = new LongAdder();
 
   /**
@@ -352,7 +353,7 @@ public final class LockstepTarget implements Target {
 
   @Override
   public List<Probe> listProbes() {
-    return List.of(() -> Map.of(Probe.CLIENT_RETRIES, retryCount.doubleValue()));
+    return List.of(() -> Map.of(Probe.CLIENT_RETRIES, retryCount.doubleValue()), () -> Map.copyOf(commitRefusalCounts));
   }
 
   @Override
@@ -481,8 +482,18 @@ public final class LockstepTarget implements Target {
                   addAuthorization(Map.of("Idempotency-Key", key), token),
                   body);
           attemptListener.accept(response);
+          if (response.isRefusal()) {
+            countCommitRefusal(response);
+          }
           return response;
         });
+  }
+
+  /** Counts by the message without its numbers, which tells the limit that a run has reached. */
+  private void countCommitRefusal(Response response) {
+    String message = ApiJson.decodeObject(response.body()).findPath("message").asText();
+    commitRefusalCounts.merge(
+        Probe.formatSeries("commit_refusals_total", message.replaceAll("\\S*\\d\\S*", "N")), 1.0, Double::sum);
   }
 
   private byte[] sendRead(String path, byte[] body) {
