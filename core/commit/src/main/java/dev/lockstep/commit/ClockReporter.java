@@ -1,5 +1,7 @@
 package dev.lockstep.commit;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.lockstep.commit.proto.CommitProtos.ClockReading;
 import dev.lockstep.commit.proto.CommitProtos.SequencerRequest;
 import dev.lockstep.commit.request.SequencerClient;
 import dev.lockstep.commit.runtime.Deadline;
@@ -19,6 +21,9 @@ final class ClockReporter {
   private static final Duration STANDBY_INTERVAL = Duration.ofSeconds(1);
   private static final Duration BACKGROUND_INTERVAL = Duration.ofSeconds(10);
 
+  /** For a node that the median does not count. It only keeps its own sample from expiring. */
+  private static final Duration IGNORED_INTERVAL = Duration.ofMinutes(2);
+
   private final SequencerClient client;
   private final Scheduler scheduler;
   private final CompletableFuture<Boolean> stop = new CompletableFuture<>();
@@ -35,7 +40,9 @@ final class ClockReporter {
       try {
         if (isStandby.getAsBoolean() || nextReport.hasPassed()) {
           nextReport = Deadline.createAfter(scheduler, BACKGROUND_INTERVAL);
-          exchangeReadings(STANDBY_INTERVAL);
+          if (exchangeReadings(STANDBY_INTERVAL).getIgnoresCaller()) {
+            nextReport = Deadline.createAfter(scheduler, IGNORED_INTERVAL);
+          }
         }
       } catch (RuntimeException e) {
         LOG.debug("cannot report the clock to the sequencer", e);
@@ -47,12 +54,12 @@ final class ClockReporter {
     stop.complete(true);
   }
 
-  /** Throws {@code UNAVAILABLE} if no sequencer answers. */
-  void exchangeReadings(Duration timeout) {
+  /** Returns the sequencer's reading, or throws {@code UNAVAILABLE} if none answers. */
+  @CanIgnoreReturnValue
+  ClockReading exchangeReadings(Duration timeout) {
     SequencerRequest request = SequencerRequest.newBuilder().setExchangeClocks(true).build();
     // A sequencer counts a reading only from a node that has had one of its responses.
-    for (int count = 0; count < 2; count++) {
-      var _ = client.sendRequest(request, Deadline.createAfter(scheduler, timeout));
-    }
+    var _ = client.sendRequest(request, Deadline.createAfter(scheduler, timeout));
+    return client.sendRequest(request, Deadline.createAfter(scheduler, timeout)).getClock();
   }
 }

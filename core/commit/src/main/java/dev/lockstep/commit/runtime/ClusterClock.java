@@ -97,10 +97,11 @@ public final class ClusterClock {
     return reading.build();
   }
 
-  public ClockReading createResponseReading() {
+  public ClockReading createResponseReading(String callerName) {
     Estimate estimate = estimateTime();
     ClockReading.Builder reading =
         createReading().setSequencerProcessId(processId).setSequencerNanos(scheduler.getNanos());
+    reading.setIgnoresCaller(!hasRoomFor(callerName));
     if (estimate.isConfirmed()) {
       reading.setAgreedTimeMicros(Timestamps.toMicros(estimate.time()));
     }
@@ -117,12 +118,16 @@ public final class ClusterClock {
       return;
     }
     samplesByNode.values().removeIf(known -> known.hasExpiredAt(nowNanos));
-    if (samplesByNode.size() < MAX_PEER_COUNT || samplesByNode.containsKey(reading.getNodeName())) {
+    if (hasRoomFor(reading.getNodeName())) {
       samplesByNode.merge(
           reading.getNodeName(),
           sample,
           (known, added) -> added.nanos() - known.nanos() >= 0 ? added : known);
     }
+  }
+
+  private boolean hasRoomFor(String peerName) {
+    return samplesByNode.size() < MAX_PEER_COUNT || samplesByNode.containsKey(peerName);
   }
 
   /** Records the response to a request that was sent at {@code sentAtNanos}. */

@@ -107,7 +107,10 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     }
     context.clusterClock().recordRequestReading(request.getClock());
     SequencerResponse.Builder response = createResponse(request).toBuilder();
-    return response.setClock(context.clusterClock().createResponseReading()).build().toByteArray();
+    return response
+        .setClock(context.clusterClock().createResponseReading(request.getClock().getNodeName()))
+        .build()
+        .toByteArray();
   }
 
   private SequencerResponse createResponse(SequencerRequest request) {

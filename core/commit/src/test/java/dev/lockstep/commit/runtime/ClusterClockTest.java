@@ -7,8 +7,10 @@ import dev.lockstep.commit.proto.CommitProtos.ClockReading;
 import dev.lockstep.format.schema.Timestamps;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +31,18 @@ final class ClusterClockTest {
     assertThat(clock.getTime())
         .isCloseTo(
             Instant.now().plus(Duration.ofHours(expectedHours)), within(Duration.ofMinutes(10)));
+  }
+
+  @Test
+  void tellsOnlyCallersBeyondItsMedianThatTheyAreIgnored() {
+    ClusterClock clock =
+        new ClusterClock("self", SystemScheduler.INSTANCE, Optional::empty, Optional::empty);
+    List<String> names = IntStream.range(0, 100).mapToObj(index -> "peer-" + index).toList();
+    names.forEach(name -> clock.recordRequestReading(createReading(clock, name, Instant.now())));
+
+    assertThat(names)
+        .filteredOn(name -> !clock.createResponseReading(name).getIgnoresCaller())
+        .isEqualTo(names.subList(0, 8));
   }
 
   @Test
@@ -110,7 +124,7 @@ final class ClusterClockTest {
 
   /** Returns what a node reports whose wall clock shows {@code time} now. */
   private static ClockReading createReading(ClusterClock receiver, String nodeName, Instant time) {
-    return receiver.createResponseReading().toBuilder()
+    return receiver.createResponseReading("").toBuilder()
         .setNodeName(nodeName)
         .setWallTimeMicros(Timestamps.toMicros(time))
         .clearAgreedTimeMicros()

@@ -1,7 +1,5 @@
 package dev.lockstep.cluster.membership;
 
-import com.google.common.base.Ascii;
-import com.google.common.util.concurrent.AtomicLongMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.lockstep.catalog.Catalog;
@@ -26,8 +24,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -59,7 +55,7 @@ public final class Membership implements AutoCloseable {
 
   private static final Duration MAX_VIEW_DELAY = Duration.ofSeconds(4);
   private static final Duration REGISTRATION_CHECK_INTERVAL = Duration.ofSeconds(4);
-  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
   private static final RpcMethod<LoadReportMessage, Empty> REPORT_LOAD =
       new RpcMethod<>("ReportLoad", Codec.forMessage(LoadReportMessage.parser()), Codec.EMPTY);
   private static final RpcMethod<Empty, DatasetLoadsMessage> READ_LOADS =
@@ -74,9 +70,7 @@ public final class Membership implements AutoCloseable {
   private final LoadEstimator loads;
   private final CompactorPlanner compactors;
   private final LinkKeeper links;
-  private final AtomicLongMap<String> unreportedMicros = AtomicLongMap.create();
-  private final AtomicLongMap<String> unreportedRefusals = AtomicLongMap.create();
-  private final Set<DatasetJoin> unreportedJoins = ConcurrentHashMap.newKeySet();
+  private final LoadReporter loadReporter;
   private final AtomicBoolean needsRegistration = new AtomicBoolean(true);
   private final AtomicBoolean hasViewChanged = new AtomicBoolean(true);
   private final List<Catalog.Subscription> subscriptions;
@@ -89,7 +83,6 @@ public final class Membership implements AutoCloseable {
   private volatile long standbyStartNanos;
   private @Nullable ViewPublisher publisher;
   private @Nullable Revision registration;
-  private long lastReportNanos;
   private long lastViewCheckNanos;
   private long lastRegistrationCheckNanos;
 
@@ -106,7 +99,7 @@ public final class Membership implements AutoCloseable {
     this.loads = new LoadEstimator(clock);
     this.compactors = new CompactorPlanner(clock);
     this.links = new LinkKeeper(rpcClient::keepConnected);
-    this.lastReportNanos = clock.getNanos();
+    this.loadReporter = new LoadReporter(clock);
     this.lastViewCheckNanos = clock.getNanos();
     this.lastRegistrationCheckNanos = clock.getNanos();
     this.subscriptions =
@@ -248,20 +241,18 @@ public final class Membership implements AutoCloseable {
   public void recordQueryTime(String dataset, Duration busyTime) {
     // A standby node repeats the queries of other nodes.
     if (!view.isStandby(self)) {
-      unreportedMicros.addAndGet(
-          Ascii.toLowerCase(dataset), TimeUnit.MICROSECONDS.convert(busyTime));
+      loadReporter.recordQueryTime(dataset, busyTime);
     }
   }
 
   /** Counts a page of a client of this node that no replica of {@code dataset} had room for. */
   public void recordRefusal(String dataset) {
-    unreportedRefusals.incrementAndGet(Ascii.toLowerCase(dataset));
+    loadReporter.recordRefusal(dataset);
   }
 
   /** Has the owners of {@code dataset} follow {@code joinedDataset}, which its queries read. */
   public void recordJoin(String dataset, String joinedDataset) {
-    unreportedJoins.add(
-        new DatasetJoin(Ascii.toLowerCase(dataset), Ascii.toLowerCase(joinedDataset)));
+    loadReporter.recordJoin(dataset, joinedDataset);
   }
 
   /** Returns the cores that queries recently used on all nodes, by lower-case dataset name. */
@@ -271,7 +262,7 @@ public final class Membership implements AutoCloseable {
       throw new LockstepException(ErrorCode.UNAVAILABLE, "the cluster has no sequencer yet");
     }
     return rpcClient
-        .call(address, READ_LOADS, Empty.getDefaultInstance(), REPORT_INTERVAL, REPORT_INTERVAL)
+        .call(address, READ_LOADS, Empty.getDefaultInstance(), CALL_TIMEOUT, CALL_TIMEOUT)
         .getCoresByDatasetMap();
   }
 
@@ -373,25 +364,15 @@ public final class Membership implements AutoCloseable {
 
   private void reportLoadIfDue() {
     String coordinatorAddress = view.getCoordinatorAddress();
-    if ((unreportedMicros.isEmpty() && unreportedRefusals.isEmpty())
-        || coordinatorAddress.isEmpty()
-        || !clock.hasElapsed(lastReportNanos, REPORT_INTERVAL)) {
-      return;
+    if (!coordinatorAddress.isEmpty()) {
+      // A lost report only delays rebalancing.
+      var _ =
+          loadReporter
+              .pollReport(view.getMembers().size())
+              .map(
+                  report ->
+                      rpcClient.startCall(coordinatorAddress, REPORT_LOAD, report, CALL_TIMEOUT));
     }
-    lastReportNanos = clock.getNanos();
-    LoadReportMessage.Builder report = LoadReportMessage.newBuilder();
-    for (String dataset : List.copyOf(unreportedMicros.asMap().keySet())) {
-      report.putBusyMicrosByDataset(dataset, unreportedMicros.remove(dataset));
-    }
-    for (String dataset : List.copyOf(unreportedRefusals.asMap().keySet())) {
-      report.putRefusalCountsByDataset(dataset, unreportedRefusals.remove(dataset));
-    }
-    for (DatasetJoin join : List.copyOf(unreportedJoins)) {
-      unreportedJoins.remove(join);
-      report.addJoins(join.toMessage());
-    }
-    // A lost report only delays rebalancing.
-    var _ = rpcClient.startCall(coordinatorAddress, REPORT_LOAD, report.build(), REPORT_INTERVAL);
   }
 
   private Empty receiveLoadReport(LoadReportMessage report) {

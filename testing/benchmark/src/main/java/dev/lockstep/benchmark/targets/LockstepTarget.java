@@ -353,7 +353,9 @@ public final class LockstepTarget implements Target {
 
   @Override
   public List<Probe> listProbes() {
-    return List.of(() -> Map.of(Probe.CLIENT_RETRIES, retryCount.doubleValue()), () -> Map.copyOf(commitRefusalCounts));
+    return List.of(
+        () -> Map.of(Probe.CLIENT_RETRIES, retryCount.doubleValue()),
+        () -> Map.copyOf(commitRefusalCounts));
   }
 
   @Override
@@ -493,7 +495,9 @@ public final class LockstepTarget implements Target {
   private void countCommitRefusal(Response response) {
     String message = ApiJson.decodeObject(response.body()).findPath("message").asText();
     commitRefusalCounts.merge(
-        Probe.formatSeries("commit_refusals_total", message.replaceAll("\\S*\\d\\S*", "N")), 1.0, Double::sum);
+        Probe.formatSeries("commit_refusals_total", message.replaceAll("\\S*\\d\\S*", "N")),
+        1.0,
+        Double::sum);
   }
 
   private byte[] sendRead(String path, byte[] body) {
