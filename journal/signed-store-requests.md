@@ -31,7 +31,7 @@ Only the last was built.
 | A task keeps a dead driver's attempt open | Signing reads the intent from the catalog, and does not renew it. The sequencer gets no request. |
 
 `Range` is not signed, because Iceberg's Java client reuses a signature for 30 s by method and URI. PyIceberg appends the returned headers to its own,
-so the response has only new ones. It signs remotely only through `s3fs`, which the catalog therefore selects.
+so the response has only new ones. It signs remotely only through `s3fs`, which its user selects. At first the catalog did, which broke every reader without that package.
 
 ## A wrong guess
 

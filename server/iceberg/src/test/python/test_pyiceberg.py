@@ -14,6 +14,7 @@ import pytest
 import requests
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.exceptions import ForbiddenError, NoSuchTableError, UnauthorizedError
+from pyiceberg.io.pyarrow import PyArrowFileIO
 
 import lockstep
 
@@ -21,6 +22,7 @@ CLUSTER_DIRECTORY = Path(os.environ["LOCKSTEP_TEST_CLUSTER"])
 CLUSTER = json.loads((CLUSTER_DIRECTORY / "cluster.json").read_text())
 URLS_BY_ROLE = {process["role"]: process.get("url") for process in CLUSTER["processes"]}
 STORE_CREDENTIALS = CLUSTER["store_credentials"]
+SIGNED_READS = {"py-io-impl": "pyiceberg.io.fsspec.FsspecFileIO"}
 CLIENT = lockstep.Client.from_cluster_directory(CLUSTER_DIRECTORY)
 
 
@@ -42,12 +44,13 @@ def post_json(path, body):
     return response.json()
 
 
-def open_catalog(warehouse, token=CLUSTER["token"]):
+def open_catalog(warehouse, token=CLUSTER["token"], store_properties=SIGNED_READS):
     properties = {
         "uri": URLS_BY_ROLE["node"] + "/iceberg",
         "warehouse": str(warehouse),
         "token": token,
-        # The catalog also sends these two. Without them, s3fs would contact Amazon S3.
+        **store_properties,
+        # The catalog also sends these two. Without them, readers would contact Amazon S3.
         "s3.endpoint": URLS_BY_ROLE["store"],
         "s3.region": "us-east-1",
     }
@@ -211,3 +214,17 @@ def test_token_reads_only_its_dataset():
         catalog.load_table(f"{other}.t")
     with pytest.raises(UnauthorizedError):
         open_catalog("latest", "wrong-token")
+
+
+def test_reads_with_own_credentials_and_without_s3fs() -> None:
+    name = create_dataset() + ".t"
+    version = commit_sql(f"CREATE TABLE {name} AS SELECT 1 AS id")
+    credentials = {
+        "s3.access-key-id": STORE_CREDENTIALS["access_key_id"],
+        "s3.secret-access-key": STORE_CREDENTIALS["secret_access_key"],
+    }
+
+    table = open_catalog(version, store_properties=credentials).load_table(name)
+
+    assert isinstance(table.io, PyArrowFileIO)
+    assert table.scan().to_arrow().to_pylist() == [{"id": 1}]

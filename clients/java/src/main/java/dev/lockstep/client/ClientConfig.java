@@ -3,6 +3,7 @@ package dev.lockstep.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.lockstep.storage.S3Credentials;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * How to reach a cluster.
  *
  * @param urls any of its nodes; requests fail over between them
+ * @param storeCredentials for uploads to the object store; null lets nodes sign each request
  * @param trustedCertificate a PEM file that replaces the JVM's trust store, or null
  * @param requestTimeout how long one node may take to answer before the next one is tried
  * @param retryTimeout how long a request is retried
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record ClientConfig(
     List<URI> urls,
     String token,
+    @Nullable S3Credentials storeCredentials,
     @Nullable Path trustedCertificate,
     Duration requestTimeout,
     Duration retryTimeout) {
@@ -39,7 +42,8 @@ public record ClientConfig(
   }
 
   public static ClientConfig of(List<URI> urls, String token) {
-    return new ClientConfig(urls, token, null, Duration.ofSeconds(60), Duration.ofSeconds(120));
+    return new ClientConfig(
+        urls, token, null, null, Duration.ofSeconds(60), Duration.ofSeconds(120));
   }
 
   /** Returns the configuration for the cluster of {@code lockstep cluster up --dir directory}. */
@@ -52,19 +56,33 @@ public record ClientConfig(
             .filter(process -> process.path("role").asText().equals("node"))
             .map(process -> URI.create(process.required("url").asText()))
             .toList();
-    return of(urls, cluster.required("token").asText());
+    ClientConfig config = of(urls, cluster.required("token").asText());
+    JsonNode store = cluster.path("store_credentials");
+    return store.isObject()
+        ? config.withStoreCredentials(
+            new S3Credentials(
+                store.required("access_key_id").asText(),
+                store.required("secret_access_key").asText()))
+        : config;
   }
 
   public ClientConfig withUrls(List<URI> newUrls) {
-    return new ClientConfig(newUrls, token, trustedCertificate, requestTimeout, retryTimeout);
+    return new ClientConfig(
+        newUrls, token, storeCredentials, trustedCertificate, requestTimeout, retryTimeout);
+  }
+
+  public ClientConfig withStoreCredentials(S3Credentials credentials) {
+    return new ClientConfig(
+        urls, token, credentials, trustedCertificate, requestTimeout, retryTimeout);
   }
 
   public ClientConfig withTrustedCertificate(Path pemFile) {
-    return new ClientConfig(urls, token, pemFile, requestTimeout, retryTimeout);
+    return new ClientConfig(urls, token, storeCredentials, pemFile, requestTimeout, retryTimeout);
   }
 
   public ClientConfig withTimeouts(Duration newRequestTimeout, Duration newRetryTimeout) {
-    return new ClientConfig(urls, token, trustedCertificate, newRequestTimeout, newRetryTimeout);
+    return new ClientConfig(
+        urls, token, storeCredentials, trustedCertificate, newRequestTimeout, newRetryTimeout);
   }
 
   /** Omits the secrets. */

@@ -9,7 +9,6 @@ import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.s3.S3ObjectStore;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
@@ -23,7 +22,6 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.arrow.memory.BufferAllocator;
-import org.jspecify.annotations.Nullable;
 
 /** Queries and changes a cluster. Thread-safe; create one per process. */
 public final class LockstepClient implements AutoCloseable {
@@ -43,7 +41,7 @@ public final class LockstepClient implements AutoCloseable {
   private final RandomGenerator random;
   private final UploadSigner signer;
   private final Function<S3Config, ObjectStore> storeFactory;
-  private final @Nullable Path trustedCertificate;
+  private final ClientConfig config;
   private final Map<StoreAddress, ObjectStore> stores = new ConcurrentHashMap<>();
   private final WriteHistory history = new WriteHistory();
 
@@ -57,7 +55,7 @@ public final class LockstepClient implements AutoCloseable {
     this.random = random;
     this.signer = new UploadSigner(transport);
     this.storeFactory = storeFactory;
-    this.trustedCertificate = config.trustedCertificate();
+    this.config = config;
   }
 
   /** Returns a client. It connects on its first request. */
@@ -124,7 +122,10 @@ public final class LockstepClient implements AutoCloseable {
   private ObjectStore openStore(StoreAddress address) {
     ObjectStore store =
         storeFactory.apply(
-            address.toConfig(/* credentials= */ null, trustedCertificate, signer::signRequest));
+            address.toConfig(
+                config.storeCredentials(),
+                config.trustedCertificate(),
+                config.storeCredentials() == null ? signer::signRequest : null));
     store.setDataDirectoryPinned(false);
     return store;
   }

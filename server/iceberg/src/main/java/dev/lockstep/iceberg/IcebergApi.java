@@ -146,11 +146,8 @@ public final class IcebergApi {
     config.putObject("overrides").put("prefix", Long.toString(version));
     Backends backends = services.backends();
     ObjectNode defaults = config.putObject("defaults").put("client.region", backends.storeRegion());
-    // The last two are PyIceberg's, which signs remotely only through fsspec.
-    defaults
-        .put("s3.remote-signing-enabled", "true")
-        .put("s3.signer", "S3V4RestSigner")
-        .put("py-io-impl", "pyiceberg.io.fsspec.FsspecFileIO");
+    // PyIceberg uses s3.signer only if its user selects fsspec, which may not be installed.
+    defaults.put("s3.remote-signing-enabled", "true").put("s3.signer", "S3V4RestSigner");
     if (backends.storeEndpoints().isEmpty()) {
       // Nodes follow the bucket's region, so store-region need not name it.
       defaults.put("s3.cross-region-access-enabled", "true");

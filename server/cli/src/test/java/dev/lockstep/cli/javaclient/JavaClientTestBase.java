@@ -51,7 +51,8 @@ abstract class JavaClientTestBase {
                         "s3://archive/",
                         "cors-origins",
                         "https://App.example:443/")));
-    config = ClientConfig.fromClusterDirectory(directory);
+    ClientConfig local = ClientConfig.fromClusterDirectory(directory);
+    config = ClientConfig.of(local.urls(), local.token());
     client = LockstepClient.create(config);
     client.runTransaction("schema", transaction -> transaction.executeSql("CREATE SCHEMA fleet"));
   }

@@ -72,6 +72,22 @@ class SignedRequestTest extends JavaClientTestBase {
   }
 
   @Test
+  void uploadsWithOwnCredentialsWithoutSignatures() throws Exception {
+    String table = createTable("id BIGINT, total BIGINT");
+    try (FaultyProxy proxy =
+            new FaultyProxy(config.urls().getFirst(), (request, _) -> request.endsWith("/sign"));
+        LockstepClient writer =
+            LockstepClient.create(
+                config
+                    .withUrls(List.of(proxy.getUrl()))
+                    .withStoreCredentials(cluster.readClusterFile().storeCredentials()))) {
+      writer.runTransaction("direct", transaction -> transaction.append(table, createRow(1, 2)));
+    }
+
+    assertThat(readRows(table)).containsExactly(List.of(1L, 2L));
+  }
+
+  @Test
   void limitsSignaturesToNewObjectsOfAnOpenAttempt() throws Exception {
     ClientConfig writer = createTokenConfig(WRITE);
     JsonNode attempt = JSON.readTree(postJson(writer, "/v1/intents", "own", "{}").body());
