@@ -33,6 +33,9 @@ Only the last was built.
 `Range` is not signed, because Iceberg's Java client reuses a signature for 30 s by method and URI. PyIceberg appends the returned headers to its own,
 so the response has only new ones. It signs remotely only through `s3fs`, which its user selects. At first the catalog did, which broke every reader without that package.
 
+PyIceberg also registers its signer on an `S3FileSystem` that fsspec shares among tables and threads. A request can then leave unsigned, or ask another table's endpoint,
+and gets 403. One run in three failed so. The catalog cannot turn that cache off, so the manual's example does.
+
 ## A wrong guess
 
 The first version relied on the store to refuse unsigned `x-amz-` headers, as S3 documents and the bundled store does. MinIO 2025-01-20

@@ -12,6 +12,7 @@ import pyarrow.fs
 import pyarrow.parquet
 import pytest
 import requests
+import s3fs
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.exceptions import ForbiddenError, NoSuchTableError, UnauthorizedError
 from pyiceberg.io.pyarrow import PyArrowFileIO
@@ -24,6 +25,9 @@ URLS_BY_ROLE = {process["role"]: process.get("url") for process in CLUSTER["proc
 STORE_CREDENTIALS = CLUSTER["store_credentials"]
 SIGNED_READS = {"py-io-impl": "pyiceberg.io.fsspec.FsspecFileIO"}
 CLIENT = lockstep.Client.from_cluster_directory(CLUSTER_DIRECTORY)
+
+# As docs/iceberg.md says. Tables and threads would otherwise replace each other's signer.
+s3fs.S3FileSystem.cachable = False
 
 
 def commit_sql(*statements):
@@ -228,3 +232,12 @@ def test_reads_with_own_credentials_and_without_s3fs() -> None:
 
     assert isinstance(table.io, PyArrowFileIO)
     assert table.scan().to_arrow().to_pylist() == [{"id": 1}]
+
+
+def test_reads_two_tables_alternately() -> None:
+    dataset = create_dataset()
+    version = commit_sql(*(f"CREATE TABLE {dataset}.t{n} AS SELECT {n} AS id" for n in range(2)))
+    tables = [open_catalog(version).load_table(f"{dataset}.t{n}") for n in range(2)]
+
+    for index in [0, 1, 0, 1]:
+        assert tables[index].scan().to_arrow().to_pylist() == [{"id": index}]
