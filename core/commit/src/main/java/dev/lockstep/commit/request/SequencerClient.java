@@ -21,8 +21,12 @@ import java.util.function.Supplier;
 public final class SequencerClient {
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(10), Duration.ofMillis(100));
   private static final Duration LEASE_MAX_AGE = Duration.ofSeconds(5);
-  private static final Duration LEASE_MAX_AGE_AFTER_FAILURE = Duration.ofMillis(100);
-  private static final Duration FAILOVER_CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration LEASE_MAX_AGE_AFTER_FAILURE = Duration.ofMillis(50);
+
+  /** Nearly all requests are answered sooner. */
+  private static final Duration FIRST_FAILOVER_CHECK_DELAY = Duration.ofMillis(250);
+
+  private static final Duration FAILOVER_CHECK_INTERVAL = Duration.ofMillis(75);
   private static final Duration RESEND_TIMEOUT = Duration.ofSeconds(4);
 
   private final LeaseLocator locator;
@@ -88,7 +92,9 @@ public final class SequencerClient {
       Supplier<SequencerResponse> call = () -> callNode(lease.holder().address(), request);
       CompletableFuture<SequencerResponse> response = scheduler.startTask(call);
       Deadline resendDeadline = Deadline.createAfter(scheduler, RESEND_TIMEOUT);
-      while (!scheduler.waitFor(response, FAILOVER_CHECK_INTERVAL)) {
+      for (Duration delay = FIRST_FAILOVER_CHECK_DELAY;
+          !scheduler.waitFor(response, delay);
+          delay = FAILOVER_CHECK_INTERVAL) {
         if (deadline.hasPassed()
             || locator.getLease(LEASE_MAX_AGE_AFTER_FAILURE).epoch() != lease.epoch()) {
           return Responses.createRetry(lease.holder().name() + " did not answer");
