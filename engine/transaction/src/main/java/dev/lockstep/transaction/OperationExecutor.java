@@ -37,6 +37,7 @@ final class OperationExecutor {
   private final DmlExecutor dmlExecutor;
   private final DdlExecutor ddlExecutor;
   private final TableRestorer restorer;
+  private final StateTables stateTables;
   private final @Nullable PendingResults pendingResults;
 
   /** {@code isPreview} is set if the workspace serves a query of the client's attempt. */
@@ -51,6 +52,12 @@ final class OperationExecutor {
             : null;
     RandomGenerator random = dependencies.config().scheduler().getRandom();
     this.workspace = workspace;
+    this.stateTables =
+        new StateTables(
+            workspace,
+            operation -> {
+              var _ = execute(operation);
+            });
     this.rowLoader = new RowLoader(dependencies, workspace, clientAttemptId);
     this.importLoader = new ImportLoader(dependencies, workspace);
     this.dmlExecutor = new DmlExecutor(workspace);
@@ -96,6 +103,9 @@ final class OperationExecutor {
   }
 
   private OptionalLong deleteWhere(TableName name, String where) {
+    if (StateTables.IS_ENABLED) {
+      stateTables.deleteGroups(workspace.resolveWritableTable(name), where);
+    }
     return evaluateOnce(() -> dmlExecutor.deleteWhere(name, SqlFragment.parse(where)));
   }
 
@@ -180,6 +190,12 @@ final class OperationExecutor {
                 restorer.cloneTables(clone);
                 yield OptionalLong.empty();
               }
+              case DdlStatement.CreateView create
+                  when StateTables.IS_ENABLED && create.isMaterialized() -> {
+                OptionalLong result = ddlExecutor.execute(create);
+                stateTables.createTable(create);
+                yield result;
+              }
               case DdlStatement ddl -> ddlExecutor.execute(ddl);
               case DmlStatement dml -> dmlExecutor.execute(dml, options.countsDeletedRows());
             });
@@ -187,6 +203,9 @@ final class OperationExecutor {
 
   private OptionalLong writeRows(BoundTable table, RowInput rows) {
     List<StagedFile> files = rowLoader.loadRows(table, rows);
+    if (StateTables.IS_ENABLED) {
+      stateTables.mergeFiles(table, files);
+    }
     if (table.schema().hasPrimaryKey() && !files.isEmpty()) {
       workspace.getReads().recordClientKeyRead(table);
     }
