@@ -37,7 +37,6 @@ final class OperationExecutor {
   private final DmlExecutor dmlExecutor;
   private final DdlExecutor ddlExecutor;
   private final TableRestorer restorer;
-  private final StateTables stateTables;
   private final @Nullable PendingResults pendingResults;
 
   /** {@code isPreview} is set if the workspace serves a query of the client's attempt. */
@@ -52,12 +51,6 @@ final class OperationExecutor {
             : null;
     RandomGenerator random = dependencies.config().scheduler().getRandom();
     this.workspace = workspace;
-    this.stateTables =
-        new StateTables(
-            workspace,
-            operation -> {
-              var _ = execute(operation);
-            });
     this.rowLoader = new RowLoader(dependencies, workspace, clientAttemptId);
     this.importLoader = new ImportLoader(dependencies, workspace);
     this.dmlExecutor = new DmlExecutor(workspace);
@@ -103,9 +96,6 @@ final class OperationExecutor {
   }
 
   private OptionalLong deleteWhere(TableName name, String where) {
-    if (StateTables.IS_ENABLED) {
-      stateTables.deleteGroups(workspace.resolveWritableTable(name), where);
-    }
     return evaluateOnce(() -> dmlExecutor.deleteWhere(name, SqlFragment.parse(where)));
   }
 
@@ -190,12 +180,6 @@ final class OperationExecutor {
                 restorer.cloneTables(clone);
                 yield OptionalLong.empty();
               }
-              case DdlStatement.CreateView create
-                  when StateTables.IS_ENABLED && create.isMaterialized() -> {
-                OptionalLong result = ddlExecutor.execute(create);
-                stateTables.createTable(create);
-                yield result;
-              }
               case DdlStatement ddl -> ddlExecutor.execute(ddl);
               case DmlStatement dml -> dmlExecutor.execute(dml, options.countsDeletedRows());
             });
@@ -203,9 +187,6 @@ final class OperationExecutor {
 
   private OptionalLong writeRows(BoundTable table, RowInput rows) {
     List<StagedFile> files = rowLoader.loadRows(table, rows);
-    if (StateTables.IS_ENABLED) {
-      stateTables.mergeFiles(table, files);
-    }
     if (table.schema().hasPrimaryKey() && !files.isEmpty()) {
       workspace.getReads().recordClientKeyRead(table);
     }

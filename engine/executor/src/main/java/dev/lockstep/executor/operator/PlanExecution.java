@@ -13,7 +13,6 @@ import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.plan.AggregateCall;
 import dev.lockstep.executor.plan.JoinType;
 import dev.lockstep.executor.plan.PlanNode;
-import dev.lockstep.executor.rollup.RollupDefinition;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanRequest;
@@ -61,8 +60,7 @@ public final class PlanExecution implements BatchSource {
       List<List<Constant>> parameters,
       ExecutionContext context,
       boolean usesRollups) {
-    this.rollups =
-        usesRollups && !RollupDefinition.IS_MAINTAINED_IN_COMMIT ? new RollupScans(this) : null;
+    this.rollups = usesRollups ? new RollupScans(this) : null;
     this.context = context;
     this.tables = tables;
     this.parameters = parameters;

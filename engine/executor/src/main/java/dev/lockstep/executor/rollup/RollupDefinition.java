@@ -34,10 +34,6 @@ import java.util.function.UnaryOperator;
  * filters apply to it. Immutable.
  */
 public final class RollupDefinition {
-  /** Selects the prototype of journal/view-maintenance.md instead of partial aggregates. */
-  public static final boolean IS_MAINTAINED_IN_COMMIT =
-      System.getenv("MAINTAIN_VIEWS_IN_COMMIT") != null;
-
   private static final int MAX_CACHED_BYTES = 4 << 20;
   private static final LoadingCache<Rollup, RollupDefinition> DECODED =
       CacheBuilder.newBuilder()
@@ -106,17 +102,6 @@ public final class RollupDefinition {
 
   public int countKeys() {
     return dimensionsById.size();
-  }
-
-  /** Returns the aggregate function of each column of {@link #getSchema}, or "key". */
-  public List<String> listFunctions() {
-    return schema.columns().stream()
-        .map(
-            column ->
-                Optional.ofNullable(measuresById.get(column.id()))
-                    .map(Measure::function)
-                    .orElse("key"))
-        .toList();
   }
 
   /** Returns the table's columns that have one value in each group. */

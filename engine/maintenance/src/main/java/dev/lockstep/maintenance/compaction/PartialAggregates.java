@@ -76,9 +76,6 @@ record PartialAggregates(
   }
 
   private PartialAggregate createPartial(DataFile file, @Nullable FileEntry entry, Rollup rollup) {
-    if (RollupDefinition.IS_MAINTAINED_IN_COMMIT) {
-      return new PartialAggregate(rollup.id(), null, 0, 0);
-    }
     TableSchema schema = RollupDefinition.decode(rollup).getSchema();
     long maxGroupCount = PartialAggregate.getMaxGroupCount(file);
     long heapBytes =

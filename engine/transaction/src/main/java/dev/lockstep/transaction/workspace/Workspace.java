@@ -176,14 +176,6 @@ public final class Workspace {
             .withLocalFiles(location -> Optional.ofNullable(packedFiles.get(location))));
   }
 
-  /** Returns a context of the base snapshot that can also read the staged files. */
-  public QueryContext getBaseContext() {
-    Map<FileLocation, byte[]> packedFiles = getStager().getPackedFiles();
-    return QueryContext.of(baseSnapshot.get(), rights.readPolicy())
-        .withCancellation(cancellation)
-        .withLocalFiles(location -> Optional.ofNullable(packedFiles.get(location)));
-  }
-
   /** Opens a session for SQL that reads no table, which is allowed with assumed tables too. */
   public InternalSession openFileSession(Duration timeout) {
     return engine.openSession(

@@ -94,13 +94,6 @@ final class RollupsQuerySource implements Workload.QuerySource {
         GROUP BY v.depot_id ORDER BY v.depot_id\
         """
             .formatted(facts.getQualifiedName(), dataset.getDimensionTable().getQualifiedName());
-    if (System.getenv("MAINTAIN_VIEWS_IN_COMMIT") != null) {
-      // That prototype has no rewrite.
-      sql =
-          sql.replace(facts.name(), ViewKind.VEHICLE_DAYS.getName(facts))
-              .replace("count(*)", "sum(event_count)")
-              .replace("event_time", "day");
-    }
     return Query.of(
         new Statement(sql, listDates(scope), QuerySupport.listRecentScans(dataset, scope)),
         model ->
