@@ -9,7 +9,7 @@ A view must equal its query at every version, through late rows, upserts, delete
 
 | Option | Cost | State |
 |---|---|---|
-| Maintenance in the commit | Upserts and deletes read no old rows today, and would have to. `min` cannot be retracted. Writers of one group conflict. | Not built, so not measured |
+| Maintenance in the commit | Upserts and deletes read no old rows today, and would have to. `min` cannot be retracted. Writers of one group conflict. | [Built later, and removed](view-maintenance.md) |
 | A refresh in the background, plus a delta | An exact delta needs the old rows too | Not built |
 | Partial aggregates per file | Fewer rows, but no fewer files | Built |
 
@@ -64,7 +64,6 @@ Ingest is 3,200 appends of 500 JSON rows per round, with compaction after every 
 
 ## Not measured or built
 
-- Maintenance in the commit, and the comparison of both designs on a whole dashboard workload. Panels of the last minutes read packed files, which have no partials.
 - Cold reads. Each partial is an object of its own, so a cold node makes requests for each file. Partials that several files share would cut those.
 - Partials of files that newer upserts overlap by bounds, as with random keys. They are read as rows.
 - Partials in DuckDB: a statement that falls back to it, or writes its result, reads rows.
