@@ -339,9 +339,11 @@ final class SparkReadTest extends SparkTestBase {
             "INSERT INTO %s SELECT i, md5(i::VARCHAR) FROM range(80000) t(i)".formatted(table));
     useWarehouse(version);
 
-    assertThatThrownBy(() -> spark.sql("INSERT INTO %s VALUES (1, 'x')".formatted(table)))
-        .hasStackTraceContaining("the Iceberg catalog is read-only");
-    for (String sql : List.of("DELETE FROM %s", "DROP TABLE %s", "CREATE TABLE %s2 (id INT)")) {
+    for (String sql : List.of("INSERT INTO %s VALUES (1, 'x')", "DELETE FROM %s")) {
+      assertThatThrownBy(() -> spark.sql(sql.formatted(table)))
+          .hasStackTraceContaining("the Iceberg catalog is read-only");
+    }
+    for (String sql : List.of("DROP TABLE %s", "CREATE TABLE %s2 (id INT)")) {
       assertThatThrownBy(() -> spark.sql(sql.formatted(table)))
           .hasStackTraceContaining("Server does not support endpoint");
     }
