@@ -12,6 +12,8 @@ import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4FamilyHttpSigner;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
 import software.amazon.awssdk.http.auth.spi.signer.SignedRequest;
+import software.amazon.awssdk.regions.PartitionMetadata;
+import software.amazon.awssdk.regions.Region;
 
 /**
  * Signs any request, with all of its headers, by the credentials of a configuration. Thread-safe.
@@ -37,6 +39,11 @@ public final class S3RequestSigner implements RequestSigner {
   public S3RequestSigner(S3Config config) {
     this.isAmazon = config.endpoints().isEmpty();
     this.credentials = S3Clients.createCredentialsProvider(config);
+  }
+
+  /** Returns the DNS suffix of {@code region}, such as {@code amazonaws.com}. */
+  public static String getAmazonDomain(String region) {
+    return PartitionMetadata.of(Region.of(region)).dnsSuffix();
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.json.Json;
 import dev.lockstep.server.json.JsonReader;
 import dev.lockstep.storage.RequestSigner;
+import dev.lockstep.storage.s3.S3RequestSigner;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -24,8 +25,6 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import software.amazon.awssdk.regions.PartitionMetadata;
-import software.amazon.awssdk.regions.Region;
 
 /**
  * A request on one object of the warehouse, which a client wants signed. Its JSON is that of
@@ -173,7 +172,7 @@ public final class StoreRequest {
           backends.storeEndpoints(),
           endpoint -> CharMatcher.is('/').trimTrailingFrom(normalizeUrl(endpoint)) + "/" + bucket);
     }
-    String domain = PartitionMetadata.of(Region.of(backends.storeRegion())).dnsSuffix();
+    String domain = S3RequestSigner.getAmazonDomain(backends.storeRegion());
     // The region "s3" would name the bucket BUCKET.s3.
     checkAllowed(region.matches("[a-z]+(-[a-z]+)+-\\d+|aws-global"), "its region is not Amazon's");
     return Stream.of("s3." + domain, "s3." + region + "." + domain)
