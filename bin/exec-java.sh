@@ -32,7 +32,7 @@ java_options=(
 case $command in
   catalog | store | node) java_options+=(-XX:+ExitOnOutOfMemoryError) ;;
   # A pause of the generator would count as the latency of its target.
-  bench) java_options+=(-XX:+UseZGC) ;;
+  bench) java_options+=(-XX:+UseZGC -XX:ZCollectionIntervalMinor=4 -XX:MaxTenuringThreshold=1) ;;
   cluster | sql | log | '' | -*) java_options+=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC) ;;
 esac
 # Less inlining halves C2's work, with which a new process competes; see journal/cold-start-capacity.md.
@@ -41,14 +41,15 @@ if [[ $command =~ ^(node|store|catalog|bench)$ ]]; then
 fi
 # Short pauses and few page faults; see journal/node-runtime.md.
 if [[ $command == node ]]; then
-  java_options+=(-XX:MaxHeapFreeRatio=100)
+  java_options+=(-XX:MaxHeapFreeRatio=100 -XX:MaxTenuringThreshold=1)
   # ZGC needs spare cores and heap, and only queries gain from its short pauses. Options that name
   # a collector start from G1.
   if (($(nproc) >= 4)) && [[ $(get_duties "$@") == *query* ]] &&
     [[ ! $* =~ Use[A-Za-z0-9]+GC|-Xmx([1-3][gG]|[1-3]?[0-9]{1,3}[mM]) ]]; then
-    java_options+=(-XX:+UseZGC -XX:-ZUncommit)
+    # Without the interval, even a light load makes the whole heap resident.
+    java_options+=(-XX:+UseZGC -XX:-ZUncommit -XX:ZCollectionIntervalMinor=8)
   else
-    java_options+=(-XX:+UseG1GC -XX:InitialRAMPercentage=25 -XX:MaxGCPauseMillis=20 -XX:MaxTenuringThreshold=1)
+    java_options+=(-XX:+UseG1GC -XX:InitialRAMPercentage=25 -XX:MaxGCPauseMillis=20)
   fi
   if [[ $OSTYPE == linux* ]]; then
     java_options+=(-XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=60000)
