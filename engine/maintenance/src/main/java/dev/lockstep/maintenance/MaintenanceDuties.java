@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance;
 
+import com.google.common.collect.Multimap;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
@@ -50,8 +51,12 @@ public interface MaintenanceDuties {
     return false;
   }
 
-  /** Offers small compaction outputs to the caches of the nodes that query {@code dataset}. */
-  default void offerFiles(String dataset, Map<FileLocation, byte[]> files) {}
+  /**
+   * Offers the {@code outputs} that have {@code contents} to the caches of the nodes that query
+   * them.
+   */
+  default void offerFiles(
+      Multimap<TableName, FileLocation> outputs, Map<FileLocation, byte[]> contents) {}
 
   /**
    * Lets the nodes that query {@code table} fetch stored outputs before these are committed, so

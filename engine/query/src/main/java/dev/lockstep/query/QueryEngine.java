@@ -103,6 +103,9 @@ public interface QueryEngine extends AutoCloseable {
    */
   void offerFile(FileLocation location, byte[] content);
 
+  /** Returns whether {@code table} was scanned recently. */
+  boolean isFollowed(TableName table);
+
   /**
    * Fetches the columns of {@code files} that recent statements read from {@code table}, if any.
    */

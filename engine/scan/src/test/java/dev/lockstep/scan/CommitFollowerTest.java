@@ -2,17 +2,21 @@ package dev.lockstep.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.scan.ScanCounters.Counter;
+import dev.lockstep.scan.service.ScanService;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectStore;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +76,40 @@ class CommitFollowerTest extends ScanTestBase {
     Scan scan = scanner.openScan(this, createRequest(Filter.all(), 2));
     scanner.clearCaches();
     assertThat(readRows(scan)).as("after the groups were evicted").hasSize(59_940);
+  }
+
+  @Test
+  void pausesAfterLongRoundAndThenAppliesAllCommits() {
+    AtomicLong nanos = new AtomicLong();
+    try (ScanService slowScanner =
+        new ScanService(
+            store,
+            directory.resolve("slow"),
+            LARGE_CACHE_BYTES,
+            LARGE_CACHE_BYTES,
+            () -> nanos.addAndGet(Duration.ofMillis(10).toNanos()))) {
+      scanner = slowScanner;
+      assertThat(scanRows(Filter.all(), 2)).hasSize(60_000);
+      // The first round starts a task for the older files, which also advances the clock.
+      for (long id : List.of(70_000L, 70_001L)) {
+        commitPushedRow(id);
+        followCommits();
+      }
+
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      commitPushedRow(60_001);
+      scanner.followDataset(history.getSnapshot(), TableHistory.NAME.dataset());
+      commitPushedRow(60_002);
+      followCommits();
+
+      assertThat(stopwatch.elapsed()).isGreaterThan(Duration.ofMillis(200));
+      assertWarmScan(60_004);
+    }
+  }
+
+  private void commitPushedRow(long id) {
+    history.writeEntries(history.stageRows(createRows(id, 1), 1));
+    history.smallFiles.forEach(scanner::offerFile);
   }
 
   @ParameterizedTest

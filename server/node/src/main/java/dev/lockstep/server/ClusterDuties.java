@@ -1,7 +1,10 @@
 package dev.lockstep.server;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.cluster.feed.FilePusher;
 import dev.lockstep.cluster.feed.LookupColumnClient;
 import dev.lockstep.cluster.membership.Duty;
@@ -10,6 +13,7 @@ import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.commit.sequencer.WriteThrottle;
 import dev.lockstep.format.change.Change;
+import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
@@ -54,6 +58,11 @@ record ClusterDuties(Membership membership, FilePusher filePusher, RpcClient rpc
         .createCompactorPredicate(membership.getSelf(), dataset, this::isAvailable);
   }
 
+  boolean compactsTable(TableName table) {
+    return mayOwnDatasets()
+        && createTableFilter(Identifiers.normalize(table.dataset())).test(table.name());
+  }
+
   @Override
   public boolean isOnlyDuty() {
     return membership.getSelf().duties().equals(Set.of(Duty.MAINTENANCE));
@@ -82,8 +91,10 @@ record ClusterDuties(Membership membership, FilePusher filePusher, RpcClient rpc
   }
 
   @Override
-  public void offerFiles(String dataset, Map<FileLocation, byte[]> files) {
-    filePusher.pushFiles(dataset, files);
+  public void offerFiles(
+      Multimap<TableName, FileLocation> outputs, Map<FileLocation, byte[]> contents) {
+    filePusher.pushFiles(
+        outputs, Maps.transformValues(contents, UnsafeByteOperations::unsafeWrap)::get);
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.lockstep.cluster.feed.FeedFollower;
 import dev.lockstep.cluster.feed.FeedPublisher;
 import dev.lockstep.cluster.feed.FilePusher;
 import dev.lockstep.cluster.feed.FilePushingStore;
+import dev.lockstep.cluster.feed.FileReceiver;
 import dev.lockstep.cluster.feed.LookupColumnClient;
 import dev.lockstep.cluster.feed.Pusher;
 import dev.lockstep.cluster.feed.RecentPacks;
@@ -143,7 +144,7 @@ final class NodeAssembly {
             config.resources().queryThreadCount());
     membership = new Membership(self, backends.catalog(), rpcServer, rpcClient, CLOCK);
     storeCheck = new SharedStoreCheck(backends.store(), rpcServer, rpcClient, self.rpcAddress());
-    filePusher = new FilePusher(getViewFor(Optimization.FILE_PUSH), pusher);
+    filePusher = new FilePusher(getViewFor(Optimization.FILE_PUSH), pusher, CLOCK);
     feedPublisher = new FeedPublisher(getViewFor(Optimization.CHANGE_FEED), pusher, filePusher);
     feedPublisher.register(rpcServer);
     RecentPacks recentPacks = createRecentPacks();
@@ -376,13 +377,15 @@ final class NodeAssembly {
     feed.register(rpcServer, engine::prefetch);
     LongAdder receivedFileCount = new LongAdder();
     LookupColumnClient.registerHandler(rpcServer, engine::findLookupColumn);
-    FilePusher.registerPreloader(rpcServer, engine::preloadFiles);
-    FilePusher.registerReceiver(
-        rpcServer,
-        (location, content) -> {
-          engine.offerFile(location, content);
-          receivedFileCount.increment();
-        });
+    ClusterDuties duties = new ClusterDuties(membership, filePusher, rpcClient);
+    new FileReceiver(
+            (location, content) -> {
+              engine.offerFile(location, content);
+              receivedFileCount.increment();
+            },
+            table -> engine.isFollowed(table) || duties.compactsTable(table),
+            CLOCK)
+        .register(rpcServer, engine::preloadFiles);
     metrics.addCounter("received_files", "Data files that writers pushed", receivedFileCount::sum);
     metrics.addCounter(
         "pushed.bytes", "Files and metadata pushed to owners", pusher::getPushedBytes);

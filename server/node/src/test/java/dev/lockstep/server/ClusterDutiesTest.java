@@ -48,7 +48,8 @@ class ClusterDutiesTest {
               .orElseThrow();
       Pusher pusher = new Pusher(client, ownServer, self.getSelf().rpcAddress());
       ClusterDuties clusterDuties =
-          new ClusterDuties(self, new FilePusher(self::getView, pusher), client);
+          new ClusterDuties(
+              self, new FilePusher(self::getView, pusher, MonotonicClock.SYSTEM), client);
       TestCluster.waitUntil(() -> !clusterDuties.ownsDataset(dataset));
 
       otherServer.close();

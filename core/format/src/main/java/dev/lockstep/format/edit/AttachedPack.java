@@ -5,6 +5,7 @@ import dev.lockstep.format.Checksums;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.pack.PackWriter;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileLocation;
@@ -35,7 +36,7 @@ public record AttachedPack(String objectKey, ByteString content) {
         entries.add(entry);
         continue;
       }
-      files.add(embedFile(write.target().name().dataset(), file.location(), pack));
+      files.add(embedFile(write.target().name(), file.location(), pack));
       DataFile moved = file.withLocation(files.getLast().location());
       entries.add(
           entry instanceof EntryContent.Rows
@@ -45,7 +46,7 @@ public record AttachedPack(String objectKey, ByteString content) {
     return new Change.WriteRows(write.target(), entries, write.keyHashes());
   }
 
-  private EmbeddedFile embedFile(String dataset, FileLocation source, PackWriter pack) {
+  private EmbeddedFile embedFile(TableName table, FileLocation source, PackWriter pack) {
     ByteString bytes =
         content.substring(
             Math.toIntExact(source.offset()), Math.toIntExact(source.offset() + source.length()));
@@ -57,6 +58,6 @@ public record AttachedPack(String objectKey, ByteString content) {
             bytes.size(),
             source.checksum(),
             source.tail());
-    return new EmbeddedFile(dataset, target, bytes);
+    return new EmbeddedFile(table, target, bytes);
   }
 }

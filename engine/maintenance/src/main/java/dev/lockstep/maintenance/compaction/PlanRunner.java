@@ -1,6 +1,8 @@
 package dev.lockstep.maintenance.compaction;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -10,7 +12,7 @@ import dev.lockstep.format.change.ReadSet;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
-import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
@@ -211,9 +213,13 @@ record PlanRunner(
   }
 
   private boolean commitRewrites(Attempt attempt, Stager stager, List<Rewrite> rewrites) {
-    duties.offerFiles(
-        Identifiers.normalize(rewrites.getFirst().plan.table().getName().dataset()),
-        stager.getPackedFiles());
+    Multimap<TableName, FileLocation> outputs = ArrayListMultimap.create();
+    for (Rewrite rewrite : rewrites) {
+      outputs.putAll(
+          rewrite.plan.table().getName(),
+          Lists.transform(rewrite.listWrittenFiles(), DataFile::location));
+    }
+    duties.offerFiles(outputs, stager.getPackedFiles());
     // Without a change set in the pack, recovery discards the attempt; a later round redoes it.
     stager.finish(ByteString.EMPTY);
     List<Long> writtenBytes = context.scheduler().mapConcurrently(rewrites, this::preloadOutputs);

@@ -317,6 +317,11 @@ public final class DuckDbQueryEngine implements QueryEngine {
   }
 
   @Override
+  public boolean isFollowed(TableName table) {
+    return components.scanner().isFollowed(table);
+  }
+
+  @Override
   public void preloadFiles(TableName table, List<DataFile> files) {
     components.scanner().preloadFiles(table, files);
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.Table;
@@ -14,6 +15,7 @@ import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.table.IndexCache;
 import dev.lockstep.scan.table.ScanEntry;
 import dev.lockstep.scan.table.TableView;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -25,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +47,15 @@ final class CommitFollower {
   private static final Executor DELAYED_EVICTION =
       CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Futures.VIRTUAL_THREADS);
 
+  /**
+   * Most of a round's cost is per table, not per commit. So a busy dataset pauses for this multiple
+   * of each round's duration, and its scans meanwhile prepare the few files that they need.
+   */
+  private static final int PAUSE_FACTOR = 30;
+
+  private static final Duration MAX_PAUSE = Duration.ofMillis(250);
+
+  private final MonotonicClock clock;
   private final FileStore store;
   private final IndexCache index;
   private final Supplier<ScanContext> contexts;
@@ -54,6 +66,7 @@ final class CommitFollower {
   private final Set<TableName> changedTables = new HashSet<>();
   private @Nullable Snapshot newestSnapshot;
   private boolean isRunning;
+  private long nextRoundNanos;
 
   private record Update(
       TableName name, TableWatch watch, TableView view, long version, List<ScanEntry> newEntries) {}
@@ -61,7 +74,13 @@ final class CommitFollower {
   private record SlowUpdate(Update update, List<FileRange> packedRanges) {}
 
   CommitFollower(
-      FileStore store, IndexCache index, Supplier<ScanContext> contexts, Executor executor) {
+      FileStore store,
+      IndexCache index,
+      Supplier<ScanContext> contexts,
+      Executor executor,
+      MonotonicClock clock) {
+    this.clock = clock;
+    this.nextRoundNanos = clock.getNanos();
     this.store = store;
     this.index = index;
     this.contexts = contexts;
@@ -85,32 +104,42 @@ final class CommitFollower {
       if (newestSnapshot == null || newestSnapshot.getVersion() < snapshot.getVersion()) {
         newestSnapshot = snapshot;
       }
-      if (isRunning || changedTables.isEmpty()) {
-        return;
-      }
-      isRunning = true;
+      scheduleRound();
     }
-    executor.execute(this::drainChanges);
   }
 
-  private void drainChanges() {
-    while (true) {
-      List<TableName> names;
-      Snapshot snapshot;
-      synchronized (this) {
-        names = List.copyOf(changedTables);
-        snapshot = requireNonNull(newestSnapshot);
-        changedTables.clear();
-        isRunning = !names.isEmpty();
-        if (!isRunning) {
-          return;
-        }
-      }
-      try {
-        applyUpdates(snapshot, listUpdates(snapshot, names));
-      } catch (RuntimeException e) {
-        LOG.debug("Following {} at version {} failed", names, snapshot.getVersion(), e);
-      }
+  private synchronized void scheduleRound() {
+    if (!isRunning && !changedTables.isEmpty()) {
+      isRunning = true;
+      long pauseNanos = nextRoundNanos - clock.getNanos();
+      executor.execute(
+          () -> {
+            LockSupport.parkNanos(pauseNanos);
+            runRound();
+          });
+    }
+  }
+
+  private void runRound() {
+    long startNanos = clock.getNanos();
+    List<TableName> names;
+    Snapshot snapshot;
+    synchronized (this) {
+      names = List.copyOf(changedTables);
+      snapshot = requireNonNull(newestSnapshot);
+      changedTables.clear();
+    }
+    try {
+      applyUpdates(snapshot, listUpdates(snapshot, names));
+    } catch (RuntimeException e) {
+      LOG.debug("Following {} at version {} failed", names, snapshot.getVersion(), e);
+    }
+    long endNanos = clock.getNanos();
+    synchronized (this) {
+      nextRoundNanos =
+          endNanos + Math.min(MAX_PAUSE.toNanos(), PAUSE_FACTOR * (endNanos - startNanos));
+      isRunning = false;
+      scheduleRound();
     }
   }
 

@@ -173,7 +173,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
                 Identifiers.normalize(table.getName().dataset()),
                 _ ->
                     new CommitFollower(
-                        store, index, this::createBackgroundContext, this::runInBackground))
+                        store, index, this::createBackgroundContext, this::runInBackground, clock))
             .getWatches();
     TableWatch watch = watches.get(table.getName());
     if (watch == null || watch.getTableId() != table.getId()) {

@@ -63,17 +63,23 @@ public final class FeedFollower {
     this.receiver = new FeedReceiver(heads, nodeCache, clock);
   }
 
-  /** Starts to serve the feed's calls. {@code prefetcher} hears of each pushed change. */
+  /**
+   * Starts to serve the feed's calls. {@code prefetcher} gets each pushed change, and must not
+   * block.
+   */
   public void register(RpcServer rpcServer, BiConsumer<Snapshot, List<TableName>> prefetcher) {
     rpcServer.registerMethod(FeedMethods.READ_HEAD, this::readHeadLocally);
+    PushQueue queue = PushQueue.createSequential(clock);
     rpcServer.registerMethod(
         FeedMethods.PUSH_NODES,
+        queue,
         message -> {
           receiver.applyUpdates(parsePointer(message), parseUpdates(message));
           return Empty.getDefaultInstance();
         });
     rpcServer.registerMethod(
         FeedMethods.PUSH_HEAD,
+        queue,
         message -> {
           RootPointer pointer = parsePointer(message);
           List<DatasetUpdate> updates = parseUpdates(message);

@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import dev.lockstep.cluster.proto.HeadMessage;
 import dev.lockstep.cluster.proto.PreloadFilesRequest;
 import dev.lockstep.cluster.proto.PushFilesRequest;
+import dev.lockstep.cluster.proto.PushFilesResponse;
 import dev.lockstep.cluster.proto.ReadHeadRequest;
 import dev.lockstep.cluster.proto.ReadRangeRequest;
 import dev.lockstep.cluster.proto.RelayRequest;
@@ -21,8 +22,11 @@ final class FeedMethods {
       new RpcMethod<>("PushHead", Codec.forMessage(HeadMessage.parser()), Codec.EMPTY);
 
   /** From a writing node to owners, while the data pack is being stored. */
-  static final RpcMethod<PushFilesRequest, Empty> PUSH_FILES =
-      new RpcMethod<>("PushFiles", Codec.forBulkMessage(PushFilesRequest.parser()), Codec.EMPTY);
+  static final RpcMethod<PushFilesRequest, PushFilesResponse> PUSH_FILES =
+      new RpcMethod<>(
+          "PushFiles",
+          Codec.forBulkMessage(PushFilesRequest.parser()),
+          Codec.forMessage(PushFilesResponse.parser()));
 
   /** From a compacting node to owners, between storing its outputs and committing them. */
   static final RpcMethod<PreloadFilesRequest, Empty> PRELOAD_FILES =

@@ -105,7 +105,7 @@ public final class FeedPublisher implements PublicationListener {
       return;
     }
     Member relay = relays.get(Math.floorMod(packSequence, relays.size()));
-    if (!Futures.await(pusher.pushMessage(relay, FeedMethods.RELAY, request))) {
+    if (Futures.await(pusher.pushMessage(relay, FeedMethods.RELAY, request)).isEmpty()) {
       pushMessages(request, updates);
     }
   }

@@ -1,16 +1,19 @@
 package dev.lockstep.cluster.feed;
 
-import com.google.common.collect.Maps;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Empty;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.cluster.membership.ClusterView;
 import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.proto.PreloadFilesRequest;
 import dev.lockstep.cluster.proto.PushFilesRequest;
+import dev.lockstep.cluster.proto.PushFilesResponse;
 import dev.lockstep.cluster.proto.PushedFile;
-import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.edit.EmbeddedFile;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
@@ -19,9 +22,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends small data files to the followers of their dataset while they are being stored. They arrive
@@ -37,47 +42,24 @@ public final class FilePusher {
    */
   private static final Duration MAX_PRELOAD_WAIT = Duration.ofMillis(500);
 
+  /** A follower that starts to query a declined table misses its files for this long. */
+  static final Duration DECLINE_DURATION = Duration.ofSeconds(5);
+
+  private record Recipient(String memberName, TableName table) {}
+
   private final Supplier<ClusterView> view;
   private final Pusher pusher;
+  private final Cache<Recipient, Boolean> declines;
 
-  public FilePusher(Supplier<ClusterView> view, Pusher pusher) {
+  public FilePusher(Supplier<ClusterView> view, Pusher pusher, MonotonicClock clock) {
+    this.declines =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .ticker(clock::getNanos)
+            .expireAfterWrite(DECLINE_DURATION)
+            .build();
     this.view = view;
     this.pusher = pusher;
-  }
-
-  /** Passes the files that other nodes push to {@code cache}, which must verify their checksums. */
-  public static void registerReceiver(RpcServer rpcServer, BiConsumer<FileLocation, byte[]> cache) {
-    rpcServer.registerMethod(
-        FeedMethods.PUSH_FILES,
-        request -> {
-          for (PushedFile file : request.getFilesList()) {
-            byte[] content = file.getContent().toByteArray();
-            cache.accept(
-                new FileLocation(
-                    file.getObjectKey(),
-                    file.getOffset(),
-                    content.length,
-                    file.getChecksum(),
-                    null),
-                content);
-          }
-          return Empty.getDefaultInstance();
-        });
-  }
-
-  /** Passes the requests of {@link #preloadFiles} to {@code loader}, which may block. */
-  public static void registerPreloader(
-      RpcServer rpcServer, BiConsumer<TableName, List<DataFile>> loader) {
-    rpcServer.registerMethod(
-        FeedMethods.PRELOAD_FILES,
-        request -> {
-          loader.accept(
-              new TableName(request.getDataset(), request.getTable()),
-              request.getFilesList().stream()
-                  .map(bytes -> DataFile.fromBytes(bytes.toByteArray()))
-                  .toList());
-          return Empty.getDefaultInstance();
-        });
   }
 
   /**
@@ -105,45 +87,70 @@ public final class FilePusher {
                   pusher
                       .pushMessage(follower, FeedMethods.PRELOAD_FILES, request)
                       .copy()
-                      .completeOnTimeout(false, MAX_PRELOAD_WAIT.toNanos(), TimeUnit.NANOSECONDS))
+                      .completeOnTimeout(
+                          Optional.empty(), MAX_PRELOAD_WAIT.toNanos(), TimeUnit.NANOSECONDS))
           .toList()
           .forEach(Futures::await);
     }
   }
 
-  void pushEmbeddedFiles(List<EmbeddedFile> files) {
-    Map<String, Map<FileLocation, ByteString>> filesByDataset = new HashMap<>();
-    for (EmbeddedFile file : files) {
-      filesByDataset
-          .computeIfAbsent(file.dataset(), _ -> new HashMap<>())
-          .put(file.location(), file.content());
-    }
-    filesByDataset.forEach(this::pushContents);
-  }
-
-  /** Pushes {@code files} without blocking. The caller must not modify them afterwards. */
-  public void pushFiles(String dataset, Map<FileLocation, byte[]> files) {
-    pushContents(dataset, Maps.transformValues(files, UnsafeByteOperations::unsafeWrap));
-  }
-
-  private void pushContents(String dataset, Map<FileLocation, ByteString> files) {
-    PushFilesRequest.Builder request = PushFilesRequest.newBuilder();
+  /** Pushes those of {@code files} for which {@code contents} returns bytes, without blocking. */
+  public void pushFiles(
+      Multimap<TableName, FileLocation> files,
+      Function<FileLocation, @Nullable ByteString> contents) {
+    ListMultimap<String, PushedFile> filesByDataset = ArrayListMultimap.create();
     files.forEach(
-        (location, content) -> {
-          if (content.size() <= MAX_FILE_BYTES) {
-            request.addFiles(
+        (table, location) -> {
+          ByteString content =
+              location.length() <= MAX_FILE_BYTES ? contents.apply(location) : null;
+          if (content != null) {
+            filesByDataset.put(
+                table.dataset(),
                 PushedFile.newBuilder()
+                    .setTable(table.name())
                     .setObjectKey(location.objectKey())
                     .setOffset(location.offset())
                     .setChecksum(location.checksum())
-                    .setContent(content));
+                    .setContent(content)
+                    .build());
           }
         });
-    if (request.getFilesCount() > 0) {
-      PushFilesRequest message = request.build();
+    for (String dataset : filesByDataset.keySet()) {
       for (Member follower : view.get().getFollowers(dataset)) {
-        pusher.pushMessage(follower, FeedMethods.PUSH_FILES, message);
+        pushToFollower(follower, dataset, filesByDataset.get(dataset));
       }
+    }
+  }
+
+  void pushEmbeddedFiles(List<EmbeddedFile> files) {
+    Multimap<TableName, FileLocation> locations = ArrayListMultimap.create();
+    Map<FileLocation, ByteString> contents = new HashMap<>();
+    for (EmbeddedFile file : files) {
+      locations.put(file.table(), file.location());
+      contents.put(file.location(), file.content());
+    }
+    pushFiles(locations, contents::get);
+  }
+
+  private void pushToFollower(Member follower, String dataset, List<PushedFile> files) {
+    Function<String, Recipient> toRecipient =
+        table -> new Recipient(follower.name(), new TableName(dataset, table));
+    PushFilesRequest.Builder request = PushFilesRequest.newBuilder().setDataset(dataset);
+    for (PushedFile file : files) {
+      if (declines.getIfPresent(toRecipient.apply(file.getTable())) == null) {
+        request.addFiles(file);
+      }
+    }
+    if (request.getFilesCount() > 0) {
+      var _ =
+          pusher
+              .pushMessage(follower, FeedMethods.PUSH_FILES, request.build())
+              .thenAccept(
+                  response ->
+                      response
+                          .orElse(PushFilesResponse.getDefaultInstance())
+                          .getDeclinedTablesList()
+                          .forEach(table -> declines.put(toRecipient.apply(table), true)));
     }
   }
 }

@@ -1,16 +1,17 @@
 package dev.lockstep.cluster.feed;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.data.StagingPrefix;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectStore;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 
 /** Pushes the files of each commit's data pack while the pack is being stored. */
 public final class FilePushingStore extends ForwardingObjectStore {
@@ -26,30 +27,26 @@ public final class FilePushingStore extends ForwardingObjectStore {
     if (StagingPrefix.findOwner(key)
         .filter(owner -> owner.getDataPackKey().equals(key))
         .isPresent()) {
-      Thread.startVirtualThread(() -> sliceFiles(key, content).forEach(pusher::pushFiles));
+      Thread.startVirtualThread(() -> pushFiles(key, content));
     }
     super.putIfAbsent(key, content);
   }
 
-  private static Map<String, Map<FileLocation, byte[]>> sliceFiles(String key, byte[] pack) {
-    Map<String, Map<FileLocation, byte[]>> filesByDataset = new HashMap<>();
+  private void pushFiles(String key, byte[] pack) {
+    Multimap<TableName, FileLocation> files = ArrayListMultimap.create();
     for (Change change : ChangeSet.fromBytes(DataPack.readChangeSet(key, pack)).changes()) {
       if (change instanceof Change.WriteRows write) {
-        Map<FileLocation, byte[]> files =
-            filesByDataset.computeIfAbsent(write.target().name().dataset(), _ -> new HashMap<>());
         write.contents().stream()
             .flatMap(content -> content.findFile().stream())
             .map(DataFile::location)
             .filter(file -> file.objectKey().equals(key))
-            .forEach(
-                file -> {
-                  int offset = Math.toIntExact(file.offset());
-                  files.put(
-                      file,
-                      Arrays.copyOfRange(pack, offset, offset + Math.toIntExact(file.length())));
-                });
+            .forEach(file -> files.put(write.target().name(), file));
       }
     }
-    return filesByDataset;
+    pusher.pushFiles(
+        files,
+        file ->
+            UnsafeByteOperations.unsafeWrap(
+                pack, Math.toIntExact(file.offset()), Math.toIntExact(file.length())));
   }
 }

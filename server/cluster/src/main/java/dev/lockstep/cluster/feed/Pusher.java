@@ -1,13 +1,13 @@
 package dev.lockstep.cluster.feed;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.cluster.rpc.RpcMethod;
 import dev.lockstep.cluster.rpc.RpcServer;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.LongAdder;
 /** Sends messages that may be dropped, so that a slow receiver never delays a commit. */
 public final class Pusher {
   private static final int MAX_BYTES_IN_FLIGHT = 64 << 20;
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final RpcClient rpcClient;
   private final RpcServer localServer;
@@ -39,28 +39,28 @@ public final class Pusher {
     return droppedCount.sum();
   }
 
-  /** Returns a future that tells whether the message was handled, and never fails. */
+  /** Returns a future that never fails, and is empty unless the message was handled. */
   @CanIgnoreReturnValue
-  <Q extends MessageLite> CompletableFuture<Boolean> pushMessage(
-      Member target, RpcMethod<Q, Empty> method, Q message) {
+  <Q extends MessageLite, R> CompletableFuture<Optional<R>> pushMessage(
+      Member target, RpcMethod<Q, R> method, Q message) {
     int sizeBytes = message.getSerializedSize();
     if (!rpcClient.isResponsive(target.rpcAddress()) || !availableBytes.tryAcquire(sizeBytes)) {
       droppedCount.increment();
-      return CompletableFuture.completedFuture(false);
+      return CompletableFuture.completedFuture(Optional.empty());
     }
-    CompletableFuture<Empty> call =
+    CompletableFuture<R> call =
         target.rpcAddress().equals(localAddress)
             ? localServer.startLocalCall(method, message)
             : rpcClient.startCall(target.rpcAddress(), method, message, TIMEOUT);
     return call.handle(
-        (_, failure) -> {
+        (response, failure) -> {
           availableBytes.release(sizeBytes);
           if (failure == null) {
             pushedBytes.add(sizeBytes);
           } else {
             droppedCount.increment();
           }
-          return failure == null;
+          return Optional.ofNullable(response);
         });
   }
 }

@@ -43,15 +43,24 @@ public final class RpcServer implements AutoCloseable {
   /** Decides when a call starts. It is called on an event loop. */
   @FunctionalInterface
   public interface CallQueue {
-    /** Either runs {@code handler} on a thread of its own, or calls {@code refusalHandler}. */
+    /** Either runs {@code handler} on another thread, or calls {@code refusalHandler}. */
     void submitCall(Runnable handler, Consumer<LockstepException> refusalHandler);
   }
 
   /** {@code starter} runs on the event loop. */
   private record Registration(String name, BiConsumer<Frame, ServerConnection> starter) {}
 
+  private record LocalHandler<Q, R>(CallQueue queue, Function<Q, R> function) {
+    CompletableFuture<R> startCall(Q request) {
+      CompletableFuture<R> response = new CompletableFuture<>();
+      return response.completeAsync(
+          () -> function.apply(request),
+          task -> queue.submitCall(task, response::completeExceptionally));
+    }
+  }
+
   private final Map<Integer, Registration> registrationsById = new ConcurrentHashMap<>();
-  private final Map<RpcMethod<?, ?>, Function<?, ?>> localHandlers = new ConcurrentHashMap<>();
+  private final Map<RpcMethod<?, ?>, LocalHandler<?, ?>> localHandlers = new ConcurrentHashMap<>();
   private final ChannelGroup channels =
       new DefaultChannelGroup(FrameHandler.EVENT_LOOPS.next(), /* stayClosed= */ true);
 
@@ -126,13 +135,19 @@ public final class RpcServer implements AutoCloseable {
 
   /** Registers {@code handler}, which may block. The caller receives its LockstepException. */
   public <Q, R> void registerMethod(RpcMethod<Q, R> method, Function<Q, R> handler) {
-    localHandlers.put(method, handler);
+    registerMethod(method, UNLIMITED_QUEUE, handler);
+  }
+
+  /** Registers a method whose calls wait in {@code queue} before they are decoded. */
+  public <Q, R> void registerMethod(
+      RpcMethod<Q, R> method, CallQueue queue, Function<Q, R> handler) {
+    localHandlers.put(method, new LocalHandler<>(queue, handler));
     registerStarter(
         method,
         (request, connection) ->
             startHandler(
                 method,
-                UNLIMITED_QUEUE,
+                queue,
                 request,
                 connection,
                 () -> {
@@ -147,11 +162,11 @@ public final class RpcServer implements AutoCloseable {
   /** Runs this node's own handler of {@code method}, with no encoding and no socket. */
   @SuppressWarnings("unchecked") // registerMethod pairs each method with a handler of its types.
   public <Q, R> CompletableFuture<R> startLocalCall(RpcMethod<Q, R> method, Q request) {
-    Function<Q, R> handler = (Function<Q, R>) localHandlers.get(method);
+    LocalHandler<Q, R> handler = (LocalHandler<Q, R>) localHandlers.get(method);
     return handler == null || isClosed
         ? CompletableFuture.failedFuture(
             new LockstepException(ErrorCode.UNAVAILABLE, "the node is starting or stopping"))
-        : CompletableFuture.supplyAsync(() -> handler.apply(request), Futures.VIRTUAL_THREADS);
+        : handler.startCall(request);
   }
 
   /** Registers the {@code handler} of a streaming method. The call ends when it returns. */

@@ -98,7 +98,7 @@ class FanOutTest {
   }
 
   private static FeedPublisher createPublisher(Supplier<ClusterView> view, Pusher pusher) {
-    return new FeedPublisher(view, pusher, new FilePusher(view, pusher));
+    return new FeedPublisher(view, pusher, new FilePusher(view, pusher, MonotonicClock.SYSTEM));
   }
 
   private static SealedPack createPack() {

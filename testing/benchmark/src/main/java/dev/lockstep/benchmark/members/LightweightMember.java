@@ -7,7 +7,7 @@ import dev.lockstep.catalogserver.WitnessClient;
 import dev.lockstep.cluster.SequencerRpc;
 import dev.lockstep.cluster.SharedStoreCheck;
 import dev.lockstep.cluster.feed.FeedFollower;
-import dev.lockstep.cluster.feed.FilePusher;
+import dev.lockstep.cluster.feed.FileReceiver;
 import dev.lockstep.cluster.feed.LookupColumnClient;
 import dev.lockstep.cluster.feed.RecentPacks;
 import dev.lockstep.cluster.feed.SequencerRangeReader;
@@ -92,8 +92,7 @@ final class LightweightMember {
             membership::findRemoteSequencer,
             SCHEDULER);
     feed.register(server, (_, _) -> {});
-    FilePusher.registerReceiver(server, (_, _) -> {});
-    FilePusher.registerPreloader(server, (_, _) -> {});
+    new FileReceiver((_, _) -> {}, _ -> true, SCHEDULER).register(server, (_, _) -> {});
     LookupColumnClient.registerHandler(server, _ -> OptionalInt.empty());
     membership.start(() -> false);
   }
