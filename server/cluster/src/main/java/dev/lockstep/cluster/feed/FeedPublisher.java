@@ -1,5 +1,7 @@
 package dev.lockstep.cluster.feed;
 
+import com.google.common.annotations.VisibleForTesting;
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.lockstep.cluster.membership.ClusterView;
@@ -13,6 +15,7 @@ import dev.lockstep.common.Futures;
 import dev.lockstep.format.edit.DatasetUpdate;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeBatch;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +31,8 @@ import java.util.function.Supplier;
 public final class FeedPublisher implements PublicationListener {
   /** A relay adds a network hop, which is not worth saving fewer messages. */
   private static final int MAX_DIRECT_MESSAGES = 24;
+
+  private static final Duration MAX_FALLBACK_DELAY = Pusher.TIMEOUT.multipliedBy(9).dividedBy(10);
 
   private final Supplier<ClusterView> view;
   private final Pusher pusher;
@@ -83,7 +88,8 @@ public final class FeedPublisher implements PublicationListener {
         update.key(), update.dataset(), new NodeBatch(Map.of(), List.of()), update.changedTables());
   }
 
-  private void pushUpdates(SealedPack pack, boolean isPublished) {
+  @VisibleForTesting
+  void pushUpdates(SealedPack pack, boolean isPublished) {
     RelayRequest.Builder request =
         RelayRequest.newBuilder()
             .setRootPointer(pack.getPointer().toBytes())
@@ -105,7 +111,10 @@ public final class FeedPublisher implements PublicationListener {
       return;
     }
     Member relay = relays.get(Math.floorMod(packSequence, relays.size()));
-    if (Futures.await(pusher.pushMessage(relay, FeedMethods.RELAY, request)).isEmpty()) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    // A relay that times out is a sign of overload, and the messages are useless by then.
+    if (Futures.await(pusher.pushMessage(relay, FeedMethods.RELAY, request)).isEmpty()
+        && stopwatch.elapsed().compareTo(MAX_FALLBACK_DELAY) < 0) {
       pushMessages(request, updates);
     }
   }

@@ -23,12 +23,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -70,6 +72,21 @@ class FanOutTest {
 
     assertThat(receivedMessages.tryAcquire(followerCount, 1, TimeUnit.MINUTES)).isTrue();
     assertThat(wasRelayed.get()).isEqualTo(expectsRelay);
+  }
+
+  @Test
+  void dropsMessagesWhoseRelayTimesOut() throws InterruptedException {
+    ClusterView view = createView(30);
+    countMessages(followers);
+    CompletableFuture<Empty> response = new CompletableFuture<>();
+    standby.registerMethod(FeedMethods.RELAY, _ -> response.join());
+
+    createPublisher(() -> view, sequencerPusher)
+        .pushUpdates(createPack(), /* isPublished= */ false);
+    response.complete(Empty.getDefaultInstance());
+
+    assertThat(sequencerPusher.getDroppedCount()).isOne();
+    assertThat(receivedMessages.tryAcquire(200, TimeUnit.MILLISECONDS)).isFalse();
   }
 
   private void countMessages(RpcServer server) {
