@@ -14,6 +14,7 @@
   </licenses>
 
   <modules>
+    <module>core/protocol</module>
     <module>core/common</module>
     <module>core/format</module>
     <module>core/parquet</module>
@@ -36,6 +37,7 @@
     <module>server/store-server</module>
     <module>server/cli</module>
     <module>server/distribution</module>
+    <module>clients/java-http</module>
     <module>clients/java</module>
     <module>testing/simulation</module>
     <module>testing/chaos</module>

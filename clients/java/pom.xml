@@ -17,8 +17,9 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
+      <groupId>dev.lockstep</groupId>
+      <artifactId>lockstep-http-client</artifactId>
+      <version>${project.version}</version>
     </dependency>
   </dependencies>
 </project>

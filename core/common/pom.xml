@@ -8,9 +8,14 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>lockstep-common</artifactId>
-  <description>Error codes, clocks and concurrency helpers that every module shares.</description>
+  <description>Memory budgets and concurrency helpers that every module shares.</description>
 
   <dependencies>
+    <dependency>
+      <groupId>dev.lockstep</groupId>
+      <artifactId>lockstep-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <!-- Unused here, but declared once for every module that depends on this one. -->
     <dependency>
       <groupId>com.google.guava</groupId>

@@ -1,7 +1,5 @@
 package dev.lockstep.client;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.storage.S3Credentials;
 import java.io.IOException;
@@ -29,21 +27,17 @@ public record ClientConfig(
     Duration requestTimeout,
     Duration retryTimeout) {
   public ClientConfig {
-    urls = List.copyOf(urls);
-    checkArgument(!urls.isEmpty(), "urls is empty");
-    for (URI url : urls) {
-      checkArgument(
-          url.getHost() != null
-              && ("http".equals(url.getScheme()) || "https".equals(url.getScheme())),
-          "url '%s' is not of the form http(s)://host:port",
-          url);
-    }
-    checkArgument(requestTimeout.isPositive(), "requestTimeout=%s is not positive", requestTimeout);
+    urls = new HttpConfig(urls, token, trustedCertificate, requestTimeout, retryTimeout).urls();
   }
 
   public static ClientConfig of(List<URI> urls, String token) {
     return new ClientConfig(
-        urls, token, null, null, Duration.ofSeconds(60), Duration.ofSeconds(120));
+        urls,
+        token,
+        null,
+        null,
+        HttpConfig.DEFAULT_REQUEST_TIMEOUT,
+        HttpConfig.DEFAULT_RETRY_TIMEOUT);
   }
 
   /** Returns the configuration for the cluster of {@code lockstep cluster up --dir directory}. */
@@ -83,6 +77,10 @@ public record ClientConfig(
   public ClientConfig withTimeouts(Duration newRequestTimeout, Duration newRetryTimeout) {
     return new ClientConfig(
         urls, token, storeCredentials, trustedCertificate, newRequestTimeout, newRetryTimeout);
+  }
+
+  HttpConfig toHttpConfig() {
+    return new HttpConfig(urls, token, trustedCertificate, requestTimeout, retryTimeout);
   }
 
   /** Omits the secrets. */

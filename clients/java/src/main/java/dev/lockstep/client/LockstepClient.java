@@ -50,7 +50,7 @@ public final class LockstepClient implements AutoCloseable {
       MonotonicClock clock,
       RandomGenerator random,
       Function<S3Config, ObjectStore> storeFactory) {
-    this.transport = new Transport(config, clock, random);
+    this.transport = new Transport(config.toHttpConfig(), clock, random);
     this.clock = clock;
     this.random = random;
     this.signer = new UploadSigner(transport);
@@ -77,8 +77,7 @@ public final class LockstepClient implements AutoCloseable {
   }
 
   public KeyStatus findOutcome(String key) {
-    return KeyStatus.fromJson(
-        transport.sendRequest(Request.forGet("/v1/commits/" + Request.escapeSegment(key))));
+    return KeyStatus.fromJson(transport.sendRequest(Request.forOutcome(key)));
   }
 
   /**

@@ -1,8 +1,6 @@
 package dev.lockstep.client;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -18,7 +16,6 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ObjectStore;
-import java.net.URLEncoder;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -153,17 +150,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
    * #declareNoReads}.
    */
   public Map<String, Long> listPositions(String dataset) {
-    String path =
-        "/v1/positions?dataset=%s&version=%s"
-            .formatted(URLEncoder.encode(dataset, UTF_8), baseVersion);
-    return transport
-        .sendRequest(Request.forGet(path))
-        .required("positions")
-        .valueStream()
-        .collect(
-            toMap(
-                item -> item.required("stream").asText(),
-                item -> item.required("position").asLong()));
+    return transport.listPositions(dataset, baseVersion);
   }
 
   /** Makes a concurrent change to the rows that match {@code where} a conflict. */
@@ -249,20 +236,12 @@ public final class Transaction implements BeginResult, AutoCloseable {
     request.put("content_digest", computeContentDigest());
     finished = true;
     try {
-      JsonNode response =
-          transport.sendRequest(new Request("POST", "/v1/commits", attempt.getKey(), request));
+      JsonNode response = transport.sendCommit(attempt.getKey(), request);
       pinDataDirectory();
       return new Committed(
           response.required("version").asLong(), response.required("replayed").asBoolean());
     } catch (LockstepException e) {
-      if (e.getCode().isRetryable()) {
-        throw new LockstepException(
-            ErrorCode.OUTCOME_UNKNOWN,
-            "the commit with key '%s' may or may not take effect: %s"
-                .formatted(attempt.getKey(), e.getMessage()),
-            e);
-      }
-      if (e.getCode() != ErrorCode.CONFLICT) {
+      if (e.getCode() != ErrorCode.OUTCOME_UNKNOWN && e.getCode() != ErrorCode.CONFLICT) {
         attempt.abandon();
       }
       throw e;
@@ -289,11 +268,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
 
   private StagingHandle fetchHandle(TableName name) {
     String path =
-        "/v1/tables/%s/%s?version=%s"
-            .formatted(
-                Request.escapeSegment(name.dataset()),
-                Request.escapeSegment(name.name()),
-                getBaseVersion());
+        Request.formatTablePath(name.dataset(), name.name()) + "?version=" + getBaseVersion();
     return new StagingHandle(
         storeAddress,
         attempt.getKey(),

@@ -3,7 +3,6 @@ package dev.lockstep.client;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.lockstep.format.schema.TypeKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -16,7 +15,8 @@ public record QueryResult(long version, List<StatementResult> results) {
 
   /**
    * The rows of one statement. Integers are {@code Long} ({@code BigInteger} beyond its range) and
-   * floating-point numbers are {@code Double}; other values have {@link TypeKind#getJavaClass}.
+   * floating-point numbers are {@code Double}; decimals, UUIDs, dates and timestamps have their JDK
+   * classes, and a BLOB is a {@code byte[]}.
    */
   public record StatementResult(List<ResultColumn> columns, List<List<@Nullable Object>> rows) {}
 
@@ -27,7 +27,7 @@ public record QueryResult(long version, List<StatementResult> results) {
   /** Returns the rows of the only statement. */
   public List<List<@Nullable Object>> getRows() {
     checkState(results.size() == 1, "the query has %s statements; use results()", results.size());
-    return results.getFirst().rows();
+    return results.get(0).rows();
   }
 
   static QueryResult fromJson(JsonNode response) {

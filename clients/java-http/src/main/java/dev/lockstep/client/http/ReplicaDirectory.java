@@ -92,7 +92,7 @@ final class ReplicaDirectory {
       if (health == null
           || (!health.isHealthy && clock.hasElapsed(health.sinceNanos, RECHECK_INTERVAL))) {
         recordFailure(url);
-        Thread.startVirtualThread(() -> checkHealth(url));
+        NodeWatchdog.PROBE_EXECUTOR.execute(() -> checkHealth(url));
       }
     }
   }
@@ -112,7 +112,7 @@ final class ReplicaDirectory {
       boolean isHealthy =
           http.send(probe, BodyHandlers.discarding()).statusCode() == HttpURLConnection.HTTP_OK;
       healthByUrl.put(url, new Health(isHealthy, clock.getNanos()));
-    } catch (IOException | InterruptedException | IllegalArgumentException _) {
+    } catch (IOException | InterruptedException | IllegalArgumentException e) {
       recordFailure(url);
     }
   }

@@ -9,33 +9,50 @@ import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between Java values and their JSON forms in the HTTP API. */
 final class JsonValues {
+  private static final Map<Class<?>, String> TYPES_BY_CLASS =
+      Map.of(
+          BigDecimal.class, "DECIMAL",
+          Float.class, "FLOAT",
+          LocalDate.class, "DATE",
+          LocalDateTime.class, "TIMESTAMP",
+          Instant.class, "TIMESTAMPTZ",
+          OffsetDateTime.class, "TIMESTAMPTZ",
+          UUID.class, "UUID");
+
   private JsonValues() {}
 
   /** A string would take the type of its context, through a cast that can round it. */
   static JsonNode encodeParameter(@Nullable Object value) {
-    return switch (value) {
-      case null -> NullNode.getInstance();
-      case BigDecimal _ -> encodeTyped("DECIMAL", value);
-      case Float _ -> encodeTyped("FLOAT", value);
-      case Double number when !Double.isFinite(number) -> encodeTyped("DOUBLE", value);
-      case Boolean _, String _, Number _ -> Json.MAPPER.valueToTree(value);
-      case byte[] bytes -> encodeTyped("BLOB", Base64.getEncoder().encodeToString(bytes));
-      case LocalDate _ -> encodeTyped("DATE", value);
-      case LocalDateTime _ -> encodeTyped("TIMESTAMP", value);
-      case Instant _, OffsetDateTime _ -> encodeTyped("TIMESTAMPTZ", value);
-      case UUID _ -> encodeTyped("UUID", value);
-      case Collection<?> values ->
-          Json.MAPPER
-              .createArrayNode()
-              .addAll(values.stream().map(JsonValues::encodeParameter).toList());
-      default -> throw new IllegalArgumentException("a parameter cannot be of " + value.getClass());
-    };
+    if (value == null) {
+      return NullNode.getInstance();
+    }
+    String type =
+        TYPES_BY_CLASS.get(value instanceof BigDecimal ? BigDecimal.class : value.getClass());
+    if (type != null) {
+      return encodeTyped(type, value);
+    }
+    if (value instanceof Double number && !Double.isFinite(number)) {
+      return encodeTyped("DOUBLE", value);
+    }
+    if (value instanceof Boolean || value instanceof String || value instanceof Number) {
+      return Json.MAPPER.valueToTree(value);
+    }
+    if (value instanceof byte[] bytes) {
+      return encodeTyped("BLOB", Base64.getEncoder().encodeToString(bytes));
+    }
+    if (value instanceof Collection<?> values) {
+      return Json.MAPPER
+          .createArrayNode()
+          .addAll(values.stream().map(JsonValues::encodeParameter).toList());
+    }
+    throw new IllegalArgumentException("a parameter cannot be of " + value.getClass());
   }
 
   private static JsonNode encodeTyped(String type, Object value) {

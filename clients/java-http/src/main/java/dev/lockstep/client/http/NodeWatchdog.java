@@ -1,6 +1,7 @@
 package dev.lockstep.client.http;
 
 import com.google.common.io.Closeables;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.lockstep.common.MonotonicClock;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -17,6 +18,9 @@ import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
@@ -24,8 +28,17 @@ import java.util.concurrent.TimeoutException;
  * Sends one request, and aborts it if its node stops answering {@code GET /health}. A timeout on
  * the request itself could not tell a frozen node from a long query or load.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // The callbacks do not throw.
 public final class NodeWatchdog {
   public static final int PROBES_PER_TIMEOUT = 10;
+
+  /**
+   * Java 17 has no virtual threads, so only a request that outlasts one probe interval gets a
+   * thread.
+   */
+  static final Executor PROBE_EXECUTOR =
+      Executors.newCachedThreadPool(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("lockstep-probe-%d").build());
 
   /** The node answered no health check within the timeout. */
   static final class UnresponsiveNodeException extends IOException {
@@ -43,7 +56,11 @@ public final class NodeWatchdog {
   private final Duration timeout;
   private final Duration probeInterval;
   private final CompletableFuture<UnresponsiveNodeException> expiry = new CompletableFuture<>();
-  private final Thread prober = Thread.ofVirtual().unstarted(this::probeUntilExpiry);
+
+  /** False if the exchange ends before the first probe, which cancels the timer. */
+  private final CompletableFuture<Boolean> needsProbes = new CompletableFuture<>();
+
+  private final FutureTask<Boolean> prober = new FutureTask<>(this::probeUntilExpiry, true);
 
   NodeWatchdog(HttpClient httpClient, HttpRequest request, Duration timeout) {
     this.httpClient = httpClient;
@@ -58,12 +75,19 @@ public final class NodeWatchdog {
     CompletableFuture<HttpResponse<InputStream>> response =
         httpClient.sendAsync(
             request, info -> BodySubscribers.mapping(handler.apply(info), Body::new));
-    var _ = expiry.thenRun(() -> response.cancel(true));
-    prober.start();
+    expiry.thenRun(() -> response.cancel(true));
+    needsProbes
+        .completeOnTimeout(true, probeInterval.toNanos(), TimeUnit.NANOSECONDS)
+        .thenAccept(
+            isRunning -> {
+              if (isRunning) {
+                PROBE_EXECUTOR.execute(prober);
+              }
+            });
     try {
       return awaitResponse(response, requestTimeout);
     } catch (IOException e) {
-      prober.interrupt();
+      stopProbes();
       throw translateFailure(e);
     }
   }
@@ -77,20 +101,25 @@ public final class NodeWatchdog {
     } catch (TimeoutException e) {
       response.cancel(true);
       throw new IOException("no response within " + timeout, e);
-    } catch (InterruptedException _) {
+    } catch (InterruptedException e) {
       response.cancel(true);
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
     }
   }
 
+  private void stopProbes() {
+    needsProbes.complete(false);
+    prober.cancel(true);
+  }
+
   private void probeUntilExpiry() {
     try {
       do {
-        Thread.sleep(probeInterval);
+        TimeUnit.NANOSECONDS.sleep(probeInterval.toNanos());
       } while (isResponsive());
       expiry.complete(new UnresponsiveNodeException(timeout));
-    } catch (InterruptedException _) {
+    } catch (InterruptedException e) {
       // The exchange has ended.
     }
   }
@@ -104,22 +133,22 @@ public final class NodeWatchdog {
       try {
         httpClient.send(probe, BodyHandlers.discarding());
         return true;
-      } catch (IOException _) {
-        Thread.sleep(probeInterval);
+      } catch (IOException e) {
+        TimeUnit.NANOSECONDS.sleep(probeInterval.toNanos());
       }
     } while (!MonotonicClock.SYSTEM.hasElapsed(startNanos, timeout));
     return false;
   }
 
   private IOException translateFailure(IOException failure) {
-    return expiry.isDone() ? expiry.resultNow() : failure;
+    return expiry.isDone() ? expiry.join() : failure;
   }
 
   /** A response body that expiry closes, which fails a blocked read. */
   private final class Body extends FilterInputStream {
     Body(InputStream input) {
       super(input);
-      var _ = expiry.thenRun(this::close);
+      expiry.thenRun(this::close);
     }
 
     @Override
@@ -133,7 +162,7 @@ public final class NodeWatchdog {
 
     @Override
     public void close() {
-      prober.interrupt();
+      stopProbes();
       Closeables.closeQuietly(in);
     }
   }

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** A response body whose bulk reads fail after a timeout, which the JDK's client lacks. */
+@SuppressWarnings("FutureReturnValueIgnored") // The callbacks do not throw.
 final class TimeoutInputStream extends FilterInputStream {
   private final Duration timeout;
 
@@ -23,13 +24,12 @@ final class TimeoutInputStream extends FilterInputStream {
         new CompletableFuture<Boolean>()
             .completeOnTimeout(true, TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
     // Closing the body fails a blocked read.
-    var _ =
-        hasTimedOut.thenAccept(
-            isExpired -> {
-              if (isExpired) {
-                Closeables.closeQuietly(in);
-              }
-            });
+    hasTimedOut.thenAccept(
+        isExpired -> {
+          if (isExpired) {
+            Closeables.closeQuietly(in);
+          }
+        });
     try {
       return super.read(buffer, offset, length);
     } catch (IOException e) {

@@ -33,6 +33,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import javax.net.ssl.SSLHandshakeException;
@@ -45,9 +46,10 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterHttpClient implements AutoCloseable {
   /** Receives the whole body within an attempt, so that a node that fails meanwhile is skipped. */
   public static final BodyHandler<InputStream> BUFFERED_BODY =
-      _ -> BodySubscribers.mapping(BodySubscribers.ofByteArray(), ByteArrayInputStream::new);
+      info -> BodySubscribers.mapping(BodySubscribers.ofByteArray(), ByteArrayInputStream::new);
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  private static final int FIRST_JAVA_WITH_SHUTDOWN = 21;
   private static final int MAX_QUOTED_LENGTH = 200;
   private static final ObjectMapper MAPPER = createJsonMapper();
 
@@ -295,7 +297,7 @@ public final class ClusterHttpClient implements AutoCloseable {
   /** Waits before a retry. */
   public static void sleep(Duration delay) {
     try {
-      Thread.sleep(delay);
+      TimeUnit.NANOSECONDS.sleep(TimeUnit.NANOSECONDS.convert(delay));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw createInterruptError(e);
@@ -310,9 +312,16 @@ public final class ClusterHttpClient implements AutoCloseable {
     return !closed;
   }
 
+  /** Before Java 21, running attempts continue, and garbage collection closes the connections. */
   @Override
   public void close() {
     closed = true;
-    http.shutdownNow();
+    if (Runtime.version().feature() >= FIRST_JAVA_WITH_SHUTDOWN) {
+      try {
+        HttpClient.class.getMethod("shutdownNow").invoke(http);
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("cannot call HttpClient.shutdownNow", e);
+      }
+    }
   }
 }

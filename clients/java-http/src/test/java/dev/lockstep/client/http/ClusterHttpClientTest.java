@@ -125,12 +125,8 @@ class ClusterHttpClientTest {
 
     FakeNode(String name) throws IOException {
       this.name = name;
-      server =
-          HttpServer.create(
-              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-              0,
-              "/",
-              this::answerRequest);
+      server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+      server.createContext("/", this::answerRequest);
       server.start();
     }
 

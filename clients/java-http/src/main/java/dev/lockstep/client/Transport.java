@@ -1,5 +1,8 @@
 package dev.lockstep.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.client.http.ClusterHttpClient;
 import dev.lockstep.common.Backoff;
@@ -9,6 +12,7 @@ import dev.lockstep.common.MonotonicClock;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -18,19 +22,21 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
-/** Sends JSON requests with the timeouts of a {@link ClientConfig}. Thread-safe. */
+/** Sends JSON requests with the timeouts of an {@link HttpConfig}. Thread-safe. */
 final class Transport implements AutoCloseable {
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(2));
 
   /** The HTTP client would wake the reader of a stream for every 16 KiB. */
   private static final int STREAM_BUFFER_BYTES = 256 << 10;
 
-  private final ClientConfig config;
+  private final HttpConfig config;
   private final ClusterHttpClient http;
 
-  Transport(ClientConfig config, MonotonicClock clock, RandomGenerator random) {
+  Transport(HttpConfig config, MonotonicClock clock, RandomGenerator random) {
     this.config = config;
     List<URI> urls = new ArrayList<>(config.urls());
     Collections.rotate(urls, -random.nextInt(urls.size()));
@@ -63,12 +69,42 @@ final class Transport implements AutoCloseable {
     }
   }
 
+  /** Like {@link #sendRequest}, but every retryable failure is {@code OUTCOME_UNKNOWN}. */
+  JsonNode sendCommit(String key, JsonNode body) {
+    try {
+      return sendRequest(new Request("POST", "/v1/commits", key, body));
+    } catch (LockstepException e) {
+      if (!e.getCode().isRetryable()) {
+        throw e;
+      }
+      throw new LockstepException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the commit with key '%s' may or may not take effect: %s".formatted(key, e.getMessage()),
+          e);
+    }
+  }
+
+  /** Returns the positions at {@code version}, or else the latest, by stream. */
+  Map<String, Long> listPositions(String dataset, @Nullable Long version) {
+    String path =
+        "/v1/positions?dataset="
+            + URLEncoder.encode(dataset, UTF_8)
+            + (version == null ? "" : "&version=" + version);
+    return sendRequest(Request.forGet(path))
+        .required("positions")
+        .valueStream()
+        .collect(
+            toMap(
+                item -> item.required("stream").asText(),
+                item -> item.required("position").asLong()));
+  }
+
   /** Returns a successful response as soon as its headers arrive. The caller closes its body. */
   HttpResponse<InputStream> openStream(Request request, String accept) {
     return sendWithRetries(
         request,
         accept,
-        _ ->
+        info ->
             BodySubscribers.mapping(
                 BodySubscribers.buffering(BodySubscribers.ofInputStream(), STREAM_BUFFER_BYTES),
                 input -> new TimeoutInputStream(input, config.requestTimeout())),
@@ -90,7 +126,9 @@ final class Transport implements AutoCloseable {
             .header("Content-Type", "application/json")
             .method(
                 request.method(),
-                body == null ? BodyPublishers.noBody() : BodyPublishers.ofString(body.toString()));
+                body == null
+                    ? BodyPublishers.noBody()
+                    : BodyPublishers.ofByteArray(Json.encodeJson(body)));
     if (request.idempotencyKey() != null) {
       builder.header("Idempotency-Key", request.idempotencyKey());
     }

@@ -22,6 +22,14 @@ record Request(
     return new Request("GET", path, null, null);
   }
 
+  static Request forOutcome(String key) {
+    return forGet("/v1/commits/" + escapeSegment(key));
+  }
+
+  static String formatTablePath(String dataset, String table) {
+    return "/v1/tables/%s/%s".formatted(escapeSegment(dataset), escapeSegment(table));
+  }
+
   static String escapeSegment(String segment) {
     return SEGMENT_ESCAPER.escape(segment);
   }

@@ -1,0 +1,94 @@
+package dev.lockstep.cli.javaclient;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.client.Changes;
+import dev.lockstep.client.HttpConfig;
+import dev.lockstep.client.LockstepHttpClient;
+import dev.lockstep.client.Query;
+import dev.lockstep.client.TableDescription;
+import dev.lockstep.client.TableDescription.Column;
+import dev.lockstep.common.ErrorCode;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class HttpOnlyClientTest extends JavaClientTestBase {
+  @AutoClose
+  private final LockstepHttpClient http =
+      LockstepHttpClient.create(HttpConfig.of(config.urls(), config.token()));
+
+  @Test
+  void createsAndFillsTableInOneCommit() {
+    BigDecimal amount = new BigDecimal("1234567890123456789012.34");
+    Instant time = Instant.parse("2027-01-07T12:00:00.000001Z");
+    LocalDate date = LocalDate.of(1969, 7, 20);
+    byte[] bytes = {0, -1};
+    Changes changes =
+        new Changes()
+            .executeSql(
+                "CREATE TABLE fleet.\"a/b\" (a TEXT PRIMARY KEY, b DECIMAL(30,2), c TIMESTAMPTZ, d DATE, e BLOB, f DOUBLE)")
+            .upsertRows(
+                "fleet.a/b",
+                List.of(
+                    Map.of(
+                        "a", "😀", "b", amount, "c", time, "d", date, "e", bytes, "f", Double.NaN),
+                    Map.of("a", "deleted")))
+            .deleteRows("fleet.a/b", "a = 'deleted'");
+
+    long version = http.commitChanges("values", changes);
+
+    assertThat(http.query(Query.of("FROM fleet.\"a/b\"").atVersion(version)).getRows())
+        .map(List::toArray)
+        .containsExactly(new Object[] {"😀", amount, time, date, bytes, Double.NaN});
+    TableDescription table = http.describeTable("fleet", "a/b");
+    assertThat(table.primaryKey()).containsExactly("a");
+    assertThat(table.columns())
+        .startsWith(new Column("a", "VARCHAR", false), new Column("b", "DECIMAL(30,2)", true));
+  }
+
+  @Test
+  void resolvesUnknownOutcomeAndFencesStalePosition() throws IOException {
+    String table = createTable("id BIGINT");
+    Changes changes =
+        new Changes()
+            .appendRows(table, List.of(Map.of("id", 1)))
+            .advancePosition("fleet", "topic/0", null, 5);
+    try (FaultyProxy proxy =
+            new FaultyProxy(config.urls().getFirst(), (_, isResponse) -> isResponse);
+        LockstepHttpClient faulty =
+            LockstepHttpClient.create(
+                new HttpConfig(
+                    List.of(proxy.getUrl()),
+                    config.token(),
+                    null,
+                    config.requestTimeout(),
+                    Duration.ZERO))) {
+      assertThatThrownBy(() -> faulty.commitChanges("lost", changes))
+          .satisfies(hasCode(ErrorCode.OUTCOME_UNKNOWN));
+    }
+
+    assertThat(http.findOutcome("lost").version()).hasValue(http.commitChanges("lost", changes));
+    assertThatThrownBy(() -> http.commitChanges("stale", changes))
+        .satisfies(hasCode(ErrorCode.CONFLICT));
+    assertThat(readRows(table)).containsExactly(List.of(1L));
+    assertThat(http.listPositions("fleet")).isEqualTo(Map.of("topic/0", 5L));
+  }
+
+  @Test
+  void refusesChangeOfKeyAfterBaseVersion() {
+    String table = createTable("id BIGINT PRIMARY KEY");
+    Changes changes = new Changes().upsertRows(table, List.of(Map.of("id", 1)));
+    long version = http.commitChanges("first", changes);
+
+    assertThatThrownBy(() -> http.commitChanges("second", changes.setBaseVersion(version - 1)))
+        .satisfies(hasCode(ErrorCode.CONFLICT));
+  }
+}
