@@ -1,6 +1,5 @@
 package dev.lockstep.commit.sequencer;
 
-import com.google.common.collect.Lists;
 import dev.lockstep.commit.conflict.IndexWriter;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
@@ -9,15 +8,14 @@ import dev.lockstep.commit.outcome.OutcomeWriter;
 import dev.lockstep.commit.outcome.StoredOutcome;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.request.Responses;
-import dev.lockstep.commit.runtime.CallerRunsPool;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ChangeSource;
 import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.edit.ChangeRefusedException;
-import dev.lockstep.format.edit.GroupMember;
 import dev.lockstep.format.edit.HeadEditor;
 import dev.lockstep.format.edit.HeadEditor.KeyedChanges;
+import dev.lockstep.format.edit.PendingCommit;
 import dev.lockstep.format.edit.PositionMovedException;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeReader;
@@ -25,7 +23,6 @@ import dev.lockstep.format.pack.PinnedNodes;
 import dev.lockstep.format.root.RootPointer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -38,7 +35,6 @@ import java.util.concurrent.CompletableFuture;
  */
 final class BatchBuilder {
 
-  private static final int MAX_WORKER_COUNT = 7;
   private static final int MAX_BATCH_INTENTS = 256;
 
   /** Later packs wait for a slow PUT and grow meanwhile, so large packs would stay large. */
@@ -55,7 +51,7 @@ final class BatchBuilder {
 
   private final WriteLog writeLog;
   private final IndexWriter indexWriter;
-  private final CallerRunsPool pool;
+  private final CommitWindow window;
   private final NodeReader cachedReader;
 
   /** The earlier refusals of the commits in {@code batch}, and those that clients are reading. */
@@ -85,7 +81,7 @@ final class BatchBuilder {
     this.outcomeWriter = outcomeWriter;
     this.reservations = reservations;
     this.publisher = publisher;
-    this.pool = new CallerRunsPool(context.scheduler(), MAX_WORKER_COUNT);
+    this.window = new CommitWindow(context.scheduler());
     this.cachedReader = pinnedNodes.createReader(context.nodeCache().getCachedOnlyReader());
     RootPointer root = publisher.getSealedPointer();
     this.editor = HeadEditor.open(pinnedNodes.createReader(context.nodeCache()), root, epoch);
@@ -106,7 +102,10 @@ final class BatchBuilder {
         publisher.countBatches(), batch.getResolutions().size(), batch.isUrgent());
   }
 
-  /** Returns the future answer to {@code proposal}. After an exception the intent is still open. */
+  /**
+   * Returns the future answer to {@code proposal}. After an exception the intent is still open. A
+   * commit needs an empty window.
+   */
   CompletableFuture<SequencerResponse> decideProposal(OpenIntent intent, Proposal proposal) {
     if (!intent.startDeciding()) {
       return intent.isInBatch()
@@ -127,53 +126,45 @@ final class BatchBuilder {
     }
   }
 
+  CommitWindow getWindow() {
+    return window;
+  }
+
   /**
-   * Answers those of {@code group} that can commit, each on its own thread if cores are idle, and
-   * returns the rest for {@link #decideProposal}. A failure affects only its own commit.
-   *
-   * @param group commits whose independent datasets are disjoint
+   * Adds {@code submission} to the window, whose datasets it must not use. Returns false if it
+   * needs {@link #decideProposal} instead.
    */
-  List<Submission> commitConcurrently(List<Submission> group) {
-    List<Submission> accepted = new ArrayList<>();
-    List<Submission> remaining = new ArrayList<>();
-    for (Submission submission : group) {
-      pinnedNodes.pinAll(getCommit(submission).pinnedNodes());
-      try {
-        boolean canCommit =
-            !isUndecided(getCommit(submission)) && submission.intent.startCommitting();
-        (canCommit ? accepted : remaining).add(submission);
-      } catch (RuntimeException e) {
-        submission.response.completeExceptionally(e);
-      }
+  boolean tryStartCommit(Submission submission) {
+    Proposal.Commit commit = submission.getCommit();
+    pinnedNodes.pinAll(commit.pinnedNodes());
+    if (isUndecided(commit) || !submission.intent.startCommitting()) {
+      return false;
     }
-    Iterator<GroupMember> results =
-        editor
-            .applyAll(
-                Lists.transform(
-                    accepted,
-                    submission -> toKeyedChanges(submission.intent, getCommit(submission))),
-                context.clusterClock().getTime(),
-                cachedReader,
-                pool::runAll)
-            .iterator();
-    for (Submission submission : accepted) {
-      try {
-        submission.answerWith(
-            answerCommit(submission.intent, getCommit(submission), results.next()));
-      } catch (RuntimeException e) {
-        submission.intent.cancelDeciding();
-        submission.response.completeExceptionally(e);
-      }
+    window.addCommit(
+        submission, editor.startCommit(toKeyedChanges(submission.intent, commit), cachedReader));
+    return true;
+  }
+
+  /** Answers the oldest commit of the window. A failure affects only that commit. */
+  void finishOldestCommit() {
+    CommitWindow.Task task = window.removeOldest();
+    Submission submission = task.submission;
+    try {
+      submission.answerWith(answerCommit(submission.intent, submission.getCommit(), task.commit));
+    } catch (RuntimeException e) {
+      submission.intent.cancelDeciding();
+      submission.response.completeExceptionally(e);
     }
-    return remaining;
+  }
+
+  void drainWindow() {
+    while (!window.isEmpty()) {
+      finishOldestCommit();
+    }
   }
 
   private NodeReader getReader(Proposal.Commit commit) {
     return commit.mayBlock() ? pinnedNodes.createReader(context.nodeCache()) : cachedReader;
-  }
-
-  private static Proposal.Commit getCommit(Submission submission) {
-    return (Proposal.Commit) submission.proposal;
   }
 
   private static KeyedChanges toKeyedChanges(OpenIntent intent, Proposal.Commit commit) {
@@ -280,20 +271,16 @@ final class BatchBuilder {
       reservations.recordRound(intent.getIntent(), commit.changeSet(), commit.validatedVersion());
       return latestPublication.thenApply(Responses::createNeedsValidation);
     }
-    List<GroupMember> results =
-        editor.applyAll(
-            List.of(toKeyedChanges(intent, commit)),
-            context.clusterClock().getTime(),
-            getReader(commit),
-            pool::runAll);
-    return answerCommit(intent, commit, results.getFirst());
+    PendingCommit pending = editor.startCommit(toKeyedChanges(intent, commit), getReader(commit));
+    pending.applyChanges();
+    return answerCommit(intent, commit, pending);
   }
 
   private CompletableFuture<SequencerResponse> answerCommit(
-      OpenIntent intent, Proposal.Commit commit, GroupMember result) {
+      OpenIntent intent, Proposal.Commit commit, PendingCommit pending) {
     long version;
     try {
-      version = result.getVersion();
+      version = editor.finishCommit(pending, context.clusterClock().getTime());
     } catch (PositionMovedException e) {
       return recordConflict(intent, e.getMessage());
     } catch (ChangeRefusedException e) {

@@ -3,6 +3,7 @@ package dev.lockstep.commit.sequencer;
 import dev.lockstep.commit.outcome.StoredOutcome;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.request.Responses;
+import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.Signal;
 import dev.lockstep.format.root.RootPointer;
@@ -86,12 +87,7 @@ final class SerialSection {
       for (int count = deferred.size(); count > 0 && !builder.isFull(); count--) {
         decideSubmission(deferred.remove());
       }
-      for (int count = queue.countSubmissions(); count > 0 && canDecide(); ) {
-        List<Submission> group = queue.removeGroup(this::mustDefer);
-        count -= group.size();
-        (group.size() == 1 ? group : builder.commitConcurrently(group))
-            .forEach(this::decideSubmission);
-      }
+      decideQueuedSubmissions();
       while (!renewals.isEmpty()) {
         Renewal renewal = renewals.remove();
         var _ = builder.renewRefusal(renewal.refusal()).thenAccept(renewal.publication()::complete);
@@ -111,6 +107,41 @@ final class SerialSection {
                   || publisher.hasCapacity() != hadCapacity,
           getWaitTimeout());
     }
+  }
+
+  /** Returns with an empty window, once the queue is empty or the batch is due. */
+  private void decideQueuedSubmissions() {
+    CommitWindow window = builder.getWindow();
+    Deadline deadline = Deadline.createAfter(scheduler, DEFERRAL_POLL_INTERVAL);
+    while (canDecide()) {
+      List<Submission> commuting =
+          queue.removeCommuting(window.getDatasets(), window.countFreeSlots(), this::mustDefer);
+      commuting.forEach(this::startSubmission);
+      if (!window.isEmpty()) {
+        builder.finishOldestCommit();
+      } else if (commuting.isEmpty()) {
+        decideSubmission(queue.removeFirst());
+      }
+      if (canSeal() || deadline.hasPassed()) {
+        break;
+      }
+    }
+    builder.drainWindow();
+  }
+
+  private void startSubmission(Submission submission) {
+    if (submission.proposal instanceof Proposal.Commit) {
+      try {
+        if (builder.tryStartCommit(submission)) {
+          return;
+        }
+      } catch (RuntimeException e) {
+        submission.response.completeExceptionally(e);
+        return;
+      }
+      builder.drainWindow();
+    }
+    decideSubmission(submission);
   }
 
   private boolean mustDefer(Submission submission) {

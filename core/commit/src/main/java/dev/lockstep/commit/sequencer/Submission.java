@@ -14,6 +14,10 @@ final class Submission {
     this.proposal = proposal;
   }
 
+  Proposal.Commit getCommit() {
+    return (Proposal.Commit) proposal;
+  }
+
   void answerWith(CompletableFuture<SequencerResponse> answer) {
     var _ = answer.thenAccept(response::complete);
   }

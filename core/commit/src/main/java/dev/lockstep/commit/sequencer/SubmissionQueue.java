@@ -19,15 +19,12 @@ final class SubmissionQueue {
   /** Half of a queue stays free for attempts that are already staging. */
   private static final int MAX_LENGTH = 2 * Admission.MAX_WAITING_COUNT;
 
-  /**
-   * Bounds the search for commits to different datasets, and so the size of a group. The busiest
-   * dataset has one commit in each, so long groups would starve it.
-   */
-  private static final int MAX_GROUP_SEARCH_LENGTH = 24;
+  /** Bounds the search for commits to different datasets, and so how many can be overtaken. */
+  private static final int MAX_SEARCH_LENGTH = 24;
 
   private final Queue<Submission> userQueue = new LinkedBlockingQueue<>(MAX_LENGTH);
   private final Queue<Submission> maintenanceQueue = new LinkedBlockingQueue<>(MAX_LENGTH);
-  private boolean isMaintenanceFirst;
+  private boolean isMaintenanceTurn = true;
 
   /** Returns false if the queue is full. */
   boolean tryAdd(Submission submission) {
@@ -40,47 +37,59 @@ final class SubmissionQueue {
     return userQueue.size() + maintenanceQueue.size();
   }
 
-  /**
-   * Removes the next submission, which must exist, and later ones that commute with it and with all
-   * that they overtake. Groups grow with the queue, so a sequencer that keeps up uses one thread.
-   *
-   * @param mustRunAlone accepts further submissions that can be in no group
-   */
-  List<Submission> removeGroup(Predicate<Submission> mustRunAlone) {
-    isMaintenanceFirst =
-        userQueue.isEmpty() || (!isMaintenanceFirst && !maintenanceQueue.isEmpty());
-    Queue<Submission> firstQueue = isMaintenanceFirst ? maintenanceQueue : userQueue;
-    Set<String> seenDatasets = new HashSet<>();
-    List<Submission> group = removeCommuting(firstQueue, seenDatasets, mustRunAlone);
-    if (group.isEmpty()) {
-      return List.of(firstQueue.remove());
-    }
-    if (isMaintenanceFirst) {
-      group.addAll(removeCommuting(userQueue, seenDatasets, mustRunAlone));
-    }
-    return group;
+  /** Removes the next submission, which must exist. */
+  Submission removeFirst() {
+    boolean isMaintenance =
+        userQueue.isEmpty() || (isMaintenanceTurn && !maintenanceQueue.isEmpty());
+    isMaintenanceTurn = !isMaintenance;
+    return (isMaintenance ? maintenanceQueue : userQueue).remove();
   }
 
-  private static List<Submission> removeCommuting(
-      Queue<Submission> queue, Set<String> seenDatasets, Predicate<Submission> mustRunAlone) {
-    List<Submission> group = new ArrayList<>();
-    Iterator<Submission> submissions = queue.iterator();
-    for (int count = 0; count < MAX_GROUP_SEARCH_LENGTH && submissions.hasNext(); count++) {
-      Submission submission = submissions.next();
-      if (count > 0 && submission.proposal instanceof Proposal.Refuse) {
-        continue;
-      }
-      if (!(submission.proposal instanceof Proposal.Commit commit)
-          || commit.independentDatasets().isEmpty()
-          || mustRunAlone.test(submission)) {
-        break;
-      }
-      if (Collections.disjoint(seenDatasets, commit.independentDatasets())) {
-        submissions.remove();
-        group.add(submission);
-      }
-      seenDatasets.addAll(commit.independentDatasets());
+  /**
+   * Removes up to {@code maxCount} submissions that commute with each other, with all that they
+   * overtake, and with commits to {@code busyDatasets}. If it is the turn of a submission that must
+   * run alone, it removes none.
+   *
+   * @param mustRunAlone accepts further submissions that commute with nothing
+   */
+  List<Submission> removeCommuting(
+      Set<String> busyDatasets, int maxCount, Predicate<Submission> mustRunAlone) {
+    List<Submission> removed = new ArrayList<>();
+    Submission next = (isMaintenanceTurn ? maintenanceQueue : userQueue).peek();
+    if (next != null && !canCommute(next, mustRunAlone)) {
+      return removed;
     }
-    return group;
+    Set<String> seenDatasets = new HashSet<>(busyDatasets);
+    for (boolean isMaintenance : List.of(isMaintenanceTurn, !isMaintenanceTurn)) {
+      Iterator<Submission> submissions = (isMaintenance ? maintenanceQueue : userQueue).iterator();
+      for (int count = 0;
+          count < MAX_SEARCH_LENGTH && removed.size() < maxCount && submissions.hasNext();
+          count++) {
+        Submission submission = submissions.next();
+        if (!canCommute(submission, mustRunAlone)) {
+          break;
+        }
+        Set<String> datasets =
+            submission.proposal instanceof Proposal.Commit commit
+                ? commit.independentDatasets()
+                : Set.of();
+        if (Collections.disjoint(seenDatasets, datasets)) {
+          submissions.remove();
+          removed.add(submission);
+          isMaintenanceTurn = !isMaintenance;
+        }
+        seenDatasets.addAll(datasets);
+      }
+    }
+    return removed;
+  }
+
+  private static boolean canCommute(Submission submission, Predicate<Submission> mustRunAlone) {
+    return switch (submission.proposal) {
+      case Proposal.Commit commit ->
+          !commit.independentDatasets().isEmpty() && !mustRunAlone.test(submission);
+      case Proposal.Refuse _ -> true;
+      case Proposal.Discard _ -> false;
+    };
   }
 }

@@ -1,8 +1,8 @@
 package dev.lockstep.format.edit;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Feature;
 import dev.lockstep.format.FeatureSet;
@@ -29,7 +29,9 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.format.table.Table;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +39,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,7 @@ public final class HeadEditor {
   private final Map<String, Optional<Dataset>> changedDatasets = new LinkedHashMap<>();
   private final List<ChangeSet> changeSets = new ArrayList<>();
   private final List<EmbeddedFile> files = new ArrayList<>();
+  private final Deque<PendingCommit> pendingCommits = new ArrayDeque<>();
   private BatchState state;
   private @Nullable NodeRef conflictIndex;
   private OptionalLong publishedVersion = OptionalLong.empty();
@@ -188,47 +190,59 @@ public final class HeadEditor {
    * @throws ChangeRefusedException if a change does not fit the latest version
    */
   public long apply(ChangeSet changeSet, String key, Instant now, NodeReader source) {
-    return applyAll(
-            List.of(new KeyedChanges(changeSet, key)),
-            now,
-            source,
-            tasks -> tasks.forEach(Runnable::run))
-        .getFirst()
-        .getVersion();
+    PendingCommit pending = startCommit(new KeyedChanges(changeSet, key), source);
+    pending.applyChanges();
+    return finishCommit(pending, now);
   }
 
   /**
-   * Applies each of {@code commits} wholly or not at all. Several commits must have disjoint {@link
-   * ChangeSet#findIndependentDatasets independent datasets}. Versions are assigned in advance, so
-   * that of a failed commit becomes an empty maintenance version if a later commit succeeds.
-   *
-   * @param taskRunner runs tasks, concurrently if it can, and returns after all have ended
+   * Assigns {@code commit} its version. Pending commits must have disjoint {@link
+   * ChangeSet#findIndependentDatasets independent datasets}.
    */
-  public List<GroupMember> applyAll(
-      List<KeyedChanges> commits,
-      Instant now,
-      NodeReader source,
-      Consumer<List<Runnable>> taskRunner) {
-    long baseVersion = state.version();
-    PackWriter.Mark mark = pack.createMark();
-    List<GroupMember> members = new ArrayList<>();
-    for (KeyedChanges commit : commits) {
-      members.add(new GroupMember(commit, baseVersion + 1 + members.size(), ledger.openNested()));
+  public PendingCommit startCommit(KeyedChanges commit, NodeReader source) {
+    PendingCommit previous = pendingCommits.peekLast();
+    BatchState base = state;
+    PendingCommit pending =
+        new PendingCommit(
+            commit,
+            (previous == null ? base.version() : previous.version) + 1,
+            ledger.openNested(),
+            pack.createMark(),
+            started -> applyChanges(started, base, source));
+    if (previous == null) {
+      pending.isAlone = true;
+    } else {
+      previous.isAlone = false;
     }
-    taskRunner.accept(Lists.transform(members, member -> () -> applyChanges(member, source)));
-    for (GroupMember member : members) {
-      if (member.editor != null) {
-        appendCommit(member, member.editor, now);
+    pendingCommits.add(pending);
+    return pending;
+  }
+
+  /**
+   * Adds the oldest pending commit to the batch, after its {@link PendingCommit#applyChanges}, and
+   * returns its version. After an exception nothing of it applies, and its version becomes an empty
+   * maintenance version if a commit that is already pending succeeds.
+   */
+  public long finishCommit(PendingCommit pending, Instant now) {
+    checkState(
+        pendingCommits.remove().equals(pending),
+        "version=%s is not the oldest pending one",
+        pending.version);
+    try {
+      if (pending.failure != null) {
+        throw pending.failure;
       }
-      if (member.failure != null) {
+      appendCommit(pending, requireNonNull(pending.editor), now);
+      return pending.version;
+    } catch (RuntimeException e) {
+      if (pending.isAlone) {
+        pack.rollBack(pending.mark);
+      } else {
         pack.discardScopes(
-            mark, member.commit.changeSet.findIndependentDatasets().orElse(Set.of()));
+            pending.mark, pending.commit.changeSet.findIndependentDatasets().orElseThrow());
       }
+      throw e;
     }
-    if (state.version() == baseVersion) {
-      pack.rollBack(mark);
-    }
-    return members;
   }
 
   /** Returns the first version of the batch. */
@@ -236,45 +250,39 @@ public final class HeadEditor {
     return basePointer == null ? 0 : basePointer.version() + 1;
   }
 
-  /** Runs concurrently for the members of a group. */
-  private void applyChanges(GroupMember member, NodeReader source) {
-    KeyedChanges commit = member.commit;
-    try {
-      var editor =
-          new CommitEditor(pack, source, state, member.version, getPackVersion(), member.ledger);
-      editor.applyChanges(
-          commit.attachedPack == null
-              ? commit.changeSet
-              : commit.attachedPack.embedFiles(commit.changeSet, pack, member.files),
-          basePointer == null ? null : basePointer.head());
-      member.editor = editor;
-    } catch (RuntimeException e) {
-      member.failure = e;
-    }
+  private CommitEditor applyChanges(PendingCommit pending, BatchState base, NodeReader source) {
+    KeyedChanges commit = pending.commit;
+    var editor =
+        new CommitEditor(pack, source, base, pending.version, getPackVersion(), pending.ledger);
+    editor.applyChanges(
+        commit.attachedPack == null
+            ? commit.changeSet
+            : commit.attachedPack.embedFiles(commit.changeSet, pack, pending.files),
+        basePointer == null ? null : basePointer.head());
+    return editor;
   }
 
-  private void appendCommit(GroupMember member, CommitEditor editor, Instant now) {
+  private void appendCommit(PendingCommit pending, CommitEditor editor, Instant now) {
     PackWriter.Mark mark = pack.createMark();
     List<BatchState> states = new ArrayList<>();
     try {
       BatchState previous = state;
-      while (previous.version() + 1 < member.version) {
+      while (previous.version() + 1 < pending.version) {
         previous = editor.writeEmptyVersion(previous);
         states.add(previous);
       }
-      if (files.isEmpty() && !member.files.isEmpty()) {
-        member.ledger.addPackWithFiles(pack.getPackId(), getPackVersion());
+      if (files.isEmpty() && !pending.files.isEmpty()) {
+        pending.ledger.addPackWithFiles(pack.getPackId(), getPackVersion());
       }
-      states.add(editor.writeRoot(previous, member.commit.changeSet, member.commit.key, now));
+      states.add(editor.writeRoot(previous, pending.commit.changeSet, pending.commit.key, now));
     } catch (RuntimeException e) {
-      pack.rollBack(mark);
-      member.failure = e;
-      return;
+      pack.discardScopes(mark, Set.of(PackWriter.SHARED_SCOPE));
+      throw e;
     }
-    member.ledger.mergeIntoParent();
-    files.addAll(member.files);
+    pending.ledger.mergeIntoParent();
+    files.addAll(pending.files);
     changedDatasets.putAll(editor.getChangedDatasets());
-    changeSets.add(member.commit.changeSet);
+    changeSets.add(pending.commit.changeSet);
     for (BatchState next : states) {
       state = next;
       indexVersion();
@@ -320,6 +328,7 @@ public final class HeadEditor {
 
   /** Finishes the pack. Call it once. */
   public SealedPack seal() {
+    checkState(pendingCommits.isEmpty(), "%s commits are pending", pendingCommits.size());
     NodeWriter writer = getSharedWriter();
     long firstVersion = basePointer == null ? 0 : basePointer.version();
     if (files.isEmpty()) {

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * Collects the nodes of one metadata pack and of its companion checkpoint. A node's reference is
  * final as soon as it is written.
  *
- * <p>Different threads may write to different scopes concurrently. All other methods require that
- * no thread is writing.
+ * <p>Different threads may write to different scopes concurrently. Meanwhile one thread may create
+ * marks, and discard scopes that no other writes to. All other methods require that no thread is
+ * writing.
  */
 public final class PackWriter {
   /** A state that {@link #rollBack} returns to. */
@@ -37,7 +38,7 @@ public final class PackWriter {
   private final AtomicInteger checkpointBytes = new AtomicInteger();
 
   /** The number of marks so far. */
-  private int generation;
+  private final AtomicInteger generation = new AtomicInteger();
 
   public PackWriter(long epoch, long sequence) {
     this.pack = new PackId(false, epoch, sequence);
@@ -108,11 +109,11 @@ public final class PackWriter {
   private void addEvent(String scope, NodeRef ref, @Nullable Node node) {
     eventsByScope
         .computeIfAbsent(scope, _ -> new ArrayList<>())
-        .add(new Event(generation, ref, node));
+        .add(new Event(generation.get(), ref, node));
   }
 
   public Mark createMark() {
-    return new Mark(++generation, packBytes.get(), checkpointBytes.get());
+    return new Mark(generation.incrementAndGet(), packBytes.get(), checkpointBytes.get());
   }
 
   /** Discards everything written since {@code mark}. */

@@ -70,22 +70,33 @@ class HeadEditorTest {
     HeadEditor editor = warehouse.openEditor();
     long baseVersion = editor.getVersion();
 
-    List<GroupMember> results =
-        editor.applyAll(
-            commits,
-            Instant.EPOCH,
-            warehouse.createColdReader(),
-            tasks -> tasks.forEach(Runnable::run));
+    // Three are pending at a time, and their changes are applied in reverse order.
+    List<PendingCommit> pending = new ArrayList<>();
+    commits
+        .subList(0, 3)
+        .forEach(commit -> pending.add(editor.startCommit(commit, warehouse.createColdReader())));
+    pending.reversed().forEach(PendingCommit::applyChanges);
+    for (int index = 0; index < commits.size(); index++) {
+      PendingCommit oldest = pending.get(index);
+      if (index % 3 == 1) {
+        assertThatThrownBy(() -> editor.finishCommit(oldest, Instant.EPOCH))
+            .hasMessageContaining("was replaced");
+      } else {
+        assertThat(editor.finishCommit(oldest, Instant.EPOCH)).isEqualTo(baseVersion + 1 + index);
+      }
+      if (pending.size() < commits.size()) {
+        pending.add(editor.startCommit(commits.get(pending.size()), warehouse.createColdReader()));
+        pending.getLast().applyChanges();
+      }
+    }
     SealedPack pack = warehouse.publish(editor.seal());
 
     for (int index : List.of(0, 2, 3)) {
-      assertThat(results.get(index).getVersion()).isEqualTo(baseVersion + 1 + index);
       assertThat(listEntries(tables.get(index)))
           .hasSize(2)
           .allMatch(entry -> entry.getAddedVersion() == baseVersion + 1 + index);
     }
     for (int index : List.of(1, 4)) {
-      assertThatThrownBy(results.get(index)::getVersion).hasMessageContaining("was replaced");
       assertThat(listEntries(tables.get(index))).isEmpty();
     }
     assertThat(pack.getPointer().version()).isEqualTo(baseVersion + 4);

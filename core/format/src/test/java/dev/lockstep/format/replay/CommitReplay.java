@@ -1,6 +1,5 @@
 package dev.lockstep.format.replay;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -15,6 +14,7 @@ import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.edit.AttachedPack;
 import dev.lockstep.format.edit.HeadEditor;
 import dev.lockstep.format.edit.HeadEditor.KeyedChanges;
+import dev.lockstep.format.edit.PendingCommit;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.pack.NodeCache;
@@ -208,12 +208,9 @@ public final class CommitReplay {
   static SealedPack applyBatch(NodeCache cache, RootPointer base, List<KeyedChanges> batch) {
     HeadEditor editor = HeadEditor.open(cache, base, 1);
     for (KeyedChanges commit : batch) {
-      long version =
-          editor
-              .applyAll(List.of(commit), Instant.now(), cache, tasks -> tasks.getFirst().run())
-              .getFirst()
-              .getVersion();
-      checkState(version == editor.getVersion(), "version=%s was not applied", version);
+      PendingCommit pending = editor.startCommit(commit, cache);
+      pending.applyChanges();
+      var _ = editor.finishCommit(pending, Instant.now());
     }
     return editor.seal();
   }
