@@ -154,8 +154,9 @@ public final class ReportOptions {
             .collect(Collectors.joining(" | "));
     if (settings.queriesPerSecond() == 0) {
       latencies +=
-          " | hottest dataset %6.1f/s"
+          " | acknowledged %6.1f/s | hottest dataset %6.1f/s"
               .formatted(
+                  measurements.getCount(Measurements.ACKNOWLEDGED_COMMITS) / sample.lengthSeconds(),
                   measurements.getRequestCount(Measurements.COMMIT + Measurements.HOTTEST_DATASET)
                       / sample.lengthSeconds());
     }
