@@ -107,6 +107,12 @@ final class WriteLog {
   /** Testing this many digests costs about as much as a lookup in the conflict index. */
   private static final int MAX_CHEAP_WRITE_COUNT = 32;
 
+  /**
+   * A queued commit is checked against all that were queued before it. One merged digest rules out
+   * this many writes to a table, so that a backlog adds little to the cost of each commit.
+   */
+  private static final int BLOCK_LENGTH = 32;
+
   private static final Duration MAX_AGE = Duration.ofSeconds(30);
 
   /** One table's part of a commit. Its request creates it, and {@link #addCommit} links it. */
@@ -120,6 +126,12 @@ final class WriteLog {
     private volatile @Nullable Write older;
     private @Nullable Write newer;
 
+    // The block of writes to the table that ends with this one.
+    private int blockLength = 1;
+    private long blockStartVersion;
+    private volatile @Nullable Write olderThanBlock;
+    private volatile @Nullable WriteDigest blockDigest;
+
     Write(Change.WriteRows rows, WriteDigest digest) {
       this.digest = digest;
       this.encodedDigest = digest.toBytes();
@@ -132,6 +144,36 @@ final class WriteLog {
                   false,
                   Lists.transform(rows.contents(), content -> new FileEntry(0, 0, 0, 0, content)),
                   rows.keyHashes()));
+    }
+
+    private void linkAfter(@Nullable Write previous) {
+      older = previous;
+      olderThanBlock = previous;
+      blockStartVersion = version;
+      if (previous != null) {
+        previous.newer = this;
+        if (previous.blockLength < BLOCK_LENGTH) {
+          blockLength = previous.blockLength + 1;
+          blockStartVersion = previous.blockStartVersion;
+          olderThanBlock = previous.olderThanBlock;
+        }
+      }
+    }
+
+    /** Merged on first use, from the writes that are still in the log. */
+    private WriteDigest getBlockDigest() {
+      WriteDigest merged = blockDigest;
+      if (merged == null) {
+        List<WriteDigest> digests = new ArrayList<>();
+        for (Write write = this;
+            write != null && digests.size() < blockLength;
+            write = write.older) {
+          digests.add(write.digest);
+        }
+        merged = WriteDigest.mergeAll(digests.reversed(), new int[digests.size()]);
+        blockDigest = merged;
+      }
+      return merged;
     }
 
     /** Call it after {@link #addCommit}. */
@@ -164,10 +206,7 @@ final class WriteLog {
       newestByTableId.compute(
           write.tableId,
           (_, older) -> {
-            write.older = older;
-            if (older != null) {
-              older.newer = write;
-            }
+            write.linkAfter(older);
             return write;
           });
       writes.add(write);
@@ -183,12 +222,18 @@ final class WriteLog {
   /** Finds the writes in (version, maxVersion] that may conflict with probe, oldest first. */
   Lookup findChanges(Probe probe, long version, long maxVersion) {
     List<RecordedChange> changes = new ArrayList<>();
-    for (Write write = newestByTableId.get(probe.read.target().tableId());
-        write != null && write.version > version;
-        write = write.older) {
+    Write write = newestByTableId.get(probe.read.target().tableId());
+    while (write != null && write.version > version) {
+      if (write.blockLength == BLOCK_LENGTH
+          && write.blockStartVersion > version
+          && write.getBlockDigest().findCandidateAge(probe.digest).isEmpty()) {
+        write = write.olderThanBlock;
+        continue;
+      }
       if (write.version <= maxVersion && write.digest.findCandidateAge(probe.digest).isPresent()) {
         changes.add(write.change);
       }
+      write = write.older;
     }
     // Read last, because the start advances before a write is removed.
     return new Lookup(startVersion, changes.reversed());
@@ -211,6 +256,7 @@ final class WriteLog {
     Write oldest = writes.remove();
     startVersion = oldest.version;
     heapBytes -= oldest.change.getHeapBytes();
+    oldest.olderThanBlock = null;
     if (oldest.newer == null) {
       newestByTableId.remove(oldest.tableId);
     } else {

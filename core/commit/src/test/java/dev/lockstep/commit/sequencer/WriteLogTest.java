@@ -77,6 +77,30 @@ class WriteLogTest {
     assertThat(log.findChanges(PROBE, 10, 20).startVersion()).isEqualTo(18);
   }
 
+  @Test
+  void findsEachWriteAmongBlocksOfOtherValuesAfterOldOnesAreRemoved() {
+    for (int version = 11; version <= 210; version++) {
+      nanos += Duration.ofMillis(200).toNanos();
+      List<EntryContent> contents = List.of(new EntryContent.PredicateDelete(selectValue(version)));
+      log.addCommit(version, createWrites(new Change.WriteRows(READ.target(), contents, null)));
+    }
+
+    for (long version = 60; version <= 210; version++) {
+      TableRead read = new TableRead(READ.target(), List.of(selectValue(version)), false);
+      var probe =
+          new WriteLog.Probe(
+              read, List.of(), List.of(), ReadDigest.create(read, List.of(), List.of()), 1);
+      WriteLog.Lookup lookup = log.findChanges(probe, 10, 210);
+      assertThat(lookup.startVersion()).isEqualTo(59);
+      assertThat(lookup.changes()).extracting(RecordedChange::getVersion).containsExactly(version);
+      assertThat(log.findChanges(probe, version, 210).changes()).isEmpty();
+    }
+  }
+
+  private static RowPredicate selectValue(long value) {
+    return new RowPredicate(Filter.equalTo(1, Value.ofLong(value)), Map.of());
+  }
+
   private void addWrite(long version, int tableIndex) {
     log.addCommit(
         version,
