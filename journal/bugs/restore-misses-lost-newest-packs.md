@@ -33,6 +33,7 @@ None.
 
 One more PUT for each batch, concurrent with the pack's and also sent twice, so a small commit on an idle cluster takes four requests instead of two. Its latency is
 that of the slower object. At the reference load, PUTs per commit rose from 1.56 to 3.03, and the commit p99 [did not rise](../single-machine-runs.md#cost-of-the-fixes-since-989b95bc). Every 256 batches, one listing and one deletion. The bundled store keeps one more tombstone for each batch.
+[Longer batches](../seal-interval.md) have since recovered most of those PUTs.
 A restore after a crash under load more often discards an unacknowledged version.
 
 ## Tests

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Commits that queue behind a blocked serial section, which then applies them in groups. */
+/** Commits that queue behind a blocked serial section, which then applies them concurrently. */
 class CommitGroupTest {
   private static final int DATASET_COUNT = 12;
   private static final int COMMIT_COUNT = 20 * DATASET_COUNT;
