@@ -21,6 +21,8 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [commit-latency](commit-latency.md): The steps that a commit waits for
 - [embedded-files](embedded-files.md): One object for a batch's data and metadata
 - [commit-throughput](commit-throughput.md): Writing manifests on several threads
+- [commit-window](commit-window.md): A sliding window of commits, and blocks in the write log
+- [seal-interval](seal-interval.md): Fewer PUTs per commit without a longer tail
 - [sequencer-load](sequencer-load.md): One sequencer at ten times the load
 - [sequencer-overload](sequencer-overload.md): Keeping goodput and fair shares beyond capacity
 - [write-overload](write-overload.md): Refusing commits instead of queueing them
