@@ -18,6 +18,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WarmUpTest {
   private static final List<String> DATASETS =
@@ -85,15 +87,27 @@ class WarmUpTest {
     }
   }
 
-  @Test
-  void endsSyntheticLoadWhileClientsOnlyAppendRows(@TempDir Path directory) throws IOException {
+  @ParameterizedTest
+  @CsvSource({"2, true", "8, false"})
+  void endsSyntheticLoadWhileClientsOnlyAppendRowsUnlessCoresAreSpare(
+      int coreCount, boolean expectsEnd, @TempDir Path directory) throws IOException {
     try (TestCluster cluster = new TestCluster(directory);
         ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor()) {
       TestClient client = cluster.startNode();
       client.commitSql("CREATE SCHEMA d", "CREATE TABLE d.t (id BIGINT)").expectOk();
+      NodeConfig base = TestCluster.createConfig("node-0", directory, Set.of(Duty.QUERY), null);
       WarmUp warmUp =
           new WarmUp(
-              TestCluster.createConfig("node-0", directory, Set.of(Duty.QUERY), null),
+              new NodeConfig(
+                  base.name(),
+                  base.dataDirectory(),
+                  base.network(),
+                  base.duties(),
+                  base.adminToken(),
+                  base.retention(),
+                  base.importPrefixes(),
+                  new NodeConfig.Resources(1 << 20, 1 << 20, coreCount),
+                  base.tuning()),
               cluster.getNode(0).getServices(),
               MonotonicClock.SYSTEM);
       AtomicBoolean isWriting = new AtomicBoolean(true);
@@ -108,7 +122,9 @@ class WarmUpTest {
       }
 
       try {
-        assertThat(warmUp.runSyntheticLoad(_ -> false)).isLessThan(WarmUp.MAX_SYNTHETIC_ROUNDS);
+        int maxRoundCount = expectsEnd ? WarmUp.MAX_SYNTHETIC_ROUNDS : 12;
+        assertThat(warmUp.runSyntheticLoad(count -> count == maxRoundCount) < maxRoundCount)
+            .isEqualTo(expectsEnd);
       } finally {
         isWriting.set(false);
       }
