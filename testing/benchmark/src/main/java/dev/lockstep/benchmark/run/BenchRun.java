@@ -48,7 +48,9 @@ public final class BenchRun {
   private static final int TABLES_PER_AUDIT = 8;
   private static final int MAX_CLIENT_WARM_UP_REQUESTS = 20_000;
 
-  /** Lets the threads of the generator start before the first request is due. */
+  /**
+   * Lets the threads of the generator start before the first request is due, plus 1 ms for each.
+   */
   private static final Duration THREAD_START_DELAY = Duration.ofMillis(300);
 
   private final RunSettings settings;
@@ -160,7 +162,10 @@ public final class BenchRun {
 
   private Duration getStartDelay() {
     if (settings.startTime() == null) {
-      return THREAD_START_DELAY;
+      int threadCount =
+          Dashboards.computeIdleThreadCount(settings)
+              + drivers.stream().mapToInt(driver -> 1 + driver.getDataset().writerCount()).sum();
+      return THREAD_START_DELAY.plusMillis(threadCount);
     }
     Duration delay = Duration.between(Instant.now(), settings.startTime());
     if (delay.isNegative()) {

@@ -15,9 +15,10 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -48,8 +49,7 @@ final class Dashboards implements AutoCloseable {
       SocketPoller.start(Runtime.getRuntime().availableProcessors());
 
   /** Platform threads, which the kernel wakes directly when a response arrives. */
-  private final ExecutorService executor =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("query-", 0).factory());
+  private final ThreadPoolExecutor executor;
 
   private final Semaphore permits = new Semaphore(MAX_QUERIES_IN_FLIGHT);
 
@@ -58,6 +58,23 @@ final class Dashboards implements AutoCloseable {
     this.settings = settings;
     this.clock = clock;
     this.recorder = recorder;
+    this.executor =
+        new ThreadPoolExecutor(
+            computeIdleThreadCount(settings),
+            Integer.MAX_VALUE,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().name("query-", 0).factory());
+    executor.prestartAllCoreThreads();
+  }
+
+  /**
+   * Returns enough threads for a latency of 200 ms. Starting them under load delays the queries.
+   */
+  static int computeIdleThreadCount(RunSettings settings) {
+    return (int)
+        Math.min(MAX_QUERIES_IN_FLIGHT, settings.queriesPerSecond() / settings.shardCount() / 5);
   }
 
   /** Sends the dataset's share of the queries until the end of the run. */
