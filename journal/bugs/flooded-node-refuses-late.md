@@ -21,6 +21,17 @@ meant to shorten. Nothing bounded that queue except the number of connections.
 An [event loop](../event-loop.md) reads requests and refuses them without a thread. Above about 15,000 refusals a second on one core they are still late:
 at 22,000 offered, their p99 was 1.9 to 9.8 s.
 
+The loop still lost the core between its rounds. It refilled the queue before it refused anything, and only waiting refusals paused the queries, so 50 ms of them ran for each round of reads.
+Now each request that arrives at a nonempty queue counts too, until the loop has read all ready sockets. On one core of a busy machine, alternating in one process for 10 s each:
+
+| Offered/s | | Capacity | Answers/s | Refusal p50 / p99, ms |
+|--:|---|--:|--:|--:|
+| 18,000 | Before | 3,990; 5,071 | 3,804; 3,548 | 1,329 / 2,538; 1,366 / 2,556 |
+| 18,000 | After | 5,688; 5,548 | 3,340; 3,573 | 49 / 368; 34 / 233 |
+| 25,000 | After, under a profiler | | 1,809 | 810 / 1,551 |
+
+"After" also leaves a busy node's writes to the loop. Five times the capacity still fails: a request costs the loop about 20 µs, 40% of it in the kernel, and the targets allow 12.
+
 ## Failed attempts
 
 None.

@@ -9,6 +9,7 @@ import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.json.Json;
 import dev.lockstep.server.metrics.NodeMetrics;
 import dev.lockstep.server.service.Admission;
+import dev.lockstep.server.service.QueryQueue;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
 import java.io.IOException;
@@ -158,7 +159,12 @@ final class Dispatcher {
         return;
       }
       if (match.route().isQuery()) {
-        admission.getQueryQueue().submitQuery(() -> runHandler(match), this::refuseRequest);
+        QueryQueue queue = admission.getQueryQueue();
+        if (queue.getQueuedCount() > 0) {
+          // Queries pause until a flooded loop has read all ready sockets, and so runs its tasks.
+          request.getEventLoop().execute(queue.trackUnsentResponse());
+        }
+        queue.submitQuery(() -> runHandler(match), this::refuseRequest);
       } else {
         Futures.VIRTUAL_THREADS.execute(() -> runHandler(match));
       }
@@ -223,7 +229,9 @@ final class Dispatcher {
       metrics.recordRequest(operation, response.getStatus(), System.nanoTime() - startNanos);
       LOG.debug("request finished: operation=\"{}\" status={}", operation, response.getStatus());
       // A draining node keeps its connections until their responses are sent.
-      response.finishResponse(admission.getQueryQueue()::trackUnsentResponse, ticket::close);
+      QueryQueue queue = admission.getQueryQueue();
+      response.finishResponse(
+          /* isNodeBusy= */ queue.getQueuedCount() > 0, queue::trackUnsentResponse, ticket::close);
     }
   }
 }

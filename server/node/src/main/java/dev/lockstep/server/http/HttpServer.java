@@ -124,7 +124,7 @@ public final class HttpServer implements AutoCloseable {
           response,
           new LockstepException(ErrorCode.UNAVAILABLE, "the node is starting"),
           ApiException::toJson);
-      response.finishResponse(() -> () -> {}, () -> {});
+      response.finishResponse(/* isNodeBusy= */ false, () -> () -> {}, () -> {});
     } else {
       current.dispatchRequest(request, response);
     }

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
 
 /** A request whose headers have arrived. */
@@ -39,6 +40,10 @@ final class Request {
 
   ClientConnection getConnection() {
     return connection;
+  }
+
+  Executor getEventLoop() {
+    return connection.getChannel().eventLoop();
   }
 
   String getRawPath() {

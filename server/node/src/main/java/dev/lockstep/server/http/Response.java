@@ -110,15 +110,17 @@ final class Response {
   /**
    * Sends the rest without blocking, or closes the connection if a stream was not closed.
    *
+   * @param isNodeBusy whether to leave the write to the event loop, which is then awake anyway
    * @param waitTracker is called if the response must wait for the event loop, and its result runs
    *     when the loop takes it
    * @param endListener runs when the write has succeeded or failed
    */
-  void finishResponse(Supplier<Runnable> waitTracker, Runnable endListener) {
+  void finishResponse(boolean isNodeBusy, Supplier<Runnable> waitTracker, Runnable endListener) {
     Object lastMessage = createLastMessage();
     if (lastMessage instanceof ByteBuf bytes
         && keepsAlive
         && request.getBody().isComplete()
+        && !isNodeBusy
         && !HttpUtil.is100ContinueExpected(request.getHead())
         && connection.tryFinishDirectly(this, bytes)) {
       endListener.run();

@@ -56,7 +56,11 @@ final class ResponseOutput extends OutputStream {
     while (position < offset + length) {
       int byteCount = Math.min(offset + length - position, CHUNK_BYTES - buffer.readableBytes());
       if (!buffer.isReadable()) {
-        buffer = channel.alloc().ioBuffer(byteCount, CHUNK_BYTES);
+        // The first chunk is usually the whole body, which is sent from the heap.
+        buffer =
+            hasStarted()
+                ? channel.alloc().ioBuffer(byteCount, CHUNK_BYTES)
+                : Unpooled.buffer(byteCount, CHUNK_BYTES);
       }
       buffer.writeBytes(bytes, position, byteCount);
       position += byteCount;
