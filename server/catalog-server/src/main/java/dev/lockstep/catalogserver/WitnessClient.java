@@ -11,6 +11,7 @@ import dev.lockstep.commit.witness.WitnessTransport;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.PemFiles;
+import dev.lockstep.common.TimeSlices;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -123,6 +124,7 @@ public final class WitnessClient implements WitnessTransport, AutoCloseable {
     }
 
     private void runConnections() {
+      TimeSlices.requestShortSlice();
       do {
         try {
           runConnection();

@@ -7,6 +7,7 @@ import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
 import dev.lockstep.commit.witness.Witness;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.common.TimeSlices;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -59,6 +60,7 @@ final class WitnessServer implements AutoCloseable {
   }
 
   private void serveConnection(Socket socket, DataInputStream input) {
+    TimeSlices.requestShortSlice();
     try (socket) {
       socket.setSoTimeout((int) IDLE_TIMEOUT.toMillis());
       OutputStream output = socket.getOutputStream();

@@ -1,5 +1,6 @@
 package dev.lockstep.cluster.rpc;
 
+import dev.lockstep.common.TimeSlices;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
@@ -24,7 +25,7 @@ abstract class FrameHandler extends ByteToMessageDecoder {
   static final EventLoopGroup EVENT_LOOPS =
       new NioEventLoopGroup(
           Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2),
-          new DefaultThreadFactory("rpc", /* daemon= */ true));
+          TimeSlices.createShortSliceFactory(new DefaultThreadFactory("rpc", /* daemon= */ true)));
 
   static final int HEADER_BYTES = 1 + 3 * Integer.BYTES;
   static final int MAX_SMALL_FRAME_BYTES = 16 << 10;

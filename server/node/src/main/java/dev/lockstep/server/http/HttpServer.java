@@ -4,6 +4,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.PemFiles;
+import dev.lockstep.common.TimeSlices;
 import dev.lockstep.common.TlsFiles;
 import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.metrics.NodeMetrics;
@@ -50,7 +51,8 @@ public final class HttpServer implements AutoCloseable {
     eventLoops =
         new NioEventLoopGroup(
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_LOOP),
-            new DefaultThreadFactory("http", /* daemon= */ true));
+            TimeSlices.createShortSliceFactory(
+                new DefaultThreadFactory("http", /* daemon= */ true)));
     // A loop sends all pending responses before it reads more requests.
     eventLoops.setIoRatio(100);
     ServerBootstrap bootstrap =
