@@ -1,4 +1,4 @@
-package dev.lockstep.format.replay;
+package dev.lockstep.benchmark.replay;
 
 import dev.lockstep.format.pack.Node;
 import dev.lockstep.format.pack.NodeReader;

@@ -1,4 +1,4 @@
-package dev.lockstep.format.replay;
+package dev.lockstep.benchmark.replay;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +12,7 @@ import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ReadSet;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.edit.AttachedPack;
+import dev.lockstep.format.edit.DatasetUpdate;
 import dev.lockstep.format.edit.HeadEditor;
 import dev.lockstep.format.edit.HeadEditor.KeyedChanges;
 import dev.lockstep.format.edit.PendingCommit;
@@ -46,10 +47,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies the commits of a recorded warehouse again, in the same packs, and prints the editor's
- * cost per user commit in the last third. Layouts are thus compared on one real workload. The
- * argument is a directory with a copy of a warehouse that has one epoch, no checkpoint and no DDL
- * but CREATE.
+ * Applies the commits of a recorded warehouse again, in the same packs, and prints the editor's and
+ * a follower's cost per user commit in the last third. Layouts are thus compared on one real
+ * workload. The argument is a directory with a copy of a warehouse that has one epoch, no
+ * checkpoint and no DDL but CREATE.
  */
 public final class CommitReplay {
   private static final int ROUND_COUNT = Integer.getInteger("lockstep.roundCount", 8);
@@ -65,11 +66,11 @@ public final class CommitReplay {
   public static void main(String[] arguments) throws IOException {
     List<List<KeyedChanges>> batches = readBatches(Path.of(arguments[0]));
     for (int round = 0; round < ROUND_COUNT; round++) {
-      replayBatches(batches);
+      replayBatches(batches, Path.of(arguments[0], "cache-" + round));
     }
   }
 
-  static List<List<KeyedChanges>> readBatches(Path directory) throws IOException {
+  private static List<List<KeyedChanges>> readBatches(Path directory) throws IOException {
     Map<String, byte[]> objects = new TreeMap<>();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve(PackId.ROOT))) {
       for (Path file : files) {
@@ -163,13 +164,9 @@ public final class CommitReplay {
         : new EntryContent.EqualityDelete(attached);
   }
 
-  private static void replayBatches(List<List<KeyedChanges>> batches) {
-    NodeCache cache =
-        new NodeCache(
-            (key, _, _) -> {
-              throw new IllegalStateException("CACHE_BYTES is too small: key=" + key);
-            },
-            CACHE_BYTES);
+  private static void replayBatches(List<List<KeyedChanges>> batches, Path cacheDirectory) {
+    NodeCache cache = createCache();
+    ReplayFollower follower = new ReplayFollower(createCache(), cacheDirectory);
     SealedPack pack = HeadEditor.createWarehouse(1, Instant.now());
     cache.add(pack.getNodes());
     PackBreakdown breakdown = new PackBreakdown(cache);
@@ -177,6 +174,9 @@ public final class CommitReplay {
     long editNanos = 0;
     long cacheNanos = 0;
     long allocatedBytes = 0;
+    long feedBytes = 0;
+    long followerNanos = 0;
+    long followerAllocatedBytes = 0;
     for (int index = 0; index < batches.size(); index++) {
       RootPointer base = pack.getPointer();
       long startBytes = THREADS.getCurrentThreadAllocatedBytes();
@@ -184,15 +184,31 @@ public final class CommitReplay {
       pack = applyBatch(cache, base, batches.get(index));
       long sealedNanos = THREADS.getCurrentThreadCpuTime();
       cache.add(pack.getNodes());
+      long cachedNanos = THREADS.getCurrentThreadCpuTime();
+      long cachedBytes = THREADS.getCurrentThreadAllocatedBytes();
+      RootPointer pointer = pack.getPointer();
+      List<ByteString> updates =
+          pack.listDatasetUpdates().stream().map(DatasetUpdate::toBytes).toList();
+      long sentBytes = THREADS.getCurrentThreadAllocatedBytes();
+      long sentNanos = THREADS.getCurrentThreadCpuTime();
+      updates.forEach(update -> follower.applyUpdate(pointer, update));
       if (index >= batches.size() * 2 / 3) {
-        cacheNanos += THREADS.getCurrentThreadCpuTime() - sealedNanos;
+        followerNanos += THREADS.getCurrentThreadCpuTime() - sentNanos;
+        followerAllocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - sentBytes;
+        feedBytes += updates.stream().mapToLong(ByteString::size).sum();
+        cacheNanos += cachedNanos - sealedNanos;
         editNanos += sealedNanos - startNanos;
-        allocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - startBytes;
+        allocatedBytes += cachedBytes - startBytes;
         commitCount += batches.get(index).stream().filter(item -> !item.key().isEmpty()).count();
         breakdown.addPack(pack.getPointer(), base.version() + 1);
       }
     }
     long divisor = commitCount;
+    System.out.printf(
+        "feed_bytes=%d follower_us=%d follower_allocated_kb=%d ",
+        feedBytes / divisor,
+        followerNanos / divisor / 1_000,
+        followerAllocatedBytes / divisor / 1_000);
     System.out.printf(
         "commits=%d packs=%.2f edit_us=%d cache_us=%d allocated_kb=%d nodes=%d bytes=%d %s%n",
         divisor,
@@ -205,7 +221,16 @@ public final class CommitReplay {
         Maps.transformValues(breakdown.bytesByKind, bytes -> requireNonNull(bytes) / divisor));
   }
 
-  static SealedPack applyBatch(NodeCache cache, RootPointer base, List<KeyedChanges> batch) {
+  private static NodeCache createCache() {
+    return new NodeCache(
+        (key, _, _) -> {
+          throw new IllegalStateException("CACHE_BYTES is too small: key=" + key);
+        },
+        CACHE_BYTES);
+  }
+
+  private static SealedPack applyBatch(
+      NodeCache cache, RootPointer base, List<KeyedChanges> batch) {
     HeadEditor editor = HeadEditor.open(cache, base, 1);
     for (KeyedChanges commit : batch) {
       PendingCommit pending = editor.startCommit(commit, cache);
