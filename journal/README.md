@@ -8,6 +8,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [prior-art](prior-art.md): Existing systems, and what they lack
 - [library-choices](library-choices.md): The library for each piece of plumbing
 - [root-structure](root-structure.md): One root for 200,000 tables
+- [entry-groups](entry-groups.md): Less metadata per commit
 - [row-changes](row-changes.md): Upserts, overwrites and deletes without reading old rows
 - [latest-by](latest-by.md): Keeping the row with the latest event time
 - [ttl](ttl.md): Expiring rows without trusting a clock
