@@ -51,7 +51,19 @@ Not built:
 | The ledger and the version index leave full nodes behind (a79cffc7) | 16,190 | 3,090 to 2,390. Nodes of 6 gave 2,270, but much taller trees. |
 | References relative to their predecessors (a14b6629) | 15,240 | 690 in manifests and groups |
 
-MEASUREMENTS
+| Per commit in the replay | Before | After |
+|---|--:|--:|
+| Allocation of the editor and its cache, KB | 546 | 394 |
+| Change feed, bytes | 21,570 | 14,450 |
+| The follower's allocation, KB | 368 | 268 |
+| The editor's CPU time, µs, in one pair of runs on busy cores | 501 | 346 |
+| The follower's, in the same pair | 436 | 357 |
+
+Earlier runs gave the old editor 339 to 364 µs, and the new one 292 to 385, so the gain in CPU time is uncertain.
+
+With real processes, each figure is one run, and all were overloaded. The reference load's commits on eight cores wrote 19.7 KiB each; that includes rarer seals and the larger
+batches of an overload, and no checkpoint. `bench commits --writers 4000` completed 1,085 and 1,102 commits in its last two seconds without these changes, and 1,306 and 1,583 with them.
+With three kills of the sequencer on four cores, the slowest commit took 8.9 s without them, and 12.8 s with them. Cold groups may be the cause.
 
 ## Costs
 
@@ -60,6 +72,7 @@ MEASUREMENTS
 - The sequencer and the compactor fetch the groups of all tables of a round together, so a cold cache costs them one GET per commit.
 - Grouped entries grow with the backlog, so the cache evicts them first, like leaves; see [sequencer-overload](sequencer-overload.md).
 - Files with their own objects, and entries above 4 KiB, are never grouped. They reach the index 6 at a time, not 17.
+- A scan's view pins its groups, like its recent entries, outside the cache's budget. At first they could be evicted, and a query then counted all files of such a group as read.
 - Every pack sets `ENTRY_GROUPS`, so there is one writer of manifests, and no rolling upgrade from earlier builds.
 
 ## What remains

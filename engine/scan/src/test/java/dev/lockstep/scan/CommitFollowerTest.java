@@ -75,7 +75,7 @@ class CommitFollowerTest extends ScanTestBase {
 
     Scan scan = scanner.openScan(this, createRequest(Filter.all(), 2));
     scanner.clearCaches();
-    assertThat(readRows(scan)).as("after the groups were evicted").hasSize(59_940);
+    assertThat(readRows(scan)).as("after eviction").hasSize(59_940);
   }
 
   @Test

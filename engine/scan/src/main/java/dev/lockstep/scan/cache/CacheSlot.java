@@ -16,6 +16,7 @@ public final class CacheSlot<T> {
 
   private final CacheBudget budget;
   private volatile @Nullable T value;
+  private boolean isPinned;
 
   // Written without a lock: a lost update only changes what is evicted.
   byte useCount;
@@ -30,6 +31,16 @@ public final class CacheSlot<T> {
 
   public CacheSlot(CacheBudget budget) {
     this.budget = budget;
+  }
+
+  /**
+   * Returns a slot that keeps {@code value} for as long as it is referenced, outside any budget.
+   */
+  public static <T> CacheSlot<T> createPinned(CacheBudget budget, T value) {
+    CacheSlot<T> slot = new CacheSlot<>(budget);
+    slot.isPinned = true;
+    slot.value = value;
+    return slot;
   }
 
   /** Returns the value without counting a use. */
@@ -66,7 +77,7 @@ public final class CacheSlot<T> {
   }
 
   public void clear() {
-    if (value != null) {
+    if (value != null && !isPinned) {
       budget.release(this);
     }
   }

@@ -21,8 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Groups and the nodes of file indexes by reference, shared by all versions that contain them.
- * Thread-safe.
+ * The nodes of file indexes by reference, shared by all versions that contain them. Thread-safe.
  */
 public final class IndexCache {
   /** With decoded bounds, a node takes about this many times the size of its encoding. */
@@ -98,43 +97,27 @@ public final class IndexCache {
     return groups;
   }
 
-  /** Reads the entries of all groups that are not cached together. */
   private List<Subtree> openGroups(
       Table table, List<NodeRef> groupRefs, List<ScanEntry> reusableEntries) {
+    if (groupRefs.isEmpty()) {
+      return List.of();
+    }
     NodeReader reader = table.getReader();
+    Iterator<FileEntry> members =
+        reader.readAll(reader.listChildren(groupRefs), TableManifest.ENTRY_CODEC).iterator();
     List<Subtree> groups = new ArrayList<>();
-    boolean isPrefetched = groupRefs.size() == 1;
     for (NodeRef groupRef : groupRefs) {
-      CacheSlot<IndexNode> slot = getSlot(groupRef);
-      IndexNode group = slot.get();
-      if (group == null && !isPrefetched) {
-        reader.readNodes(reader.listChildren(groupRefs.subList(groups.size(), groupRefs.size())));
-        isPrefetched = true;
+      List<ScanEntry> entries = new ArrayList<>();
+      for (NodeRef ref : reader.readNode(groupRef).getChildren()) {
+        entries.add(reuseEntry(table, ref, members.next(), reusableEntries));
       }
-      if (group == null) {
-        group = decodeGroup(table, reader.readNode(groupRef), slot, reusableEntries);
-      }
-      EntrySummary summary =
-          EntrySummary.summarizeWithoutBounds(
-              Lists.transform(group.entries(), ScanEntry::getEntry));
-      groups.add(new Subtree(groupRef, summary, slot, /* isGroup= */ true));
+      groups.add(
+          new Subtree(
+              groupRef,
+              EntrySummary.summarizeWithoutBounds(Lists.transform(entries, ScanEntry::getEntry)),
+              CacheSlot.createPinned(store.getMemoryBudget(), new IndexNode(List.of(), entries))));
     }
     return groups;
-  }
-
-  private IndexNode decodeGroup(
-      Table table, Node encoded, CacheSlot<IndexNode> slot, List<ScanEntry> reusableEntries) {
-    Iterator<FileEntry> members =
-        table.getReader().readAll(encoded.getChildren(), TableManifest.ENTRY_CODEC).iterator();
-    List<ScanEntry> entries = new ArrayList<>();
-    long byteCount = 0;
-    for (NodeRef ref : encoded.getChildren()) {
-      entries.add(reuseEntry(table, ref, members.next(), reusableEntries));
-      byteCount += ref.length();
-    }
-    IndexNode group = new IndexNode(List.of(), entries);
-    slot.set(group, EXPANSION_FACTOR * byteCount);
-    return group;
   }
 
   /** Returns a view without entries, in which nothing deletes the rows of a file. */
@@ -169,7 +152,6 @@ public final class IndexCache {
   List<IndexNode> loadNodes(Table table, List<Subtree> subtrees) {
     List<@Nullable IndexNode> cached = new ArrayList<>(subtrees.size());
     List<NodeRef> missing = new ArrayList<>();
-    List<NodeRef> missingGroups = new ArrayList<>();
     for (Subtree subtree : subtrees) {
       IndexNode node =
           subtree.ref().length() < MIN_LARGE_NODE_BYTES
@@ -178,27 +160,18 @@ public final class IndexCache {
       cached.add(node);
       if (node == null) {
         missing.add(subtree.ref());
-        if (subtree.isGroup()) {
-          missingGroups.add(subtree.ref());
-        }
       }
     }
-    Iterator<Node> encoded = Collections.emptyIterator();
-    if (!missing.isEmpty()) {
-      encoded = table.getReader().readNodes(missing).iterator();
-      table.getReader().readNodes(table.getReader().listChildren(missingGroups));
-    }
+    Iterator<Node> encoded =
+        missing.isEmpty()
+            ? Collections.emptyIterator()
+            : table.getReader().readNodes(missing).iterator();
     List<IndexNode> loaded = new ArrayList<>(subtrees.size());
     for (int i = 0; i < subtrees.size(); i++) {
       IndexNode node = cached.get(i);
       Subtree subtree = subtrees.get(i);
-      if (node == null) {
-        node =
-            subtree.isGroup()
-                ? decodeGroup(table, encoded.next(), subtree.slot(), List.of())
-                : decodeNode(table, subtree.ref(), encoded.next(), subtree.slot());
-      }
-      loaded.add(node);
+      loaded.add(
+          node == null ? decodeNode(table, subtree.ref(), encoded.next(), subtree.slot()) : node);
     }
     return loaded;
   }
@@ -219,9 +192,7 @@ public final class IndexCache {
     List<Subtree> subtrees = new ArrayList<>();
     TableManifest.FILE_INDEX
         .getSubtrees(encoded)
-        .forEach(
-            (ref, summary) ->
-                subtrees.add(new Subtree(ref, summary, getSlot(ref), /* isGroup= */ false)));
+        .forEach((ref, summary) -> subtrees.add(new Subtree(ref, summary, getSlot(ref))));
     List<ScanEntry> entries = new ArrayList<>();
     TableManifest.FILE_INDEX
         .getValues(encoded)

@@ -6,9 +6,11 @@ import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.scan.cache.CacheSlot;
 import org.jspecify.annotations.Nullable;
 
-/** A reference to a node of a file index or to a group of entries, which is read on first use. */
-record Subtree(NodeRef ref, EntrySummary summary, CacheSlot<IndexNode> slot, boolean isGroup)
-    implements Split {
+/**
+ * A reference to a node of a file index, which is read on first use, or a group of entries. A group
+ * has no bounds to stand in for its entries, so its slot is pinned.
+ */
+record Subtree(NodeRef ref, EntrySummary summary, CacheSlot<IndexNode> slot) implements Split {
   @Override
   public @Nullable ColumnBounds findBounds(int columnId) {
     return summary.bounds().findColumn(columnId);
