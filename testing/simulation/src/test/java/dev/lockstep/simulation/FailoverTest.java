@@ -6,6 +6,7 @@ import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.OpenResult;
 import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.outcome.Fingerprint;
+import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.simulation.cluster.Cluster;
 import dev.lockstep.simulation.cluster.Node;
 import dev.lockstep.simulation.cluster.Request;
@@ -48,6 +49,48 @@ class FailoverTest extends OutageTestBase {
               .isTrue();
           assertThat(world.history().countCommits()).isEqualTo(1);
           assertThat(world.observer().getEpoch()).isEqualTo(epoch + 1);
+        });
+  }
+
+  /** Its outcomes would lack the commits whose intents its successor has deleted. */
+  @Test
+  void startsNoTermThatIsDeposedBeforeItListsTheIntents() {
+    world.runScript(
+        () -> {
+          long epoch = world.observer().getEpoch();
+          CompletableFuture<Scheduler> stalled = new CompletableFuture<>();
+          CompletableFuture<Boolean> takeover = new CompletableFuture<>();
+          listingFault =
+              process -> {
+                if (world.observer().getEpoch() == epoch + 1 && stalled.complete(process)) {
+                  Thread starter = Thread.currentThread();
+                  // Delays the heartbeats, which would end the term.
+                  transactionFault =
+                      caller -> {
+                        if (caller.equals(process) && !Thread.currentThread().equals(starter)) {
+                          caller.sleep(OBSERVATION_TIME);
+                        }
+                      };
+                  var _ = process.getResult(takeover);
+                }
+              };
+          world.cluster().getProcess(world.findNode(true)).killProcess();
+          assertThat(
+                  world.waitUntil(() -> world.observer().getEpoch() > epoch + 1, OBSERVATION_TIME))
+              .isTrue();
+
+          takeover.complete(true);
+
+          int nodeIndex =
+              IntStream.range(0, Cluster.NODE_COUNT)
+                  .filter(index -> world.cluster().getProcess(index).equals(stalled.resultNow()))
+                  .findFirst()
+                  .orElseThrow();
+          assertThat(
+                  world.waitUntil(
+                      () -> callNode(nodeIndex, node -> node.commits().isSequencer()),
+                      TAKEOVER_TIMEOUT))
+              .isFalse();
         });
   }
 

@@ -1,6 +1,7 @@
 package dev.lockstep.simulation;
 
 import dev.lockstep.catalog.Catalog;
+import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.commit.Attempt;
@@ -28,6 +29,8 @@ abstract class OutageTestBase {
   Consumer<Scheduler> storeFault = _ -> {};
 
   Consumer<Scheduler> putFault = _ -> {};
+  Consumer<Scheduler> listingFault = _ -> {};
+  Consumer<Scheduler> transactionFault = _ -> {};
   boolean isCatalogDown;
 
   Attempt openClientAttempt() {
@@ -49,7 +52,14 @@ abstract class OutageTestBase {
     public Catalog adaptCatalog(Catalog catalog, Scheduler scheduler) {
       return new ForwardingCatalog(catalog) {
         @Override
+        public List<Entry> listEntries(String directory) {
+          listingFault.accept(scheduler);
+          return super.listEntries(directory);
+        }
+
+        @Override
         public TransactionResult transact(List<Operation> operations) {
+          transactionFault.accept(scheduler);
           if (isCatalogDown) {
             scheduler.sleep(Duration.ofSeconds(1));
             return new TransactionResult.Unknown("the catalog has no quorum");

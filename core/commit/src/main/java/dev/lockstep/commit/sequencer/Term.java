@@ -131,13 +131,9 @@ final class Term {
     var _ = store.callWithRetries(() -> fence.waitForResult(firstPublication));
     firstPackPublished.complete(true);
     scheduler.getResult(marking);
-    intents.addInherited(
-        store.callWithRetries(
-            () -> {
-              List<OpenIntent> inherited = OpenIntent.loadAll(context.catalog(), scheduler);
-              inherited.forEach(intent -> intent.loadEarlierRefusals(outcomes));
-              return inherited;
-            }));
+    intents.addInherited(store.callWithRetries(() -> loadIntents(context, outcomes)));
+    // A successor may have committed and deleted intents whose outcomes this term lacks.
+    var _ = fence.transact(List.of());
     // The rest of the adopted ones, and any that a damaged catalog has brought back.
     intents.deleteAll(store.callWithRetries(intents::listFinished));
 
@@ -160,6 +156,12 @@ final class Term {
 
   List<OpenIntent> listIntents() {
     return intents.listAll();
+  }
+
+  private static List<OpenIntent> loadIntents(SequencerContext context, OutcomeIndex outcomes) {
+    List<OpenIntent> inherited = OpenIntent.loadAll(context.catalog(), context.scheduler());
+    inherited.forEach(intent -> intent.loadEarlierRefusals(outcomes));
+    return inherited;
   }
 
   private static IndexWriter openIndexWriter(
