@@ -159,6 +159,11 @@ public final class NodeCache implements NodeReader {
       public Node readNode(NodeRef ref) {
         return getCached(ref);
       }
+
+      @Override
+      public boolean mayBlock() {
+        return false;
+      }
     };
   }
 

@@ -19,6 +19,11 @@ public interface NodeReader {
     };
   }
 
+  /** Returns false if no read does I/O, so that a prefetch would gain nothing. */
+  default boolean mayBlock() {
+    return true;
+  }
+
   default Node readNode(NodeRef ref) {
     return readNodes(List.of(ref)).getFirst();
   }

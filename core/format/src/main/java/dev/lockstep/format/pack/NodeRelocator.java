@@ -43,7 +43,7 @@ public final class NodeRelocator {
     NodeReader reader = writer.openScope(PackWriter.SHARED_SCOPE, source);
     for (List<NodeRef> refs :
         Lists.partition(roots.stream().filter(this::needsRelocation).toList(), PREFETCH_WIDTH)) {
-      if (prefetchedBytes >= MAX_PREFETCH_BYTES) {
+      if (!source.mayBlock() || prefetchedBytes >= MAX_PREFETCH_BYTES) {
         return;
       }
       prefetchedBytes += refs.stream().mapToInt(NodeRef::length).sum();

@@ -30,6 +30,11 @@ public final class PinnedNodes {
         Node node = nodes.get(ref);
         return node != null ? node : source.readNode(ref);
       }
+
+      @Override
+      public boolean mayBlock() {
+        return source.mayBlock();
+      }
     };
   }
 
