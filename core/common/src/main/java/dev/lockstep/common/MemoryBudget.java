@@ -102,13 +102,21 @@ public final class MemoryBudget {
   }
 
   /** Accounts for the new size of a lease if it fits. */
-  private boolean tryResizeLease(Kind kind, Thread owner, long oldBytes, long newBytes) {
+  private boolean tryResizeLease(
+      Kind kind, Thread owner, TenantShare tenant, long oldBytes, long newBytes) {
     try (var _ = lock.acquireLock()) {
       long largeIncrease =
           kind == Kind.BUFFER ? 0 : countIfLarge(newBytes) - countIfLarge(oldBytes);
-      if (newBytes > oldBytes
-          && !canGrow(kind, owner, newBytes, newBytes - oldBytes, largeIncrease)) {
+      long increase = newBytes - oldBytes;
+      if (increase > 0
+          && !(canGrow(kind, owner, newBytes, increase, largeIncrease)
+              && (newBytes <= MAX_FREE_BYTES
+                  || isWithinShare(tenant, owner, increase, largeIncrease)))) {
         return false;
+      }
+      if (tenant != TenantShare.UNATTRIBUTED) {
+        tenant.largeLeaseBytes += largeIncrease;
+        tenant.smallLeaseBytes += increase - largeIncrease;
       }
       if (kind == Kind.SESSION) {
         sessionBytes += largeIncrease;
@@ -141,6 +149,21 @@ public final class MemoryBudget {
     return (loadBytes == 0 || newLargeBytes + loadBytes <= heapBytes / 2)
         && (newLargeBytes <= heapBytes / 4
             || largeBytesByOwner.getOrDefault(owner, 0L) + sessionBytes == largeBytes);
+  }
+
+  /**
+   * While other tenants are active, a tenant's leases may take twice what they leave free of their
+   * quarter. Its only large request is exempt, since no retry would make that smaller.
+   */
+  private boolean isWithinShare(
+      TenantShare tenant, Thread owner, long increase, long largeIncrease) {
+    boolean fits =
+        largeIncrease == 0
+            ? tenant.smallLeaseBytes + increase <= 2 * (heapBytes / 4 - getSmallBytes() - increase)
+            : tenant.largeLeaseBytes + largeIncrease
+                    <= 2 * (heapBytes / 4 - largeBytes - largeIncrease)
+                || tenant.largeLeaseBytes <= largeBytesByOwner.getOrDefault(owner, 0L);
+    return fits || !tenant.hasOtherActiveTenant();
   }
 
   /** Small loads leave a part of the small leases' quarter to requests, which cannot wait. */
@@ -216,12 +239,18 @@ public final class MemoryBudget {
     private final Thread owner = Thread.currentThread();
     private final Kind kind;
     private final long maxBytes;
+    private TenantShare tenant = TenantShare.UNATTRIBUTED;
     private long reservedBytes;
     private boolean isClosed;
 
     private Lease(Kind kind, long maxBytes) {
       this.kind = kind;
       this.maxBytes = maxBytes;
+    }
+
+    /** Chooses whose share the lease counts against. Call it before the first reservation. */
+    public void setTenant(TenantShare newTenant) {
+      tenant = newTenant;
     }
 
     /**
@@ -278,7 +307,7 @@ public final class MemoryBudget {
     }
 
     private boolean tryResize(long newBytes) {
-      boolean fits = tryResizeLease(kind, owner, reservedBytes, newBytes);
+      boolean fits = tryResizeLease(kind, owner, tenant, reservedBytes, newBytes);
       reservedBytes = fits ? newBytes : reservedBytes;
       return fits;
     }

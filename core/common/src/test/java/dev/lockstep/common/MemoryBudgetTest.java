@@ -14,6 +14,36 @@ class MemoryBudgetTest {
   private final MemoryBudget budget = new MemoryBudget(1200 * MIB);
 
   @Test
+  void leavesAThirdOfEachQuarterToOtherActiveTenants() {
+    TenantShares shares = new TenantShares(() -> 0);
+    TenantShare flooding = shares.getShare("flooding");
+    TenantShare other = shares.getShare("other");
+
+    assertThat(countLeases(flooding, MIB)).isEqualTo(200);
+    assertThat(countLeases(flooding, 20 * MIB)).isEqualTo(10);
+    assertThat(countLeases(other, MIB)).isEqualTo(66);
+    assertThat(countLeases(other, 100 * MIB)).isOne();
+  }
+
+  @Test
+  void givesALoneTenantBothQuarters() {
+    TenantShare tenant = new TenantShares(() -> 0).getShare("tenant");
+
+    assertThat(countLeases(tenant, MIB)).isEqualTo(300);
+    assertThat(countLeases(tenant, 20 * MIB)).isEqualTo(15);
+  }
+
+  private long countLeases(TenantShare tenant, long byteCount) {
+    return Stream.generate(this::openLeaseOfNewRequest)
+        .takeWhile(
+            lease -> {
+              lease.setTenant(tenant);
+              return lease.tryReserveBytes(byteCount);
+            })
+        .count();
+  }
+
+  @Test
   void refusesTheLargeRequestThatExceedsTheBudgetAndFreesItsBytes() {
     MemoryBudget.Lease first = openLeaseOfNewRequest();
     MemoryBudget.Lease second = openLeaseOfNewRequest();

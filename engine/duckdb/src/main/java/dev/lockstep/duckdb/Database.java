@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.duckdb.process.Supervisor;
 import dev.lockstep.duckdb.protocol.InstanceSettings;
 import java.nio.file.Path;
@@ -13,7 +14,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -28,11 +28,8 @@ public final class Database implements AutoCloseable {
   /** With less than this for each thread, DuckDB's operators fail instead of spilling. */
   private static final long MIN_BYTES_PER_THREAD = 96 << 20;
 
-  /** Leaves room for short queries beside this many long ones. */
-  private static final int EXTRA_CONCURRENT_QUERIES = 16;
-
   private final MemoryBudget memoryBudget = MemoryBudget.createForHeap();
-  private final Semaphore queryPermits;
+  private final QueryPermits queryPermits;
   private final Supervisor supervisor = Supervisor.getInstance();
   private final Set<Execution> executions = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastExecutionId = new AtomicLong();
@@ -50,7 +47,7 @@ public final class Database implements AutoCloseable {
   public Database(Path directory, int threadCount, long memoryLimitBytes) {
     this.directory = directory;
     this.threadCount = threadCount;
-    this.queryPermits = new Semaphore(2 * threadCount + EXTRA_CONCURRENT_QUERIES, true);
+    this.queryPermits = new QueryPermits(threadCount, MonotonicClock.SYSTEM);
     this.memoryLimitBytes = memoryLimitBytes;
     this.id =
         supervisor.addDatabase(
@@ -96,7 +93,7 @@ public final class Database implements AutoCloseable {
     return memoryBudget;
   }
 
-  Semaphore getQueryPermits() {
+  QueryPermits getQueryPermits() {
     return queryPermits;
   }
 

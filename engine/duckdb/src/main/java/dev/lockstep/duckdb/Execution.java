@@ -6,6 +6,7 @@ import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.common.TenantShare;
 import dev.lockstep.duckdb.protocol.Message;
 import dev.lockstep.duckdb.protocol.MessageType;
 import dev.lockstep.duckdb.protocol.RowCodec;
@@ -69,6 +70,7 @@ public final class Execution implements AutoCloseable {
   private final Deque<Runnable> cleanups = new ArrayDeque<>();
 
   private Workload workload = Workload.QUERIES;
+  private TenantShare tenant = TenantShare.UNATTRIBUTED;
   private @Nullable RemoteSession session;
   private volatile @Nullable Integer shapeHash;
   private long cpuNanos;
@@ -87,6 +89,16 @@ public final class Execution implements AutoCloseable {
    */
   public void setWorkload(Workload newWorkload) {
     workload = newWorkload;
+  }
+
+  /** Chooses whom the heap, permits and CPU time count against. Call it before any statement. */
+  public void setTenant(TenantShare newTenant) {
+    tenant = newTenant;
+    heap.setTenant(newTenant);
+  }
+
+  TenantShare getTenant() {
+    return tenant;
   }
 
   /** Names the user's statement without its literals, for the quarantine. The first call counts. */
@@ -296,6 +308,7 @@ public final class Execution implements AutoCloseable {
   public Execution openChild() {
     Execution child = database.openExecution(timeout);
     child.setWorkload(workload);
+    child.setTenant(tenant);
     register(child::close);
     return child;
   }
@@ -321,6 +334,7 @@ public final class Execution implements AutoCloseable {
 
   void addCpuNanos(long nanos) {
     cpuNanos += nanos;
+    tenant.addUsedNanos(nanos);
   }
 
   /** Returns the CPU time of the finished requests, without that of parallel threads. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.duckdb.process.ChildProcess;
 import dev.lockstep.duckdb.process.ExitCause;
 import dev.lockstep.duckdb.process.ProcessGroup;
@@ -33,6 +34,7 @@ final class RemoteSession {
   private static final long HEAP_BYTES_PER_JSON_BYTE = 16;
   private static final long HEAP_BYTES_PER_ROW_BYTE = 3;
   private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PERMIT_POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration QUARANTINE_TIMEOUT = Duration.ofSeconds(30);
 
   /** After this wait behind other statements, a first repetition uses the shared process again. */
@@ -106,16 +108,19 @@ final class RemoteSession {
     if (workload != Workload.QUERIES || runsAlone) {
       return connect().sendRequest(request);
     }
-    if (!execution.acquirePermit(database.getQueryPermits(), QUEUE_TIMEOUT)) {
-      throw new LockstepException(
-          ErrorCode.OVERLOADED,
-          "the statement waited %d s for the SQL engine of this node; retry later"
-              .formatted(QUEUE_TIMEOUT.toSeconds()));
-    }
-    try {
+    QueryPermits permits = database.getQueryPermits();
+    try (QueryPermits.Permit permit = permits.requestPermit(execution.getTenant())) {
+      long startNanos = MonotonicClock.SYSTEM.getNanos();
+      while (!execution.acquirePermit(permit.getGrantSignal(), PERMIT_POLL_INTERVAL)) {
+        if (MonotonicClock.SYSTEM.hasElapsed(startNanos, QUEUE_TIMEOUT)) {
+          throw new LockstepException(
+              ErrorCode.OVERLOADED,
+              "the statement waited %d s for the SQL engine of this node; retry later"
+                  .formatted(QUEUE_TIMEOUT.toSeconds()));
+        }
+        permits.grantPermits();
+      }
       return connect().sendRequest(request);
-    } finally {
-      database.getQueryPermits().release();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.query;
 
+import dev.lockstep.common.TenantShare;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.FileLocation;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     for the engine's default
  * @param localFiles the content of files that are not in the object store yet
  * @param yieldPoint the scheduler's part of {@link #runCheckpoint}
+ * @param tenantShare what the statement's memory and its use of DuckDB count against
  * @param now the value of {@code now()}; if null, each statement reads the clock once
  */
 public record QueryContext(
@@ -26,6 +28,7 @@ public record QueryContext(
     Cancellation cancellation,
     Function<FileLocation, Optional<byte[]>> localFiles,
     Runnable yieldPoint,
+    TenantShare tenantShare,
     @Nullable Instant now) {
 
   public static QueryContext of(Snapshot snapshot, AccessPolicy accessPolicy) {
@@ -37,12 +40,21 @@ public record QueryContext(
         new Cancellation(),
         _ -> Optional.empty(),
         () -> {},
+        TenantShare.UNATTRIBUTED,
         null);
   }
 
   public QueryContext withDefaultDataset(@Nullable String dataset) {
     return new QueryContext(
-        snapshot, accessPolicy, dataset, timeout, cancellation, localFiles, yieldPoint, now);
+        snapshot,
+        accessPolicy,
+        dataset,
+        timeout,
+        cancellation,
+        localFiles,
+        yieldPoint,
+        tenantShare,
+        now);
   }
 
   public QueryContext withTimeout(@Nullable Duration newTimeout) {
@@ -54,6 +66,7 @@ public record QueryContext(
         cancellation,
         localFiles,
         yieldPoint,
+        tenantShare,
         now);
   }
 
@@ -66,15 +79,24 @@ public record QueryContext(
         newCancellation,
         localFiles,
         yieldPoint,
+        tenantShare,
         now);
   }
 
   public QueryContext withLocalFiles(Function<FileLocation, Optional<byte[]>> files) {
     return new QueryContext(
-        snapshot, accessPolicy, defaultDataset, timeout, cancellation, files, yieldPoint, now);
+        snapshot,
+        accessPolicy,
+        defaultDataset,
+        timeout,
+        cancellation,
+        files,
+        yieldPoint,
+        tenantShare,
+        now);
   }
 
-  public QueryContext withYieldPoint(Runnable newYieldPoint) {
+  public QueryContext withScheduling(TenantShare newShare, Runnable newYieldPoint) {
     return new QueryContext(
         snapshot,
         accessPolicy,
@@ -83,6 +105,7 @@ public record QueryContext(
         cancellation,
         localFiles,
         newYieldPoint,
+        newShare,
         now);
   }
 
@@ -95,6 +118,7 @@ public record QueryContext(
         cancellation,
         localFiles,
         yieldPoint,
+        tenantShare,
         newNow);
   }
 

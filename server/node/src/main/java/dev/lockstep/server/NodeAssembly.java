@@ -40,6 +40,7 @@ import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.common.TenantShares;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.maintenance.Maintenance;
 import dev.lockstep.maintenance.MaintenanceContext;
@@ -113,6 +114,7 @@ final class NodeAssembly {
   private final NodeCache nodeCache;
   private final QueryEngine engine;
   private final SlotScheduler scheduler;
+  private final TenantShares tenantShares = new TenantShares(CLOCK);
   private final SlowQueryLog slowQueryLog;
 
   /** Opens the warehouse, and starts the parts that need no sequencer. */
@@ -206,7 +208,8 @@ final class NodeAssembly {
     Admission admission =
         new Admission(
             engine.getMemoryBudget(),
-            shutdown.add(QueryQueue.start(scheduler, Futures.VIRTUAL_THREADS)));
+            shutdown.add(QueryQueue.start(scheduler, Futures.VIRTUAL_THREADS)),
+            tenantShares);
 
     TokenStore tokens =
         new TokenStore(
@@ -270,7 +273,7 @@ final class NodeAssembly {
       Admission admission,
       Retention retention) {
     LocalExecutor executor =
-        new LocalExecutor(engine, snapshots, scheduler, membership, slowQueryLog);
+        new LocalExecutor(engine, snapshots, scheduler, membership, tenantShares, slowQueryLog);
     ReplicaWarmer warmer = new ReplicaWarmer(executor, membership, rpcClient);
     warmer.register(rpcServer);
     shutdown

@@ -22,6 +22,8 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.common.TenantShare;
+import dev.lockstep.common.TenantShares;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;
@@ -197,7 +199,12 @@ class ForwardingTest extends SingleNodeTest {
     ReplicaWarmer warmer = new ReplicaWarmer(executor, services.membership(), rpcClient);
     RpcServer server = servers.getFirst();
     new ForwardedQueryHandler(
-            executor, warmer, new Admission(services.admission().getMemoryBudget(), queryQueue))
+            executor,
+            warmer,
+            new Admission(
+                services.admission().getMemoryBudget(),
+                queryQueue,
+                new TenantShares(MonotonicClock.SYSTEM)))
         .register(server);
     carriers = new CompletableFuture<>();
     String address = "127.0.0.1:" + server.getPort();
@@ -355,6 +362,7 @@ class ForwardingTest extends SingleNodeTest {
         services.snapshots(),
         services.scheduler(),
         services.membership(),
+        new TenantShares(MonotonicClock.SYSTEM),
         new SlowQueryLog(Duration.ofMinutes(1)));
   }
 
@@ -363,7 +371,9 @@ class ForwardingTest extends SingleNodeTest {
         RpcServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), SECURITY);
     server.registerStream(
         STREAM_PAGE,
-        queryQueue::submitQuery,
+        _ ->
+            (handler, refusalHandler) ->
+                queryQueue.submitQuery(() -> TenantShare.UNATTRIBUTED, handler, refusalHandler),
         (query, sink) -> {
           fatalFlags.add(query.getMayBeFatal());
           handleQuery(server, sink);

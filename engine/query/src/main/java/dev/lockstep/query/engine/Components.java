@@ -57,6 +57,7 @@ record Components(
 
   Execution openExecution(QueryContext context, Duration elapsed) {
     Execution execution = database.openExecution(getTimeout(context), elapsed);
+    execution.setTenant(context.tenantShare());
     Runnable listener = () -> execution.abort(context.cancellation().getCause());
     execution.register(() -> context.cancellation().removeListener(listener));
     context.cancellation().addListener(listener);

@@ -54,6 +54,7 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
       QueryContext context) {
     this.components = components;
     this.memory = components.database().getMemoryBudget().openLease();
+    memory.setTenant(context.tenantShare());
     this.resources = resources;
     this.execution = execution;
     this.context = context;

@@ -8,6 +8,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.TenantShare;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.QueryCancelledException;
 import dev.lockstep.query.QueryConfig;
@@ -369,7 +370,8 @@ final class JavaExecutorTest extends EngineTestBase {
         };
 
     assertThrows(
-        QueryCancelledException.class, () -> query(context.withYieldPoint(yieldPoint), sql));
+        QueryCancelledException.class,
+        () -> query(context.withScheduling(TenantShare.UNATTRIBUTED, yieldPoint), sql));
     assertThat(
             assertFails(
                 ErrorCode.LIMIT_EXCEEDED,

@@ -172,19 +172,24 @@ public final class RpcServer implements AutoCloseable {
   /** Registers the {@code handler} of a streaming method. The call ends when it returns. */
   public <Q, R> void registerStream(
       RpcMethod<Q, R> method, BiConsumer<Q, ResponseSink<R>> handler) {
-    registerStream(method, UNLIMITED_QUEUE, handler);
+    registerStream(method, _ -> UNLIMITED_QUEUE, handler);
   }
 
-  /** Registers a streaming method whose calls wait in {@code queue} before they are decoded. */
+  /**
+   * Registers a streaming method whose calls wait, still encoded, in the queue that {@code
+   * queueSelector} returns.
+   */
   public <Q, R> void registerStream(
-      RpcMethod<Q, R> method, CallQueue queue, BiConsumer<Q, ResponseSink<R>> handler) {
+      RpcMethod<Q, R> method,
+      Function<byte[], CallQueue> queueSelector,
+      BiConsumer<Q, ResponseSink<R>> handler) {
     registerStarter(
         method,
         (request, connection) -> {
           ResponseSink<R> sink = connection.openSink(request.callId(), method.getResponseCodec());
           startHandler(
               method,
-              queue,
+              queueSelector.apply(request.payload()),
               request,
               connection,
               () -> {

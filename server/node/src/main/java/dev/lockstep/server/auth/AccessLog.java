@@ -323,7 +323,7 @@ public final class AccessLog implements AutoCloseable {
         current -> candidate.sequence() > current.sequence() ? candidate : current);
   }
 
-  private AccessState getState() {
+  AccessState getState() {
     return requireNonNull(state.get());
   }
 }

@@ -74,6 +74,10 @@ final class JwtVerifier {
     }
   }
 
+  Optional<Principal> findVerified(String token) {
+    return Optional.ofNullable(principalsByJwt.getIfPresent(token));
+  }
+
   /** Throws {@code UNAUTHENTICATED} if the JWT has expired, or its key or issuer has changed. */
   void checkNotRevoked(JwtId id) {
     checkNotExpired(id.expiryEpochSecond());

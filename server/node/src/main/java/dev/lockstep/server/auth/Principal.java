@@ -2,15 +2,22 @@ package dev.lockstep.server.auth;
 
 import dev.lockstep.transaction.workspace.DatasetRights;
 
-/** An authenticated caller. {@code tokenId} is public, and safe to log. */
-public record Principal(String tokenId, Grants grants) {
+/**
+ * An authenticated caller.
+ *
+ * @param tokenId is public, and safe to log
+ * @param tenantId whom the caller's use of resources counts against, equally on every node. A new
+ *     JWT, or a token with the same tenant or principal, keeps it. Tenants of different issuers
+ *     differ.
+ */
+public record Principal(String tokenId, Grants grants, String tenantId) {
   static final String TENANT_CLAIM = "tenant";
 
-  /**
-   * Returns whom the caller's use of resources counts against, equally on every node. A new JWT, or
-   * a token with the same tenant or principal, keeps it. Tenants of different issuers differ.
-   */
-  public String getTenantId() {
+  public Principal(String tokenId, Grants grants) {
+    this(tokenId, grants, deriveTenantId(tokenId, grants));
+  }
+
+  private static String deriveTenantId(String tokenId, Grants grants) {
     String tenant = grants.claims().get(TENANT_CLAIM);
     if (tenant == null) {
       return grants.principal().isEmpty() ? "token:" + tokenId : "principal:" + grants.principal();

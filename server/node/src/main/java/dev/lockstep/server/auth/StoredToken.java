@@ -10,7 +10,12 @@ import dev.lockstep.server.proto.TokenMessage;
 import java.time.Instant;
 
 /** A token's description, and the hashes that verify it. */
-record StoredToken(TokenInfo info, HashCode sha256, ScramVerifier scramVerifier) {
+record StoredToken(
+    TokenInfo info, HashCode sha256, ScramVerifier scramVerifier, Principal principal) {
+  StoredToken(TokenInfo info, HashCode sha256, ScramVerifier scramVerifier) {
+    this(info, sha256, scramVerifier, new Principal(info.id(), info.grants()));
+  }
+
   static StoredToken create(TokenInfo info, String token) {
     return new StoredToken(info, hashToken(token), ScramVerifier.deriveFromToken(token));
   }
@@ -58,9 +63,5 @@ record StoredToken(TokenInfo info, HashCode sha256, ScramVerifier scramVerifier)
       message.setExpiresAtEpochMillis(info.expiresAt().toEpochMilli());
     }
     return AccessChange.newBuilder().setToken(message).build();
-  }
-
-  Principal toPrincipal() {
-    return new Principal(info.id(), info.grants());
   }
 }

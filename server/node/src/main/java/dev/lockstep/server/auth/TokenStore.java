@@ -84,7 +84,7 @@ public final class TokenStore {
   public Principal authenticate(String token) {
     HashCode hash = StoredToken.hashToken(token);
     if (hash.equals(adminToken.sha256())) {
-      return adminToken.toPrincipal();
+      return adminToken.principal();
     }
     if (token.contains(".")) {
       return jwts.authenticateJwt(token);
@@ -92,7 +92,25 @@ public final class TokenStore {
     Matcher matcher = TOKEN_PATTERN.matcher(token);
     Optional<StoredToken> stored =
         matcher.matches() ? findById(requireNonNull(matcher.group(1))) : Optional.empty();
-    return requireValid(stored.filter(candidate -> candidate.sha256().equals(hash))).toPrincipal();
+    return requireValid(stored.filter(candidate -> candidate.sha256().equals(hash))).principal();
+  }
+
+  /**
+   * Returns the holder of {@code token} if this node knows it without I/O or a signature check. It
+   * may have expired or been revoked, so the result only serves to choose a queue.
+   */
+  public Optional<Principal> findKnownHolder(String token) {
+    Optional<Principal> jwtHolder =
+        token.contains(".") ? jwts.findVerified(token) : Optional.empty();
+    if (jwtHolder.isPresent()) {
+      return jwtHolder;
+    }
+    Matcher matcher = TOKEN_PATTERN.matcher(token);
+    StoredToken stored =
+        matcher.matches() ? log.getState().tokensById().get(matcher.group(1)) : null;
+    return Optional.of(stored == null ? adminToken : stored)
+        .filter(candidate -> candidate.sha256().equals(StoredToken.hashToken(token)))
+        .map(StoredToken::principal);
   }
 
   /** Finds the token whose holder computed {@code clientProof}, or throws UNAUTHENTICATED. */
@@ -103,7 +121,7 @@ public final class TokenStore {
             ? adminToken
             : requireValid(findToken(state -> scramIndex.findToken(state, isMatch)));
     return new ScramLogin(
-        token.toPrincipal(), token.scramVerifier().computeServerSignature(authMessage));
+        token.principal(), token.scramVerifier().computeServerSignature(authMessage));
   }
 
   /**

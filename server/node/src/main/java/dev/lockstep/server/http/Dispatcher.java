@@ -4,6 +4,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
+import dev.lockstep.common.TenantShare;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.json.Json;
@@ -159,12 +160,14 @@ final class Dispatcher {
         return;
       }
       if (match.route().isQuery()) {
+
         QueryQueue queue = admission.getQueryQueue();
         if (queue.getQueuedCount() > 0) {
           // Queries pause until a flooded loop has read all ready sockets, and so runs its tasks.
           request.getEventLoop().execute(queue.trackUnsentResponse());
         }
-        queue.submitQuery(() -> runHandler(match), this::refuseRequest);
+        queue.submitQuery(this::findShare, () -> runHandler(match), this::refuseRequest);
+
       } else {
         Futures.VIRTUAL_THREADS.execute(() -> runHandler(match));
       }
@@ -193,6 +196,9 @@ final class Dispatcher {
       MDC.put(Admission.REQUEST_ID_KEY, requestId);
       try (MemoryBudget.Lease memory = admission.getMemoryBudget().openLease()) {
         Principal principal = match.route().requiresToken() ? authenticateRequest() : null;
+        if (principal != null && match.route().isQuery()) {
+          memory.setTenant(admission.getShare(principal));
+        }
         match
             .route()
             .handler()
@@ -212,13 +218,28 @@ final class Dispatcher {
       }
     }
 
+    private Optional<String> findToken() {
+      return request
+          .findHeader(HttpHeaderNames.AUTHORIZATION)
+          .filter(header -> header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length()))
+          .map(header -> header.substring(BEARER_PREFIX.length()).strip());
+    }
+
+    /** Unverified tokens share one queue, so that nobody can fill that of another tenant. */
+    private TenantShare findShare() {
+      return findToken()
+          .flatMap(tokens::findKnownHolder)
+          .map(admission::getShare)
+          .orElse(TenantShare.UNATTRIBUTED);
+    }
+
     private Principal authenticateRequest() {
-      String header = request.findHeader(HttpHeaderNames.AUTHORIZATION).orElse("");
-      if (!header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+      Optional<String> token = findToken();
+      if (token.isEmpty()) {
         throw new LockstepException(
             ErrorCode.UNAUTHENTICATED, "the header 'Authorization: Bearer TOKEN' is required");
       }
-      Principal principal = tokens.authenticate(header.substring(BEARER_PREFIX.length()).strip());
+      Principal principal = tokens.authenticate(token.get());
       if (!TENANT_OPERATIONS.contains(operation)) {
         principal.grants().checkUnrestricted(operation);
       }

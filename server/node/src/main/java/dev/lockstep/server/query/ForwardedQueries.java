@@ -3,7 +3,12 @@ package dev.lockstep.server.query;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.base.Strings;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.schema.TableName;
@@ -11,6 +16,7 @@ import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.proto.DatasetState;
 import dev.lockstep.server.proto.ExpectedSchema;
+import dev.lockstep.server.proto.ForwardedCaller;
 import dev.lockstep.server.proto.ForwardedQuery;
 import dev.lockstep.server.proto.ForwardedStatement;
 import dev.lockstep.server.service.Admission;
@@ -20,6 +26,9 @@ import org.slf4j.MDC;
 
 /** Converts a request and its caller to and from the message that forwards them. */
 final class ForwardedQueries {
+  private static final Parser<ForwardedCaller> CALLER_PARSER =
+      DiscardUnknownFieldsParser.wrap(ForwardedCaller.parser());
+
   private ForwardedQueries() {}
 
   static ForwardedQuery encodeQuery(Principal principal, QueryRequest request) {
@@ -76,6 +85,16 @@ final class ForwardedQueries {
 
   static Principal decodePrincipal(ForwardedQuery query) {
     return new Principal(query.getTokenId(), Grants.fromMessage(query.getGrants()));
+  }
+
+  /** Skips the statements of {@code encodedQuery}, so an event loop may call it. */
+  static Principal decodePrincipal(byte[] encodedQuery) {
+    try {
+      ForwardedCaller caller = CALLER_PARSER.parseFrom(encodedQuery);
+      return new Principal(caller.getTokenId(), Grants.fromMessage(caller.getGrants()));
+    } catch (InvalidProtocolBufferException e) {
+      throw new LockstepException(ErrorCode.INTERNAL, "malformed forwarded query", e);
+    }
   }
 
   static QueryRequest decodeRequest(ForwardedQuery query) {

@@ -46,7 +46,17 @@ public final class ForwardedQueryHandler {
   }
 
   public void register(RpcServer rpcServer) {
-    rpcServer.registerStream(STREAM_PAGE, admission.getQueryQueue()::submitQuery, this::streamPage);
+    rpcServer.registerStream(STREAM_PAGE, this::selectQueue, this::streamPage);
+  }
+
+  private RpcServer.CallQueue selectQueue(byte[] encodedQuery) {
+    return (handler, refusalHandler) ->
+        admission
+            .getQueryQueue()
+            .submitQuery(
+                () -> admission.getShare(ForwardedQueries.decodePrincipal(encodedQuery)),
+                handler,
+                refusalHandler);
   }
 
   private void streamPage(ForwardedQuery query, ResponseSink<ResultBatch> sink) {

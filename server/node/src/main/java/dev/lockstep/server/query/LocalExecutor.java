@@ -10,6 +10,8 @@ import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.common.TenantShare;
+import dev.lockstep.common.TenantShares;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Snapshot;
@@ -48,6 +50,7 @@ public final class LocalExecutor {
   private final SnapshotSource snapshots;
   private final SlotScheduler scheduler;
   private final Membership membership;
+  private final TenantShares tenantShares;
   private final SlowQueryLog slowQueryLog;
 
   private final WorkingSets workingSets = new WorkingSets(InstantSource.system());
@@ -63,7 +66,9 @@ public final class LocalExecutor {
       SnapshotSource snapshots,
       SlotScheduler scheduler,
       Membership membership,
+      TenantShares tenantShares,
       SlowQueryLog slowQueryLog) {
+    this.tenantShares = tenantShares;
     this.engine = engine;
     this.snapshots = snapshots;
     this.scheduler = scheduler;
@@ -131,7 +136,7 @@ public final class LocalExecutor {
     Supplier<Snapshot> latest = Suppliers.memoize(() -> snapshots.readLatest(datasets));
     LocalPage page = new LocalPage(caller, request, datasets, shape);
     try {
-      scheduler.checkAdmissible(expectedTime);
+      scheduler.checkAdmissible(page.tenant, expectedTime);
       page.cleanups.push(
           SqlCost.openLease(engine.getMemoryBudget(), request.getSqlLength())::close);
       // A busy node shares version checks instead, and its feed may lag.
@@ -177,6 +182,7 @@ public final class LocalExecutor {
 
   private final class LocalPage implements PageSource {
     private final Caller caller;
+    private final TenantShare tenant;
     private final QueryRequest request;
     private final List<String> datasets;
     private final Deque<Runnable> cleanups = new ArrayDeque<>(4);
@@ -202,6 +208,10 @@ public final class LocalExecutor {
       this.caller = caller;
       this.request = request;
       this.datasets = datasets;
+      this.tenant =
+          hasClient()
+              ? tenantShares.getShare(caller.principal().tenantId())
+              : TenantShare.UNATTRIBUTED;
       openPageCount.increment();
       cleanups.push(openPageCount::decrement);
       if (hasClient()) {
@@ -284,7 +294,8 @@ public final class LocalExecutor {
     }
 
     void admitPage(Duration expectedTime) {
-      SlotScheduler.Slot slot = scheduler.admitStatement(caller.cancellation(), expectedTime);
+      SlotScheduler.Slot slot =
+          scheduler.admitStatement(tenant, caller.cancellation(), expectedTime);
       this.slot = slot;
       statementStartNanos = MonotonicClock.SYSTEM.getNanos();
       cleanups.push(
@@ -312,7 +323,7 @@ public final class LocalExecutor {
               .withTimeout(request.timeout())
               .withNow(request.now() != null ? request.now() : baseContext.now())
               .withCancellation(caller.cancellation())
-              .withYieldPoint(requireNonNull(slot)::yieldIfDue);
+              .withScheduling(tenant, requireNonNull(slot)::yieldIfDue);
     }
 
     void checkSchemas() {

@@ -302,7 +302,10 @@ public final class QueryService {
       }
       Optional<LockstepException> recentRefusal =
           refusals.findRefusal(
-              target.name(), router.getMemberCount(), /* isFirstAttempt= */ refusal == null);
+              target.name(),
+              getTenantId(),
+              router.getMemberCount(),
+              /* isFirstAttempt= */ refusal == null);
       if (recentRefusal.isPresent()) {
         refusal = recentRefusal.get();
         return Optional.empty();
@@ -477,7 +480,7 @@ public final class QueryService {
           removeCall(call);
           if (e.getCode() == ErrorCode.OVERLOADED) {
             var _ = extraAttempts.tryAcquireAttempt();
-            refusals.recordRefusal(call.getTarget().name(), router.getMemberCount());
+            refusals.recordRefusal(call.getTarget().name(), getTenantId(), router.getMemberCount());
           }
           // A draining node fails at once. A slow failure is that of a backend, which all share.
           if (e.getCode() == ErrorCode.OVERLOADED
@@ -502,6 +505,10 @@ public final class QueryService {
           recordLoss(call, e, /* mayHaveExecuted= */ !wasFrozenBefore(call));
         }
       }
+    }
+
+    private String getTenantId() {
+      return statement.getCaller().principal().tenantId();
     }
 
     private boolean hasSucceeded() {

@@ -10,7 +10,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Refuses pages on behalf of a replica that has just refused one. The retries of hundreds of entry
- * nodes would otherwise use all of its CPU time. Thread-safe.
+ * nodes would otherwise use all of its CPU time. It applies to the refused tenants only, unless
+ * there are many. Thread-safe.
  */
 final class RefusalBackoff {
   /** Limits a replica to about 250 refusals a second in a large cluster. */
@@ -21,8 +22,11 @@ final class RefusalBackoff {
 
   private static final Duration RECENT_REFUSAL_AGE = Duration.ofSeconds(1);
 
+  /** A replica that refuses this many tenants within one backoff is overloaded for all. */
+  static final int MIN_GENERAL_TENANT_COUNT = 4;
+
   private final MonotonicClock clock;
-  private final Map<String, Long> endNanosByNode = new ConcurrentHashMap<>();
+  private final Map<String, Map<String, Long>> endNanosByNodeAndTenant = new ConcurrentHashMap<>();
   private volatile long lastRefusalNanos;
 
   RefusalBackoff(MonotonicClock clock) {
@@ -34,26 +38,37 @@ final class RefusalBackoff {
     return !clock.hasElapsed(lastRefusalNanos, RECENT_REFUSAL_AGE);
   }
 
-  void recordRefusal(String nodeName, int memberCount) {
+  void recordRefusal(String nodeName, String tenantId, int memberCount) {
     lastRefusalNanos = clock.getNanos();
-    endNanosByNode.values().removeIf(this::hasPassed);
-    endNanosByNode.put(
-        nodeName,
+    long endNanos =
         clock.getNanos()
-            + BACKOFF_PER_MEMBER.toNanos() * Math.max(memberCount, MAX_SMALL_MEMBER_COUNT));
+            + BACKOFF_PER_MEMBER.toNanos() * Math.max(memberCount, MAX_SMALL_MEMBER_COUNT);
+    endNanosByNodeAndTenant.values().forEach(ends -> ends.values().removeIf(this::hasPassed));
+    endNanosByNodeAndTenant.values().removeIf(Map::isEmpty);
+    endNanosByNodeAndTenant
+        .computeIfAbsent(nodeName, _ -> new ConcurrentHashMap<>())
+        .put(tenantId, endNanos);
   }
 
   Optional<LockstepException> findRefusal(
-      String nodeName, int memberCount, boolean isFirstAttempt) {
-    Long endNanos = endNanosByNode.get(nodeName);
-    return endNanos == null
-            || hasPassed(endNanos)
+      String nodeName, String tenantId, int memberCount, boolean isFirstAttempt) {
+    return !hasBackoff(nodeName, tenantId)
             || (isFirstAttempt && memberCount <= MAX_SMALL_MEMBER_COUNT)
         ? Optional.empty()
         : Optional.of(
             new LockstepException(
                 ErrorCode.OVERLOADED,
                 "replica %s is overloaded; retry later or add nodes".formatted(nodeName)));
+  }
+
+  private boolean hasBackoff(String nodeName, String tenantId) {
+    Map<String, Long> endNanosByTenant = endNanosByNodeAndTenant.get(nodeName);
+    if (endNanosByTenant == null) {
+      return false;
+    }
+    endNanosByTenant.values().removeIf(this::hasPassed);
+    return endNanosByTenant.containsKey(tenantId)
+        || endNanosByTenant.size() >= MIN_GENERAL_TENANT_COUNT;
   }
 
   private boolean hasPassed(long nanos) {

@@ -4,6 +4,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
+import dev.lockstep.common.TenantShare;
+import dev.lockstep.common.TenantShares;
+import dev.lockstep.server.auth.Principal;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 
@@ -23,9 +26,11 @@ public final class Admission {
   private final Semaphore permits = new Semaphore(MAX_CONCURRENT_REQUESTS);
   private final MemoryBudget memoryBudget;
   private final QueryQueue queryQueue;
+  private final TenantShares tenantShares;
   private volatile boolean isDraining;
 
-  public Admission(MemoryBudget memoryBudget, QueryQueue queryQueue) {
+  public Admission(MemoryBudget memoryBudget, QueryQueue queryQueue, TenantShares tenantShares) {
+    this.tenantShares = tenantShares;
     this.queryQueue = queryQueue;
     this.memoryBudget = memoryBudget;
   }
@@ -43,6 +48,10 @@ public final class Admission {
 
   public QueryQueue getQueryQueue() {
     return queryQueue;
+  }
+
+  public TenantShare getShare(Principal principal) {
+    return tenantShares.getShare(principal.tenantId());
   }
 
   public void checkNotDraining() {

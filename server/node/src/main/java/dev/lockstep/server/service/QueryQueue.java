@@ -5,6 +5,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.common.TenantShare;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,13 +21,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Where the queries of all protocols wait while the node is busy: unparsed, and without a thread. A
  * query starts only while few others wait for a carrier thread or for a slot, so a backlog forms
- * here, where a refusal is cheapest. See journal/event-loop.md. Thread-safe.
+ * here, where a refusal is cheapest. Tenants take turns. See journal/event-loop.md and
+ * journal/fair-shares.md. Thread-safe.
  */
 public final class QueryQueue implements AutoCloseable {
   /**
@@ -38,8 +40,11 @@ public final class QueryQueue implements AutoCloseable {
   /** A page is offered to two replicas, and its client expects a refusal within 5 s. */
   static final Duration START_TIMEOUT = Duration.ofSeconds(2);
 
-  /** Leaves room for commits among the requests in progress. */
-  private static final int MAX_QUEUED_COUNT = Admission.MAX_CONCURRENT_REQUESTS / 2;
+  /** Leaves room for commits among the requests in progress. One tenant gets two thirds of it. */
+  private static final int MAX_QUEUED_COUNT = Admission.MAX_CONCURRENT_REQUESTS / 4 * 3;
+
+  /** About what a refusal costs the node. */
+  private static final long REFUSAL_NANOS = 50_000;
 
   private static final Duration RECOVERY_TIME = Duration.ofMillis(200);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
@@ -49,6 +54,7 @@ public final class QueryQueue implements AutoCloseable {
   private static final class Query {
     final Runnable handler;
     final Consumer<LockstepException> refusalHandler;
+    TenantShare tenant = TenantShare.UNATTRIBUTED;
 
     Query(Runnable handler, Consumer<LockstepException> refusalHandler) {
       this.handler = handler;
@@ -57,7 +63,10 @@ public final class QueryQueue implements AutoCloseable {
   }
 
   private final Executor threads;
-  private final BooleanSupplier hasSlotBacklog;
+  private final Supplier<SlotBacklog> slotBacklog;
+
+  /** The start permits that the heaviest tenant leaves unused while other tenants are active. */
+  private final int reservedPermitCount;
 
   /** A query holds one from its admission until its thread runs. */
   private final Semaphore startPermits;
@@ -75,11 +84,16 @@ public final class QueryQueue implements AutoCloseable {
   private volatile int queuedCount;
 
   QueryQueue(
-      int startingLimit, Executor threads, BooleanSupplier hasSlotBacklog, MonotonicClock clock) {
+      int startingLimit,
+      int coreCount,
+      Executor threads,
+      Supplier<SlotBacklog> slotBacklog,
+      MonotonicClock clock) {
     this.threads = threads;
     this.clock = clock;
     this.unsentResponseLimit = 2 * startingLimit;
-    this.hasSlotBacklog = hasSlotBacklog;
+    this.slotBacklog = slotBacklog;
+    this.reservedPermitCount = startingLimit - coreCount;
     this.startPermits = new Semaphore(startingLimit);
     this.queries = new WaitQueue<>(clock);
   }
@@ -92,8 +106,9 @@ public final class QueryQueue implements AutoCloseable {
     QueryQueue queue =
         new QueryQueue(
             Math.max(MIN_STARTING_LIMIT, scheduler.getCoreCount()),
+            scheduler.getCoreCount(),
             threads,
-            scheduler::hasBacklog,
+            scheduler::getBacklog,
             MonotonicClock.SYSTEM);
     scheduler.setReleaseListener(queue::dispatchQueries);
     var _ =
@@ -105,12 +120,21 @@ public final class QueryQueue implements AutoCloseable {
   /**
    * Runs {@code handler} on a virtual thread, or else gives {@code OVERLOADED} to {@code
    * refusalHandler}, which must not block. Event loops may call this.
+   *
+   * @param tenant is called only if the query must wait, and must not block
    */
-  public void submitQuery(Runnable handler, Consumer<LockstepException> refusalHandler) {
+  public void submitQuery(
+      Supplier<TenantShare> tenant, Runnable handler, Consumer<LockstepException> refusalHandler) {
     Query query = new Query(handler, refusalHandler);
-    if (queuedCount == 0 && tryReserveStart()) {
+    if (queuedCount == 0
+        && slotBacklog.get().isEmpty()
+        && canStartAny()
+        && startPermits.tryAcquire()) {
       startQuery(query);
-    } else if (tryEnqueue(query)) {
+      return;
+    }
+    query.tenant = tenant.get();
+    if (tryEnqueue(query)) {
       dispatchQueries();
     } else {
       refuseQuery(query);
@@ -121,10 +145,10 @@ public final class QueryQueue implements AutoCloseable {
    * Like {@link #submitQuery} for a caller that has a thread: returns, or throws {@code
    * OVERLOADED}.
    */
-  public void awaitTurn() {
-    if (queuedCount > 0 || hasSlotBacklog.getAsBoolean()) {
+  public void awaitTurn(TenantShare tenant) {
+    if (queuedCount > 0 || !slotBacklog.get().isEmpty()) {
       CompletableFuture<Boolean> turn = new CompletableFuture<>();
-      submitQuery(() -> turn.complete(true), turn::completeExceptionally);
+      submitQuery(() -> tenant, () -> turn.complete(true), turn::completeExceptionally);
       Futures.await(turn);
     }
   }
@@ -171,8 +195,12 @@ public final class QueryQueue implements AutoCloseable {
     acquireLock();
     try {
       expired = queries.removeExpired(_ -> true);
-      while (!queries.isEmpty() && tryReserveStart()) {
-        admitted.add(queries.removeFirst());
+      while (canStartAny()) {
+        Query next = queries.findFirst(this::canStartQuery);
+        if (next == null || !startPermits.tryAcquire()) {
+          break;
+        }
+        admitted.add(queries.removeFirst(next.tenant));
       }
       queuedCount = queries.size();
     } finally {
@@ -186,10 +214,11 @@ public final class QueryQueue implements AutoCloseable {
     acquireLock();
     try {
       queries.endOverloadIfIdle(RECOVERY_TIME);
-      if (queries.refusesArrival() || queries.size() >= MAX_QUEUED_COUNT) {
+      if (queries.refusesArrival(query.tenant)
+          || queries.countElements(query.tenant) >= 2 * (MAX_QUEUED_COUNT - queries.size())) {
         return false;
       }
-      queries.addLast(query);
+      queries.addLast(query.tenant, query);
       queuedCount = queries.size();
       return true;
     } finally {
@@ -197,10 +226,18 @@ public final class QueryQueue implements AutoCloseable {
     }
   }
 
-  private boolean tryReserveStart() {
+  private boolean canStartAny() {
     return unsentResponseCount.get() < unsentResponseLimit
-        && !hasSlotBacklog.getAsBoolean()
-        && startPermits.tryAcquire();
+        && startPermits.availablePermits() > 0
+        && !slotBacklog.get().isGeneral();
+  }
+
+  /** The JVM's run queue is FIFO, so each starting query delays those of other tenants. */
+  private boolean canStartQuery(Query query) {
+    return !slotBacklog.get().tenants().contains(query.tenant)
+        && (startPermits.availablePermits() > reservedPermitCount
+            || !queries.isHeaviest(query.tenant)
+            || !query.tenant.hasOtherActiveTenant());
   }
 
   private void startQuery(Query query) {
@@ -217,6 +254,7 @@ public final class QueryQueue implements AutoCloseable {
 
   private void refuseQuery(Query query) {
     refusalCount.increment();
+    query.tenant.addUsedNanos(REFUSAL_NANOS);
     query.refusalHandler.accept(
         new LockstepException(
             ErrorCode.OVERLOADED,

@@ -8,6 +8,7 @@ import dev.lockstep.common.CarrierWatchdog;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.common.TenantShare;
 import dev.lockstep.query.Cancellation;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares the cores of a node among statements and commits, which run on their requests' threads.
- * There is one slot per core. See journal/scheduler.md. Thread-safe.
+ * There is one slot per core. Within a class of work, tenants take turns. See journal/scheduler.md.
+ * Thread-safe.
  *
  * <p>A thread that parks, for whatever reason, loses its slot to a waiting one, and takes a new one
  * at its next checkpoint. So blocking calls need no annotation.
@@ -58,7 +61,10 @@ public final class SlotScheduler {
    */
   static final Duration MAX_HANDOFF_TIME = Duration.ofMillis(4);
 
-  /** Bounds the new statements that wait for the store or for DuckDB without a slot. */
+  /**
+   * Bounds the new statements that wait for the store or for DuckDB without a slot. This is one
+   * tenant's limit; all together get twice as many.
+   */
   static final int MIN_STARTED_LIMIT = 16;
 
   private static final int STARTED_LIMIT_PER_CORE = 8;
@@ -107,7 +113,7 @@ public final class SlotScheduler {
   /** Bounds the statements in their first quantum that hold no slot. */
   private final Semaphore bypassPermits;
 
-  private volatile boolean hasBacklog;
+  private volatile SlotBacklog backlog = SlotBacklog.NONE;
   private volatile Runnable releaseListener = () -> {};
 
   public SlotScheduler(int coreCount, MonotonicClock clock) {
@@ -140,8 +146,8 @@ public final class SlotScheduler {
    *
    * @param expectedTime the usual {@link Slot#getUsedTime} of such statements; zero if unknown
    */
-  public Slot admitStatement(Cancellation cancellation, Duration expectedTime) {
-    Slot slot = new Slot(getClassForTime(expectedTime), cancellation);
+  public Slot admitStatement(TenantShare tenant, Cancellation cancellation, Duration expectedTime) {
+    Slot slot = new Slot(tenant, getClassForTime(expectedTime), cancellation);
     if (expectedTime.isPositive()
         && slot.workClass == newStatements
         && !isContended
@@ -155,7 +161,7 @@ public final class SlotScheduler {
 
   /** Like {@link #admitStatement}. A commit keeps its slot until it first waits. */
   public Slot admitCommit(Cancellation cancellation) {
-    Slot slot = new Slot(commits, cancellation);
+    Slot slot = new Slot(TenantShare.UNATTRIBUTED, commits, cancellation);
     slot.acquire();
     return slot;
   }
@@ -164,18 +170,18 @@ public final class SlotScheduler {
    * Throws if {@link #admitStatement} would, so that the caller can skip its preparations. A
    * statement of unknown cost also needs room among the demoted ones, which cannot refuse it later.
    */
-  public void checkAdmissible(Duration expectedTime) {
+  public void checkAdmissible(TenantShare tenant, Duration expectedTime) {
     if (hasWaiters()) {
-      checkQueueDelay(getClassForTime(expectedTime));
+      checkQueueDelay(tenant, getClassForTime(expectedTime));
       if (expectedTime.isZero()) {
-        checkQueueDelay(mediumStatements);
+        checkQueueDelay(tenant, mediumStatements);
       }
     }
   }
 
-  private void checkQueueDelay(WorkClass workClass) {
+  private void checkQueueDelay(TenantShare tenant, WorkClass workClass) {
     try (var _ = lock.acquireLock()) {
-      if (workClass.queue.refusesArrival()) {
+      if (workClass.queue.refusesArrival(tenant)) {
         throw createRefusal();
       }
     }
@@ -185,9 +191,9 @@ public final class SlotScheduler {
     return coreCount;
   }
 
-  /** Returns whether enough new statements wait to keep every core busy. Takes no lock. */
-  boolean hasBacklog() {
-    return hasBacklog;
+  /** Takes no lock. */
+  SlotBacklog getBacklog() {
+    return backlog;
   }
 
   /** {@code listener} runs after each slot is closed, outside the scheduler's lock. */
@@ -213,7 +219,7 @@ public final class SlotScheduler {
     try (var _ = lock.acquireLock()) {
       WorkClass workClass = slot.workClass;
       if (!slot.hasStarted) {
-        checkQueueDelay(workClass);
+        checkQueueDelay(slot.tenant, workClass);
       }
       workClass.virtualNanos = Math.max(workClass.virtualNanos, virtualNanos);
       // The thread of a suspended portal would otherwise wait for itself.
@@ -221,10 +227,11 @@ public final class SlotScheduler {
       slot.isGranted = false;
       slot.isAcquiring = true;
       if (keepsTurn) {
-        workClass.queue.addFirst(slot);
+        workClass.queue.addFirst(slot.tenant, slot);
       } else {
-        workClass.queue.addLast(slot);
+        workClass.queue.addLast(slot.tenant, slot);
       }
+
       dispatchSlots();
     }
   }
@@ -234,11 +241,9 @@ public final class SlotScheduler {
       if (hasWaiters()) {
         refuseExpiredSlots();
       }
-      for (WorkClass next = findNextClass();
-          next != null && reserveCore();
-          next = findNextClass()) {
-        Slot slot = next.queue.removeFirst();
-        virtualNanos = Math.max(virtualNanos, next.virtualNanos);
+      for (Slot next = findNextSlot(); next != null && reserveCore(); next = findNextSlot()) {
+        Slot slot = next.workClass.queue.removeFirst(next.tenant);
+        virtualNanos = Math.max(virtualNanos, slot.workClass.virtualNanos);
         slot.grantNanos = clock.getNanos();
         heldSlots.add(slot);
         if (isUnstartedStatement(slot)) {
@@ -250,12 +255,26 @@ public final class SlotScheduler {
         slot.unparkThread();
       }
       isContended = computeContention();
-      hasBacklog = newStatements.queue.size() >= Math.max(MIN_BACKLOG_SIZE, coreCount);
+      backlog = computeBacklog();
       Slot current = poller;
       if (current == null || current.isGranted) {
         electPoller();
       }
     }
+  }
+
+  private SlotBacklog computeBacklog() {
+    int limit = Math.max(MIN_BACKLOG_SIZE, coreCount);
+    WaitQueue<Slot> queue = newStatements.queue;
+    if (queue.size() < limit) {
+      return SlotBacklog.NONE;
+    }
+    if (queue.getTenants().size() >= limit) {
+      return SlotBacklog.GENERAL;
+    }
+    return queue.getTenants().equals(backlog.tenants())
+        ? backlog
+        : new SlotBacklog(/* isGeneral= */ false, Set.copyOf(queue.getTenants()));
   }
 
   private boolean computeContention() {
@@ -289,29 +308,38 @@ public final class SlotScheduler {
     poller = null;
   }
 
-  private @Nullable WorkClass findNextClass() {
-    WorkClass next = null;
+  private @Nullable Slot findNextSlot() {
+    Slot next = null;
     for (WorkClass candidate : workClasses) {
       if (!candidate.queue.isEmpty()
-          && (next == null || candidate.virtualNanos < next.virtualNanos)
-          && (!isUnstartedStatement(candidate.queue.getFirst()) || canStartStatement())
+          && (next == null || candidate.virtualNanos < next.workClass.virtualNanos)
           && (candidate != longStatements || coreCount > 1 || !hasOverrunningSlot())) {
-        next = candidate;
+        Slot first = candidate.queue.findFirst(this::isEligible);
+        next = first == null ? next : first;
       }
     }
     return next;
+  }
+
+  private boolean isEligible(Slot slot) {
+    return !isUnstartedStatement(slot) || canStartStatement(slot.tenant);
   }
 
   private boolean isUnstartedStatement(Slot slot) {
     return !slot.hasStarted && slot.workClass != commits;
   }
 
-  private boolean canStartStatement() {
+  /** A tenant may hold as many as remain free, so some always remain for one that holds few. */
+  private boolean canStartStatement(TenantShare tenant) {
     while (!startedSlots.isEmpty()
         && clock.hasElapsed(startedSlots.getFirst().admissionNanos, MAX_HOLD_TIME)) {
       startedSlots.removeFirst();
     }
-    return startedSlots.size() < getStartedLimit();
+    int freeCount = 2 * getStartedLimit() - startedSlots.size();
+    return startedSlots.size() < freeCount
+        || (freeCount > 0
+            && startedSlots.stream().filter(slot -> slot.tenant.equals(tenant)).count()
+                < freeCount);
   }
 
   private int getStartedLimit() {
@@ -364,7 +392,9 @@ public final class SlotScheduler {
     try (var _ = lock.acquireLock()) {
       releaseCore(slot);
       startedSlots.remove(slot);
-      slot.workClass.queue.remove(slot);
+      if (!slot.isGranted) {
+        slot.workClass.queue.remove(slot.tenant, slot);
+      }
       if (poller == slot) {
         poller = null;
       }
@@ -414,6 +444,7 @@ public final class SlotScheduler {
   /** The right of one thread to use a core. */
   public final class Slot implements AutoCloseable {
     private final Thread thread = Thread.currentThread();
+    private final TenantShare tenant;
     private final Cancellation cancellation;
     private WorkClass workClass;
     private long admissionNanos;
@@ -428,7 +459,8 @@ public final class SlotScheduler {
     private volatile boolean isGranted;
     private volatile boolean isAcquiring;
 
-    private Slot(WorkClass workClass, Cancellation cancellation) {
+    private Slot(TenantShare tenant, WorkClass workClass, Cancellation cancellation) {
+      this.tenant = tenant;
       this.workClass = workClass;
       this.cancellation = cancellation;
     }
@@ -470,6 +502,7 @@ public final class SlotScheduler {
       // The elapsed time may include waits.
       long nanos = Math.min(clock.getNanos() - grantNanos, 2 * QUANTUM.toNanos());
       usedNanos += nanos;
+      tenant.addUsedNanos(nanos);
       return nanos;
     }
 

@@ -3,20 +3,21 @@ package dev.lockstep.server.service;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.common.TenantShare;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A FIFO queue with controlled delay. It absorbs a burst, and a fixed number of clients that wait
- * for their answers. It is overloaded once it keeps growing or stays very slow, and then refuses
- * what would wait longer than {@link #TARGET_DELAY}. Not thread-safe.
+ * A queue with controlled delay, in which tenants take turns. It absorbs a burst, and a fixed
+ * number of clients that wait for their answers. It is overloaded once it keeps growing or stays
+ * very slow, and then refuses what would wait longer than {@link #TARGET_DELAY}, except from
+ * tenants that use far less than another. See journal/fair-shares.md. Not thread-safe.
  */
 final class WaitQueue<T> {
   static final Duration TARGET_DELAY = Duration.ofMillis(50);
@@ -38,13 +39,27 @@ final class WaitQueue<T> {
   static final Duration GROWTH_SAMPLE_INTERVAL = Duration.ofMillis(100);
   private static final double MIN_GROWTH_FACTOR = 1.125;
   private static final int MIN_GROWTH_SAMPLE_COUNT = 2;
-  private static final int AVERAGED_DEPARTURE_COUNT = 16;
 
-  private final Deque<T> preemptedElements = new ArrayDeque<>();
-  private final SequencedMap<T, Long> arrivalNanos = new LinkedHashMap<>();
+  /** With more waiting tenants, the overload is general, and nobody is exempt from refusals. */
+  private static final int MAX_EXEMPT_TENANT_COUNT = 64;
+
+  /** Bounds the time spent on looking for expired elements. */
+  private static final long EXPIRY_INTERVAL_NANOS_PER_TENANT = 10_000;
+
+  /** Has no empty queue. The first has the next turn. */
+  private final SequencedMap<TenantShare, TenantQueue<T>> queuesByTenant = new LinkedHashMap<>();
+
+  private final DepartureRate totalRate = new DepartureRate();
   private final MonotonicClock clock;
-  private long meanDepartureGapNanos;
-  private long lastDepartureNanos;
+
+  /** Reused, so that an element that passes through an empty queue allocates no other. */
+  private @Nullable TenantQueue<T> spareQueue;
+
+  /** Of the tenants that have found others waiting, the one with the highest load. */
+  private TenantShare heaviestTenant = TenantShare.UNATTRIBUTED;
+
+  private int size;
+  private long lastExpiryNanos;
   private long lastShortDelayNanos;
   private long lastRefusalNanos;
   private long lastSampleNanos;
@@ -53,10 +68,12 @@ final class WaitQueue<T> {
 
   WaitQueue(MonotonicClock clock) {
     this.clock = clock;
-    this.lastDepartureNanos = clock.getNanos();
-    this.lastShortDelayNanos = lastDepartureNanos;
-    this.lastSampleNanos = lastDepartureNanos;
-    this.lastRefusalNanos = lastDepartureNanos - INTERVAL.toNanos();
+    long nowNanos = clock.getNanos();
+    totalRate.resetRate(0, nowNanos);
+    this.lastExpiryNanos = nowNanos;
+    this.lastShortDelayNanos = nowNanos;
+    this.lastSampleNanos = nowNanos;
+    this.lastRefusalNanos = nowNanos - INTERVAL.toNanos();
   }
 
   /**
@@ -65,22 +82,28 @@ final class WaitQueue<T> {
    */
   void endOverloadIfIdle(Duration idleTime) {
     if (isEmpty()
-        && clock.hasElapsed(lastDepartureNanos, idleTime)
+        && clock.hasElapsed(totalRate.getLastDepartureNanos(), idleTime)
         && clock.hasElapsed(lastRefusalNanos, idleTime)) {
       lastRefusalNanos = clock.getNanos() - INTERVAL.toNanos();
     }
   }
 
   /** Decides whether a new arrival is refused, and records that decision. */
-  boolean refusesArrival() {
+  boolean refusesArrival(TenantShare tenant) {
     long nowNanos = clock.getNanos();
-    long delayNanos = predictDelayNanos(nowNanos);
-    if (delayNanos < MAX_STANDING_DELAY.toNanos()) {
+    if (!isEmpty() && getLoadNanos(tenant, nowNanos) >= getLoadNanos(heaviestTenant, nowNanos)) {
+      heaviestTenant = tenant;
+    }
+    long delayNanos = predictDelayNanos(tenant, nowNanos);
+    long longestDelayNanos =
+        Math.max(predictDelayNanos(heaviestTenant, nowNanos), size * totalRate.getMeanGapNanos());
+    if (Math.max(delayNanos, longestDelayNanos) < MAX_STANDING_DELAY.toNanos()) {
       lastShortDelayNanos = nowNanos;
     }
     sampleGrowth(nowNanos);
     boolean isRefused =
         delayNanos >= TARGET_DELAY.toNanos()
+            && !isExempt(tenant, nowNanos)
             && (isOverloaded()
                 || clock.hasElapsed(lastShortDelayNanos, INTERVAL)
                 || (size() >= MAX_BURST_SIZE && growthSampleCount >= MIN_GROWTH_SAMPLE_COUNT));
@@ -93,15 +116,35 @@ final class WaitQueue<T> {
   /**
    * The age of the head alone would lag: at three times capacity, the tail waits thrice as long.
    */
-  private long predictDelayNanos(long nowNanos) {
-    Map.Entry<T, Long> head = arrivalNanos.firstEntry();
-    return head == null
-        ? 0
-        : nowNanos - getHeadSinceNanos(head) + arrivalNanos.size() * meanDepartureGapNanos;
+  private long predictDelayNanos(TenantShare tenant, long nowNanos) {
+    if (isEmpty()) {
+      return 0;
+    }
+    TenantQueue<T> queue = queuesByTenant.get(tenant);
+    return queue == null
+        ? queuesByTenant
+            .sequencedValues()
+            .getFirst()
+            .predictDelayNanos(totalRate, queuesByTenant.size(), nowNanos)
+        : queue.predictDelayNanos(queue.getRate(), queue.getArrivalCount(), nowNanos);
   }
 
-  private long getHeadSinceNanos(Map.Entry<T, Long> head) {
-    return Math.max(head.getValue(), lastDepartureNanos);
+  /** Returns the time that {@code tenant} has recently used, and that it is waiting to use. */
+  private long getLoadNanos(TenantShare tenant, long nowNanos) {
+    return tenant.getRecentNanos(nowNanos)
+        + (countElements(tenant) + 1) * totalRate.getMeanGapNanos();
+  }
+
+  /** Returns whether an overload is another tenant's doing. */
+  private boolean isExempt(TenantShare tenant, long nowNanos) {
+    return !isHeaviest(tenant)
+        && queuesByTenant.size() <= MAX_EXEMPT_TENANT_COUNT
+        && getLoadNanos(heaviestTenant, nowNanos)
+            > 2 * getLoadNanos(tenant, nowNanos) + TARGET_DELAY.toNanos();
+  }
+
+  boolean isHeaviest(TenantShare tenant) {
+    return tenant.equals(heaviestTenant);
   }
 
   private void sampleGrowth(long nowNanos) {
@@ -119,59 +162,103 @@ final class WaitQueue<T> {
 
   /** Removes and returns the elements that have waited too long and match {@code isRefusable}. */
   List<T> removeExpired(Predicate<T> isRefusable) {
-    if (arrivalNanos.isEmpty()) {
+    long nowNanos = clock.getNanos();
+    if (isEmpty()
+        || nowNanos - lastExpiryNanos
+            < (queuesByTenant.size() - 1) * EXPIRY_INTERVAL_NANOS_PER_TENANT) {
       return List.of();
     }
-    Duration timeout = isOverloaded() ? OVERLOADED_TIMEOUT : TIMEOUT;
+    lastExpiryNanos = nowNanos;
+    boolean isOverloaded = isOverloaded();
     List<T> expired = new ArrayList<>();
-    for (Map.Entry<T, Long> entry : arrivalNanos.entrySet()) {
-      if (!clock.hasElapsed(entry.getValue(), timeout)) {
-        break;
-      }
-      if (isRefusable.test(entry.getKey())) {
-        expired.add(entry.getKey());
-      }
+    queuesByTenant.forEach(
+        (tenant, queue) -> {
+          Duration timeout =
+              isOverloaded && !isExempt(tenant, nowNanos) ? OVERLOADED_TIMEOUT : TIMEOUT;
+          queue.removeExpired(nowNanos - timeout.toNanos(), isRefusable, expired);
+        });
+    if (!expired.isEmpty()) {
+      size -= expired.size();
+      queuesByTenant.values().removeIf(queue -> queue.size() == 0);
     }
-    expired.forEach(arrivalNanos::remove);
     return expired;
   }
 
-  void addLast(T element) {
-    arrivalNanos.put(element, clock.getNanos());
+  void addLast(TenantShare tenant, T element) {
+    long nowNanos = clock.getNanos();
+    openQueue(tenant, nowNanos).addLast(element, nowNanos);
+    size++;
   }
 
-  /** Puts an {@code element} that has already had its turn before all others. */
-  void addFirst(T element) {
-    preemptedElements.addFirst(element);
+  /**
+   * Puts an {@code element} that has already had its turn before all others. That of the heaviest
+   * tenant, or of one with a backlog, only passes its tenant's, or each would delay the other
+   * tenants by its whole time.
+   */
+  void addFirst(TenantShare tenant, T element) {
+    TenantQueue<T> queue = openQueue(tenant, clock.getNanos());
+    queue.addFirst(element);
+    size++;
+    if (!isHeaviest(tenant) && queue.getArrivalCount() == 0) {
+      queuesByTenant.putFirst(tenant, queue);
+    }
   }
 
-  T getFirst() {
-    return preemptedElements.isEmpty()
-        ? requireNonNull(arrivalNanos.firstEntry()).getKey()
-        : preemptedElements.getFirst();
+  private TenantQueue<T> openQueue(TenantShare tenant, long nowNanos) {
+    TenantQueue<T> queue = queuesByTenant.get(tenant);
+    if (queue == null) {
+      queue = spareQueue == null ? new TenantQueue<>() : spareQueue;
+      spareQueue = null;
+      queuesByTenant.put(tenant, queue);
+      queue.getRate().resetRate(queuesByTenant.size() * totalRate.getMeanGapNanos(), nowNanos);
+    }
+    return queue;
+  }
+
+  /** Returns the first element of the next tenant whose first element {@code isEligible}. */
+  @Nullable T findFirst(Predicate<T> isEligible) {
+    for (TenantQueue<T> queue : queuesByTenant.values()) {
+      if (isEligible.test(queue.getFirst())) {
+        return queue.getFirst();
+      }
+    }
+    return null;
   }
 
   T getLast() {
-    Map.Entry<T, Long> tail = arrivalNanos.lastEntry();
-    return tail == null ? preemptedElements.getLast() : tail.getKey();
+    return queuesByTenant.sequencedValues().getLast().getLast();
   }
 
-  T removeFirst() {
-    if (!preemptedElements.isEmpty()) {
-      return preemptedElements.removeFirst();
-    }
-    Map.Entry<T, Long> head = requireNonNull(arrivalNanos.pollFirstEntry());
-    long nowNanos = clock.getNanos();
-    long gapNanos = nowNanos - getHeadSinceNanos(head);
-    meanDepartureGapNanos += (gapNanos - meanDepartureGapNanos) / AVERAGED_DEPARTURE_COUNT;
-    lastDepartureNanos = nowNanos;
-    return head.getKey();
+  /** Removes the first element of {@code tenant}, and ends its turn. */
+  T removeFirst(TenantShare tenant) {
+    TenantQueue<T> queue = requireNonNull(queuesByTenant.get(tenant));
+    T element = queue.removeFirst(totalRate, clock.getNanos());
+    queuesByTenant.putLast(tenant, queue);
+    recordRemoval(tenant, queue);
+    return element;
   }
 
-  void remove(T element) {
-    if (arrivalNanos.remove(element) == null) {
-      preemptedElements.remove(element);
+  void remove(TenantShare tenant, T element) {
+    TenantQueue<T> queue = queuesByTenant.get(tenant);
+    if (queue != null && queue.remove(element)) {
+      recordRemoval(tenant, queue);
     }
+  }
+
+  private void recordRemoval(TenantShare tenant, TenantQueue<T> queue) {
+    size--;
+    if (queue.size() == 0) {
+      spareQueue = queuesByTenant.remove(tenant);
+    }
+  }
+
+  Set<TenantShare> getTenants() {
+    return queuesByTenant.keySet();
+  }
+
+  int countElements(TenantShare tenant) {
+    TenantQueue<T> queue = queuesByTenant.get(tenant);
+    return queue == null ? 0 : queue.size();
   }
 
   boolean isEmpty() {
@@ -179,6 +266,6 @@ final class WaitQueue<T> {
   }
 
   int size() {
-    return preemptedElements.size() + arrivalNanos.size();
+    return size;
   }
 }

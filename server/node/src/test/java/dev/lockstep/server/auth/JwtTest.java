@@ -64,10 +64,10 @@ class JwtTest {
             new Grants(false, Set.of("fleet"), Set.of())
                 .withClaims(Map.of("tenant", "7", "admin", "true")));
     assertThat(node.authenticate(jwt)).isSameAs(principal);
-    assertThat(principal.getTenantId())
-        .isEqualTo(node.authenticate(signJwt(key, createClaims().claim("tenant", 7))).getTenantId())
+    assertThat(principal.tenantId())
+        .isEqualTo(node.authenticate(signJwt(key, createClaims().claim("tenant", 7))).tenantId())
         .isNotEqualTo(
-            node.authenticate(signJwt(key, createClaims().claim("tenant", "8"))).getTenantId());
+            node.authenticate(signJwt(key, createClaims().claim("tenant", "8"))).tenantId());
   }
 
   @Test

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.TenantShare;
+import dev.lockstep.common.TenantShares;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -19,9 +23,11 @@ class QueryQueueTest {
   private final List<Duration> answerDelays = new ArrayList<>();
   private final List<Duration> refusalDelays = new ArrayList<>();
   private long nanos;
-  private boolean hasSlotBacklog;
+  private SlotBacklog backlog = SlotBacklog.NONE;
+  private final TenantShares shares = new TenantShares(() -> nanos);
+  private final TenantShare tenant = shares.getShare("tenant");
   private final QueryQueue queue =
-      new QueryQueue(STARTING_LIMIT, startedThreads::add, () -> hasSlotBacklog, () -> nanos);
+      new QueryQueue(STARTING_LIMIT, 1, startedThreads::add, () -> backlog, () -> nanos);
 
   @Test
   void refusesAFloodWithoutThreadsAndKeepsAnswering() {
@@ -40,11 +46,11 @@ class QueryQueueTest {
 
   @Test
   void startsABurstOnlyAfterTheBacklogOfTheScheduler() {
-    hasSlotBacklog = true;
+    backlog = SlotBacklog.GENERAL;
     submitQueries(100);
     assertThat(startedThreads).isEmpty();
 
-    hasSlotBacklog = false;
+    backlog = SlotBacklog.NONE;
     queue.pollQueries();
     runThreads();
 
@@ -58,7 +64,8 @@ class QueryQueueTest {
     nanos += QueryQueue.START_TIMEOUT.toNanos();
     queue.pollQueries();
     assertThat(refusalDelays).hasSize(STARTING_LIMIT);
-    assertThatThrownBy(queue::awaitTurn).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    assertThatThrownBy(() -> queue.awaitTurn(tenant))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
     queue.pollQueries();
 
     runThreads();
@@ -108,6 +115,34 @@ class QueryQueueTest {
     assertThat(queue.getQueuedCount()).isEqualTo(Admission.MAX_CONCURRENT_REQUESTS / 2);
   }
 
+  @Test
+  void startsAnotherTenantsQueryAheadOfAFlood() {
+    AtomicInteger answerCount = new AtomicInteger();
+    for (int step = 0; step < 5000; step++) {
+      submitQueries(5);
+      if (step % 10 == 0) {
+        queue.submitQuery(() -> shares.getShare("other"), answerCount::incrementAndGet, _ -> {});
+      }
+      nanos += Duration.ofMillis(1).toNanos();
+      startedThreads.remove().run();
+      if (step > 10 && step % 10 == 1) {
+        assertThat(answerCount).hasValue(step / 10 + 1);
+      }
+    }
+    assertThat(refusalDelays).hasSizeGreaterThan(20_000);
+  }
+
+  @Test
+  void startsAnotherTenantsQueryWhileOneTenantFillsBothQueues() {
+    backlog = new SlotBacklog(/* isGeneral= */ false, Set.of(tenant));
+    submitQueries(Admission.MAX_CONCURRENT_REQUESTS);
+    assertThat(startedThreads).isEmpty();
+
+    queue.submitQuery(() -> shares.getShare("other"), () -> {}, _ -> {});
+
+    assertThat(startedThreads).hasSize(1);
+  }
+
   private void runThreads() {
     while (!startedThreads.isEmpty()) {
       startedThreads.remove().run();
@@ -118,6 +153,7 @@ class QueryQueueTest {
     long startNanos = nanos;
     for (int index = 0; index < queryCount; index++) {
       queue.submitQuery(
+          () -> tenant,
           () -> answerDelays.add(Duration.ofNanos(nanos - startNanos)),
           _ -> refusalDelays.add(Duration.ofNanos(nanos - startNanos)));
     }

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.TenantShare;
+import dev.lockstep.common.TenantShares;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryCancelledException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -26,11 +30,13 @@ import org.junit.jupiter.api.Timeout;
 class SlotSchedulerTest {
   private final AtomicLong nanos = new AtomicLong();
   private final SlotScheduler scheduler = new SlotScheduler(1, nanos::get);
+  private final TenantShares shares = new TenantShares(nanos::get);
+  private final TenantShare tenant = shares.getShare("tenant");
   private final Queue<String> order = new ConcurrentLinkedQueue<>();
 
   @Test
   void givesTheSlotOfAParkedThreadToAWaitingOne() {
-    try (var _ = scheduler.admitStatement(new Cancellation(), Duration.ZERO)) {
+    try (var _ = scheduler.admitStatement(tenant, new Cancellation(), Duration.ZERO)) {
       CompletableFuture<?> waiter = enqueueStatement("waiter", new Cancellation());
       assertThat(order).isEmpty();
 
@@ -42,7 +48,8 @@ class SlotSchedulerTest {
 
   @Test
   void runsShortStatementsAndCommitsBeforeADemotedStatementResumes() {
-    try (SlotScheduler.Slot slot = scheduler.admitStatement(new Cancellation(), Duration.ZERO)) {
+    try (SlotScheduler.Slot slot =
+        scheduler.admitStatement(tenant, new Cancellation(), Duration.ZERO)) {
       var _ = enqueueStatement("first", new Cancellation());
       var _ = enqueueStatement("second", new Cancellation());
       var _ = enqueueWork("commit", () -> scheduler.admitCommit(new Cancellation()));
@@ -57,13 +64,14 @@ class SlotSchedulerTest {
 
   @Test
   void runsDemotedStatementsInArrivalOrderUntilTheyAreLong() {
-    try (SlotScheduler.Slot slot = scheduler.admitStatement(new Cancellation(), Duration.ZERO)) {
+    try (SlotScheduler.Slot slot =
+        scheduler.admitStatement(tenant, new Cancellation(), Duration.ZERO)) {
       var _ =
           enqueueWork(
               "medium",
               () -> {
                 SlotScheduler.Slot second =
-                    scheduler.admitStatement(new Cancellation(), Duration.ZERO);
+                    scheduler.admitStatement(tenant, new Cancellation(), Duration.ZERO);
                 useQuantum(second);
                 return second;
               });
@@ -79,17 +87,19 @@ class SlotSchedulerTest {
   @Test
   void refusesOnlyStatementsThatHaveNotStarted() {
     Duration mediumTime = SlotScheduler.QUANTUM.multipliedBy(10);
-    try (SlotScheduler.Slot slot = scheduler.admitStatement(new Cancellation(), Duration.ZERO)) {
+    try (SlotScheduler.Slot slot =
+        scheduler.admitStatement(tenant, new Cancellation(), Duration.ZERO)) {
       CompletableFuture<?> waiter =
-          enqueueWork("medium", () -> scheduler.admitStatement(new Cancellation(), mediumTime));
+          enqueueWork(
+              "medium", () -> scheduler.admitStatement(tenant, new Cancellation(), mediumTime));
       // The lock keeps the waiter from revoking the slot.
       try (var _ = scheduler.lock.acquireLock()) {
         nanos.addAndGet(WaitQueue.INTERVAL.toNanos());
-        assertThatThrownBy(() -> scheduler.checkAdmissible(mediumTime))
+        assertThatThrownBy(() -> scheduler.checkAdmissible(tenant, mediumTime))
             .hasMessageContaining("retry later");
-        assertThatThrownBy(() -> scheduler.checkAdmissible(Duration.ZERO))
+        assertThatThrownBy(() -> scheduler.checkAdmissible(tenant, Duration.ZERO))
             .hasMessageContaining("retry later");
-        scheduler.checkAdmissible(SlotScheduler.QUANTUM.dividedBy(2));
+        scheduler.checkAdmissible(tenant, SlotScheduler.QUANTUM.dividedBy(2));
 
         slot.yieldIfDue();
       }
@@ -103,10 +113,11 @@ class SlotSchedulerTest {
   @Test
   void runsShortStatementsBesideOneThatReachesNoCheckpoint() {
     CompletableFuture<?> longWaiter;
-    try (var _ = scheduler.admitStatement(new Cancellation(), Duration.ZERO)) {
+    try (var _ = scheduler.admitStatement(tenant, new Cancellation(), Duration.ZERO)) {
       longWaiter =
           enqueueWork(
-              "long", () -> scheduler.admitStatement(new Cancellation(), Duration.ofSeconds(1)));
+              "long",
+              () -> scheduler.admitStatement(tenant, new Cancellation(), Duration.ofSeconds(1)));
       CompletableFuture<?> shortWaiter = enqueueStatement("short", new Cancellation());
 
       nanos.addAndGet(SlotScheduler.OVERRUN_TIME.toNanos());
@@ -120,7 +131,7 @@ class SlotSchedulerTest {
 
   @Test
   void runsNothingForAStatementThatIsCancelledInTheQueue() {
-    try (var _ = scheduler.admitStatement(new Cancellation(), Duration.ZERO)) {
+    try (var _ = scheduler.admitStatement(tenant, new Cancellation(), Duration.ZERO)) {
       Cancellation cancellation = new Cancellation();
       CompletableFuture<?> waiter = enqueueStatement("waiter", cancellation);
 
@@ -135,7 +146,7 @@ class SlotSchedulerTest {
   @Test
   void boundsTheNewStatementsThatWaitWithoutASlot() {
     for (int count = 0; count < SlotScheduler.MIN_STARTED_LIMIT; count++) {
-      var _ = scheduler.admitStatement(new Cancellation(), Duration.ZERO);
+      var _ = scheduler.admitStatement(tenant, new Cancellation(), Duration.ZERO);
     }
     scheduler.admitCommit(new Cancellation()).close();
     CompletableFuture<?> waiter = enqueueStatement("waiter", new Cancellation());
@@ -149,7 +160,9 @@ class SlotSchedulerTest {
   @Test
   void runsKnownShortStatementsTogetherUntilOneExceedsItsQuantum() {
     Supplier<SlotScheduler.Slot> admission =
-        () -> scheduler.admitStatement(new Cancellation(), SlotScheduler.QUANTUM.dividedBy(2));
+        () ->
+            scheduler.admitStatement(
+                tenant, new Cancellation(), SlotScheduler.QUANTUM.dividedBy(2));
     CompletableFuture<?> waiter;
     try (SlotScheduler.Slot slot = admission.get()) {
       spinUntil(
@@ -169,7 +182,7 @@ class SlotSchedulerTest {
   void grantsTheSlotAgainWhileItsThreadWaitsForCarrier() {
     AtomicBoolean isBusy = new AtomicBoolean(true);
     try {
-      try (var _ = scheduler.admitStatement(new Cancellation(), Duration.ZERO)) {
+      try (var _ = scheduler.admitStatement(tenant, new Cancellation(), Duration.ZERO)) {
         var _ = enqueueStatement("first", new Cancellation());
         occupyCarriers(isBusy);
       }
@@ -177,7 +190,7 @@ class SlotSchedulerTest {
 
       CompletableFuture<?> second =
           CompletableFuture.runAsync(
-              () -> scheduler.admitStatement(new Cancellation(), Duration.ZERO).close(),
+              () -> scheduler.admitStatement(tenant, new Cancellation(), Duration.ZERO).close(),
               Thread.ofPlatform().daemon()::start);
 
       assertThat(second).succeedsWithin(Duration.ofSeconds(30));
@@ -192,12 +205,12 @@ class SlotSchedulerTest {
     AtomicBoolean isBusy = new AtomicBoolean(true);
     CompletableFuture<SlotScheduler.Slot> slot = new CompletableFuture<>();
     CompletableFuture<?> waiter;
-    try (var _ = scheduler.admitStatement(new Cancellation(), Duration.ZERO)) {
+    try (var _ = scheduler.admitStatement(tenant, new Cancellation(), Duration.ZERO)) {
       waiter =
           enqueueWork(
               "waiter",
               () -> {
-                slot.complete(scheduler.admitStatement(new Cancellation(), Duration.ZERO));
+                slot.complete(scheduler.admitStatement(tenant, new Cancellation(), Duration.ZERO));
                 return slot.join();
               });
       occupyCarriers(isBusy);
@@ -208,6 +221,39 @@ class SlotSchedulerTest {
     waiter.join();
 
     assertThat(slot.join().getUsedTime()).isLessThan(SlotScheduler.QUANTUM);
+  }
+
+  @Test
+  void alternatesBetweenTenants() {
+    List<CompletableFuture<?>> waiters = new ArrayList<>();
+    try (var _ = scheduler.admitStatement(tenant, new Cancellation(), Duration.ZERO)) {
+      for (int index = 0; index < 3; index++) {
+        waiters.add(enqueueStatement("flood", new Cancellation()));
+      }
+      waiters.add(enqueueWork("other", this::admitOtherTenant));
+    }
+    waiters.forEach(CompletableFuture::join);
+
+    assertThat(order).containsExactly("flood", "other", "flood", "flood");
+    assertThat(tenant.getUsedNanos()).isEqualTo(3000);
+  }
+
+  @Test
+  void startsAStatementWhileThoseOfAnotherTenantWaitWithoutSlots() {
+    for (int count = 0; count < SlotScheduler.MIN_STARTED_LIMIT; count++) {
+      var _ = scheduler.admitStatement(tenant, new Cancellation(), Duration.ZERO);
+    }
+    Cancellation cancellation = new Cancellation();
+    var _ = enqueueStatement("flood", cancellation);
+
+    admitOtherTenant().close();
+
+    assertThat(scheduler.getWaiterCount()).isOne();
+    cancellation.cancel();
+  }
+
+  private SlotScheduler.Slot admitOtherTenant() {
+    return scheduler.admitStatement(shares.getShare("other"), new Cancellation(), Duration.ZERO);
   }
 
   private static void occupyCarriers(AtomicBoolean isBusy) {
@@ -225,7 +271,7 @@ class SlotSchedulerTest {
   }
 
   private CompletableFuture<?> enqueueStatement(String name, Cancellation cancellation) {
-    return enqueueWork(name, () -> scheduler.admitStatement(cancellation, Duration.ZERO));
+    return enqueueWork(name, () -> scheduler.admitStatement(tenant, cancellation, Duration.ZERO));
   }
 
   private CompletableFuture<?> enqueueWork(String name, Supplier<SlotScheduler.Slot> admission) {

@@ -120,7 +120,7 @@ final class QueryRunner {
             schemas,
             block.getStartTime());
     try {
-      services.admission().getQueryQueue().awaitTurn();
+      services.admission().getQueryQueue().awaitTurn(services.admission().getShare(principal));
       Page page = services.queries().openPage(createCaller(cancellation), request);
       block.adoptVersion(page);
       settings.recordVersion(Setting.READ_VERSION, page.getVersion());
