@@ -139,8 +139,7 @@ public final class ArrowColumnReader implements ColumnReader {
 
   /** Returns what copies the non-null value of a row, or null if values need a conversion. */
   private @Nullable IntConsumer findDirectCopier(FieldVector vector, ColumnBuffer target) {
-    if (vector.getField().getDictionary() != null
-        || ArrowCursor.findExtensionName(vector) != null) {
+    if (!ArrowCursor.storesValues(vector)) {
       return null;
     }
     ArrowType type = vector.getField().getType();

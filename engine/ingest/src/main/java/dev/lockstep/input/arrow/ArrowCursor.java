@@ -106,11 +106,7 @@ public final class ArrowCursor {
     int index = rowNumber++;
     @Nullable Object[] values = new Object[vectors.size()];
     for (int i = 0; i < values.length; i++) {
-      try {
-        values[i] = decodeValue(i, index);
-      } catch (InvalidInputException e) {
-        throw e.withPosition("column '%s'".formatted(names.get(i)));
-      }
+      values[i] = decodeNamedValue(i, index);
     }
     return new NamedRow(names, values);
   }
@@ -119,7 +115,15 @@ public final class ArrowCursor {
     return decoders.get(columnIndex).decodeValue(rowIndex);
   }
 
-  static @Nullable String findExtensionName(ValueVector vector) {
+  /** Like {@link #decodeValue}, but an error names the column. */
+    @Nullable Object decodeNamedValue(int columnIndex, int rowIndex) {
+    try { return decodeValue(columnIndex, rowIndex); } catch (InvalidInputException e) { throw e.withPosition("column '%s'".formatted(names.get(columnIndex))); }
+    }
+
+    /** Returns false for dictionary indexes and for the storage of an extension type. */
+    static boolean storesValues(ValueVector vector) { return vector.getField().getDictionary() == null && findExtensionName(vector) == null; }
+
+    static @Nullable String findExtensionName(ValueVector vector) {
     return vector.getField().getMetadata().get(ArrowType.ExtensionType.EXTENSION_METADATA_KEY_NAME);
   }
 

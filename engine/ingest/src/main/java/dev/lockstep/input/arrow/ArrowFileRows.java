@@ -25,9 +25,17 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An Arrow IPC stream or file. */
-public record ArrowFileRows(InputFile file, InputOptions options) implements RowSource {
+public final class ArrowFileRows implements RowSource {
   /** For smaller files, setting up threads and buffers costs more than it gains. */
   private static final long MIN_BULK_BYTES = 1 << 20;
+
+  private final InputFile file;
+  private final InputOptions options;
+
+  /** Set by the fingerprint's pass, because opening a small stream costs more than its rows. */
+  private volatile boolean namesAllColumns;
+
+  public ArrowFileRows(InputFile file, InputOptions options) { this.file = file; this.options = options; }
 
   @Override
   public RowReader openReader(TableSchema schema) {
@@ -99,17 +107,20 @@ public record ArrowFileRows(InputFile file, InputOptions options) implements Row
 
   @Override
   public boolean mayIgnoreColumns() {
+    if (namesAllColumns) { return false; }
     try (ArrowStream stream = new ArrowStream(file)) {
-      ArrowCursor batch = stream.readBatch();
-      return batch == null
-          || batch.getNames().contains(ColumnMatcher.UNNAMED_INDEX)
-          || !listImpliedColumns(stream).isEmpty();
+      return stream.readBatch() == null || mayIgnoreColumns(stream);
     } catch (IOException | LockstepException _) {
       return true; // Loading reports the error with its position.
     }
   }
 
-  private boolean hasAllColumns(ArrowStream stream, ArrowCursor batch, TableSchema schema)
+  private boolean mayIgnoreColumns(ArrowStream stream) throws IOException {
+    List<String> names = stream.getColumnNames();
+    return names.isEmpty() || names.contains(ColumnMatcher.UNNAMED_INDEX) || !listImpliedColumns(stream).isEmpty();
+    }
+
+    private boolean hasAllColumns(ArrowStream stream, ArrowCursor batch, TableSchema schema)
       throws IOException {
     return !batch.getNames().isEmpty()
         && ImpliedColumn.selectOmitted(
@@ -141,7 +152,7 @@ public record ArrowFileRows(InputFile file, InputOptions options) implements Row
     try (stream) {
       stream.addBatches(fingerprint);
       index = stream.findPandasIndex();
-    } catch (InvalidInputException e) {
+namesAllColumns = !mayIgnoreColumns(stream); } catch (InvalidInputException e) {
       throw e.withPosition(stream.describePosition());
     } catch (IOException e) {
       throw InputFailures.describeFailure(e).withPosition(stream.describePosition());

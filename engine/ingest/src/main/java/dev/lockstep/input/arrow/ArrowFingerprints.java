@@ -1,5 +1,10 @@
 package dev.lockstep.input.arrow;
 
+import org.apache.arrow.vector.Float8Vector;
+import org.apache.arrow.vector.IntVector;
+import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.FieldVector;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -46,10 +51,10 @@ public final class ArrowFingerprints {
   private static EncodedRows encodeSlice(ArrowCursor slice) {
     ByteString.Output output = ByteString.newOutput(INITIAL_SLICE_BYTES);
     RowFingerprint encoder = new RowFingerprint(output);
-    int rowCount = 0;
-    try {
+    BatchValues values = new BatchValues(slice);
+int rowCount = 0; try {
       for (; rowCount < SLICE_ROW_COUNT && output.size() < MAX_SLICE_BYTES; rowCount++) {
-        addRows(slice, 1, encoder);
+        values.addNextRow(encoder);
       }
     } catch (RuntimeException _) {
       return new EncodedRows(ByteString.EMPTY, 0);
@@ -59,8 +64,50 @@ public final class ArrowFingerprints {
   }
 
   static void addRows(ArrowCursor cursor, int rowCount, RowFingerprint fingerprint) {
-    for (int i = 0; i < rowCount; i++) {
-      fingerprint.addRow(requireNonNull(cursor.readRow()));
+    BatchValues values = new BatchValues(cursor);
+for (int i = 0; i < rowCount; i++) { values.addNextRow(fingerprint); }
+  }
+
+/** Writes what {@link ArrowCursor#readRow} returns, without objects for the common types. */
+  private static final class BatchValues implements RowFingerprint.Values {
+    private final ArrowCursor cursor;
+
+    /** Null for a column whose values must be decoded. */
+    private final @Nullable FieldVector[] directVectors;
+    private @Nullable Object decodedValue;
+    private int rowIndex;
+
+    BatchValues(ArrowCursor cursor) {
+      this.cursor = cursor;
+      this.directVectors = new FieldVector[cursor.getNames().size()];
+      for (int index = 0; index < directVectors.length; index++) {
+        FieldVector vector = cursor.getVector(index);
+        boolean hasCommonType = vector instanceof BigIntVector || vector instanceof IntVector || vector instanceof Float8Vector;
+        directVectors[index] = hasCommonType && ArrowCursor.storesValues(vector) ? vector : null;
+      }
+    }
+
+    void addNextRow(RowFingerprint fingerprint) {
+      rowIndex = cursor.getRowNumber();
+      cursor.skipRows(1);
+      fingerprint.addRow(cursor.getNames(), this, 0);
+    }
+
+    @Override
+    public boolean isNull(int index) {
+      FieldVector vector = directVectors[index];
+      if (vector != null) { return vector.isNull(rowIndex); }
+      decodedValue = cursor.decodeNamedValue(index, rowIndex);
+      return decodedValue == null;
+    }
+
+    @Override
+    public void writeValue(int index, RowFingerprint target) {
+      FieldVector vector = directVectors[index];
+      if (vector instanceof BigIntVector integers) { target.writeLong(integers.get(rowIndex)); }
+      else if (vector instanceof IntVector integers) { target.writeLong(integers.get(rowIndex)); }
+      else if (vector instanceof Float8Vector doubles) { target.writeDouble(doubles.get(rowIndex)); }
+      else { target.writeValue(requireNonNull(decodedValue)); }
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.input.arrow;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.common.LockstepException;
@@ -89,7 +90,10 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
     BatchMemory.reserveBatch(allocator.getAllocatedMemory(), heldValueBytes);
   }
 
-  /** Valid after the first read. */
+  /** Returns the names of the last batch, or none before the first. */
+List<String> getColumnNames() { return cursor == null ? List.of() : cursor.getNames(); }
+
+/** Valid after the first read. */
   Optional<PandasIndex> findPandasIndex() throws IOException {
     return Optional.ofNullable(
             requireNonNull(reader)

@@ -43,7 +43,7 @@ public final class RowFingerprint {
   public interface Values {
     boolean isNull(int index);
 
-    /** Passes a non-null value to one of the {@code write} methods of {@code target}. */
+    /** Passes the value that {@link #isNull} has just tested to one of the {@code write} methods of {@code target}. */
     void writeValue(int index, RowFingerprint target);
   }
 
@@ -121,7 +121,9 @@ public final class RowFingerprint {
     writeTagAndVarint(LONG_TAG, CodedOutputStream.encodeZigZag64(value));
   }
 
-  public void writeString(byte[] utf8, int offset, int length) {
+  public void writeDouble(double value) { reserveBytes(1); buffer[size++] = DOUBLE_TAG; writeFixed64(Double.doubleToRawLongBits(value)); }
+
+    public void writeString(byte[] utf8, int offset, int length) {
     writeBytes(STRING_TAG, utf8, offset, length);
   }
 
@@ -138,11 +140,7 @@ public final class RowFingerprint {
       // Stored outcomes have the fingerprint of its bytes.
       case ArrowUuid uuid -> writeValue(uuid.bytes().toByteArray());
       case ExtensionNumber number -> writeValue(number.storedValue());
-      case Double number -> {
-        reserveBytes(1);
-        buffer[size++] = DOUBLE_TAG;
-        writeFixed64(Double.doubleToRawLongBits(number));
-      }
+      case Double number -> writeDouble(number);
       case Boolean flag -> writeBytes(OTHER_TAG, flag ? TRUE_TEXT : FALSE_TEXT);
       default -> writeBytes(OTHER_TAG, value.toString().getBytes(UTF_8));
     }
