@@ -40,7 +40,7 @@ public final class ColumnBuffer {
   /**
    * The buffer is full at {@code maxRowCount} rows, or once binary values take {@code maxBytes}.
    */
-  ColumnBuffer(Column column, int maxRowCount, int maxBytes) {
+  public ColumnBuffer(Column column, int maxRowCount, int maxBytes) {
     this(column, new long[maxRowCount], new ByteSink(0), maxBytes);
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.staging;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.parquet.ColumnBuffer;
 import dev.lockstep.parquet.ColumnReader;
@@ -18,19 +19,29 @@ public final class ColumnBatch {
   private final List<ColumnBuffer> buffers;
   private final int rowCount;
 
-  private ColumnBatch(TableSchema schema, int rowCount) {
+  private ColumnBatch(TableSchema schema, int rowCount, int maxColumnBytes) {
     this.schema = schema;
     this.rowCount = rowCount;
     this.buffers =
-        schema.columns().stream().map(column -> new ColumnBuffer(column, rowCount)).toList();
+        schema.columns().stream()
+            .map(column -> new ColumnBuffer(column, rowCount, maxColumnBytes))
+            .toList();
   }
 
   /** Returns empty buffers, or nothing if {@code rowCount} is zero or exceeds one row group. */
   public static Optional<ColumnBatch> allocate(TableSchema schema, int rowCount) {
+    return allocate(schema, rowCount, Integer.MAX_VALUE);
+  }
+
+  /**
+   * For compressed input: a buffer is also full once its binary values take {@code maxColumnBytes}.
+   */
+  public static Optional<ColumnBatch> allocate(
+      TableSchema schema, int rowCount, int maxColumnBytes) {
 
     return rowCount == 0 || rowCount > getMaxRowCount(schema)
         ? Optional.empty()
-        : Optional.of(new ColumnBatch(schema, rowCount));
+        : Optional.of(new ColumnBatch(schema, rowCount, maxColumnBytes));
   }
 
   public static int getMaxRowCount(TableSchema schema) {
@@ -43,10 +54,16 @@ public final class ColumnBatch {
     return buffers;
   }
 
-  /** Adds the values of {@code reader}, which has exactly the rows of this batch. */
-  public void fillBuffers(ColumnReader reader) throws IOException {
-    reader.fillBuffers(
-        reader.getColumns().stream().map(schema.columns()::indexOf).map(buffers::get).toList());
+  /**
+   * Adds the values of {@code reader}, which has exactly the rows of this batch. Returns whether
+   * they fit.
+   */
+  @CanIgnoreReturnValue
+  public boolean fillBuffers(ColumnReader reader) throws IOException {
+    List<ColumnBuffer> targets =
+        reader.getColumns().stream().map(schema.columns()::indexOf).map(buffers::get).toList();
+    reader.fillBuffers(targets);
+    return targets.stream().allMatch(target -> target.getRowCount() == rowCount);
   }
 
   /** Returns the buffers with all rows, after checking NOT NULL. */

@@ -123,6 +123,25 @@ class ColumnarLoadTest {
         .isEqualTo(stager.stageRows(SCHEMA, new RowsOnly(source)).getFirst().file().bounds());
   }
 
+  @Test
+  void readsASmallParquetFileAsOneBatch() throws Exception {
+    String rows = ROWS + "LIMIT 3000";
+    RowSource source = InputFiles.open(writeFile(rows, "COMPRESSION snappy"));
+
+    assertThat(source.readBatch(SCHEMA)).isPresent();
+    assertStagedRows(stager.stageRows(SCHEMA, source), "SELECT *, NULL FROM (%s)".formatted(rows));
+  }
+
+  @Test
+  void readsASmallParquetFileByRowIfItsDictionaryExpands() throws Exception {
+    String rows = "SELECT i AS id, repeat('a', 5000) AS note FROM range(3000) t(i)";
+    TableSchema schema = TestInput.createSchema("id BIGINT", "note VARCHAR");
+    RowSource source = InputFiles.open(writeFile(rows, "COMPRESSION snappy"));
+
+    assertThat(source.readBatch(schema)).isEmpty();
+    assertStagedRows(stager.stageRows(schema, source), rows);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {ARROW, "COMPRESSION zstd"})
   void longValuesEndRowGroupsEarly(String format) throws Exception {

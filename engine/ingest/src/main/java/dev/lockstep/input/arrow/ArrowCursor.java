@@ -116,14 +116,20 @@ public final class ArrowCursor {
   }
 
   /** Like {@link #decodeValue}, but an error names the column. */
-    @Nullable Object decodeNamedValue(int columnIndex, int rowIndex) {
-    try { return decodeValue(columnIndex, rowIndex); } catch (InvalidInputException e) { throw e.withPosition("column '%s'".formatted(names.get(columnIndex))); }
+  @Nullable Object decodeNamedValue(int columnIndex, int rowIndex) {
+    try {
+      return decodeValue(columnIndex, rowIndex);
+    } catch (InvalidInputException e) {
+      throw e.withPosition("column '%s'".formatted(names.get(columnIndex)));
     }
+  }
 
-    /** Returns false for dictionary indexes and for the storage of an extension type. */
-    static boolean storesValues(ValueVector vector) { return vector.getField().getDictionary() == null && findExtensionName(vector) == null; }
+  /** Returns false for dictionary indexes and for the storage of an extension type. */
+  static boolean storesValues(ValueVector vector) {
+    return vector.getField().getDictionary() == null && findExtensionName(vector) == null;
+  }
 
-    static @Nullable String findExtensionName(ValueVector vector) {
+  static @Nullable String findExtensionName(ValueVector vector) {
     return vector.getField().getMetadata().get(ArrowType.ExtensionType.EXTENSION_METADATA_KEY_NAME);
   }
 

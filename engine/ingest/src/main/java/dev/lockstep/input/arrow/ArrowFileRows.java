@@ -35,7 +35,10 @@ public final class ArrowFileRows implements RowSource {
   /** Set by the fingerprint's pass, because opening a small stream costs more than its rows. */
   private volatile boolean namesAllColumns;
 
-  public ArrowFileRows(InputFile file, InputOptions options) { this.file = file; this.options = options; }
+  public ArrowFileRows(InputFile file, InputOptions options) {
+    this.file = file;
+    this.options = options;
+  }
 
   @Override
   public RowReader openReader(TableSchema schema) {
@@ -107,7 +110,9 @@ public final class ArrowFileRows implements RowSource {
 
   @Override
   public boolean mayIgnoreColumns() {
-    if (namesAllColumns) { return false; }
+    if (namesAllColumns) {
+      return false;
+    }
     try (ArrowStream stream = new ArrowStream(file)) {
       return stream.readBatch() == null || mayIgnoreColumns(stream);
     } catch (IOException | LockstepException _) {
@@ -117,10 +122,12 @@ public final class ArrowFileRows implements RowSource {
 
   private boolean mayIgnoreColumns(ArrowStream stream) throws IOException {
     List<String> names = stream.getColumnNames();
-    return names.isEmpty() || names.contains(ColumnMatcher.UNNAMED_INDEX) || !listImpliedColumns(stream).isEmpty();
-    }
+    return names.isEmpty()
+        || names.contains(ColumnMatcher.UNNAMED_INDEX)
+        || !listImpliedColumns(stream).isEmpty();
+  }
 
-    private boolean hasAllColumns(ArrowStream stream, ArrowCursor batch, TableSchema schema)
+  private boolean hasAllColumns(ArrowStream stream, ArrowCursor batch, TableSchema schema)
       throws IOException {
     return !batch.getNames().isEmpty()
         && ImpliedColumn.selectOmitted(
@@ -152,7 +159,8 @@ public final class ArrowFileRows implements RowSource {
     try (stream) {
       stream.addBatches(fingerprint);
       index = stream.findPandasIndex();
-namesAllColumns = !mayIgnoreColumns(stream); } catch (InvalidInputException e) {
+      namesAllColumns = !mayIgnoreColumns(stream);
+    } catch (InvalidInputException e) {
       throw e.withPosition(stream.describePosition());
     } catch (IOException e) {
       throw InputFailures.describeFailure(e).withPosition(stream.describePosition());

@@ -1,10 +1,5 @@
 package dev.lockstep.input.arrow;
 
-import org.apache.arrow.vector.Float8Vector;
-import org.apache.arrow.vector.IntVector;
-import org.apache.arrow.vector.BigIntVector;
-import org.apache.arrow.vector.FieldVector;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -12,6 +7,11 @@ import dev.lockstep.input.reader.RowFingerprint;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.Float8Vector;
+import org.apache.arrow.vector.IntVector;
+import org.jspecify.annotations.Nullable;
 
 /** Adds record batches to a fingerprint. Slices are encoded in parallel and hashed in order. */
 public final class ArrowFingerprints {
@@ -52,7 +52,8 @@ public final class ArrowFingerprints {
     ByteString.Output output = ByteString.newOutput(INITIAL_SLICE_BYTES);
     RowFingerprint encoder = new RowFingerprint(output);
     BatchValues values = new BatchValues(slice);
-int rowCount = 0; try {
+    int rowCount = 0;
+    try {
       for (; rowCount < SLICE_ROW_COUNT && output.size() < MAX_SLICE_BYTES; rowCount++) {
         values.addNextRow(encoder);
       }
@@ -65,15 +66,18 @@ int rowCount = 0; try {
 
   static void addRows(ArrowCursor cursor, int rowCount, RowFingerprint fingerprint) {
     BatchValues values = new BatchValues(cursor);
-for (int i = 0; i < rowCount; i++) { values.addNextRow(fingerprint); }
+    for (int i = 0; i < rowCount; i++) {
+      values.addNextRow(fingerprint);
+    }
   }
 
-/** Writes what {@link ArrowCursor#readRow} returns, without objects for the common types. */
+  /** Writes what {@link ArrowCursor#readRow} returns, without objects for the common types. */
   private static final class BatchValues implements RowFingerprint.Values {
     private final ArrowCursor cursor;
 
     /** Null for a column whose values must be decoded. */
     private final @Nullable FieldVector[] directVectors;
+
     private @Nullable Object decodedValue;
     private int rowIndex;
 
@@ -82,7 +86,10 @@ for (int i = 0; i < rowCount; i++) { values.addNextRow(fingerprint); }
       this.directVectors = new FieldVector[cursor.getNames().size()];
       for (int index = 0; index < directVectors.length; index++) {
         FieldVector vector = cursor.getVector(index);
-        boolean hasCommonType = vector instanceof BigIntVector || vector instanceof IntVector || vector instanceof Float8Vector;
+        boolean hasCommonType =
+            vector instanceof BigIntVector
+                || vector instanceof IntVector
+                || vector instanceof Float8Vector;
         directVectors[index] = hasCommonType && ArrowCursor.storesValues(vector) ? vector : null;
       }
     }
@@ -96,7 +103,9 @@ for (int i = 0; i < rowCount; i++) { values.addNextRow(fingerprint); }
     @Override
     public boolean isNull(int index) {
       FieldVector vector = directVectors[index];
-      if (vector != null) { return vector.isNull(rowIndex); }
+      if (vector != null) {
+        return vector.isNull(rowIndex);
+      }
       decodedValue = cursor.decodeNamedValue(index, rowIndex);
       return decodedValue == null;
     }
@@ -104,10 +113,15 @@ for (int i = 0; i < rowCount; i++) { values.addNextRow(fingerprint); }
     @Override
     public void writeValue(int index, RowFingerprint target) {
       FieldVector vector = directVectors[index];
-      if (vector instanceof BigIntVector integers) { target.writeLong(integers.get(rowIndex)); }
-      else if (vector instanceof IntVector integers) { target.writeLong(integers.get(rowIndex)); }
-      else if (vector instanceof Float8Vector doubles) { target.writeDouble(doubles.get(rowIndex)); }
-      else { target.writeValue(requireNonNull(decodedValue)); }
+      if (vector instanceof BigIntVector integers) {
+        target.writeLong(integers.get(rowIndex));
+      } else if (vector instanceof IntVector integers) {
+        target.writeLong(integers.get(rowIndex));
+      } else if (vector instanceof Float8Vector doubles) {
+        target.writeDouble(doubles.get(rowIndex));
+      } else {
+        target.writeValue(requireNonNull(decodedValue));
+      }
     }
   }
 }

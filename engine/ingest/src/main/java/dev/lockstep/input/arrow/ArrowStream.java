@@ -1,6 +1,5 @@
 package dev.lockstep.input.arrow;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.common.LockstepException;
@@ -10,6 +9,7 @@ import dev.lockstep.input.reader.PandasIndex;
 import dev.lockstep.input.reader.RowFingerprint;
 import dev.lockstep.parquet.InvalidInputException;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.apache.arrow.compression.CommonsCompressionFactory;
 import org.apache.arrow.memory.BufferAllocator;
@@ -91,9 +91,11 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
   }
 
   /** Returns the names of the last batch, or none before the first. */
-List<String> getColumnNames() { return cursor == null ? List.of() : cursor.getNames(); }
+  List<String> getColumnNames() {
+    return cursor == null ? List.of() : cursor.getNames();
+  }
 
-/** Valid after the first read. */
+  /** Valid after the first read. */
   Optional<PandasIndex> findPandasIndex() throws IOException {
     return Optional.ofNullable(
             requireNonNull(reader)

@@ -21,9 +21,10 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
-/** Decodes the columns of a Parquet file in parallel. */
+/** Decodes the columns of a Parquet file, in parallel if it is large. */
 final class ParquetColumnReader implements ColumnReader {
   private final List<Column> columns;
+  private final boolean isParallel;
   private final FileChannel channel;
   private final List<Consumer<ColumnBuffer>> copiers = new ArrayList<>();
 
@@ -32,6 +33,7 @@ final class ParquetColumnReader implements ColumnReader {
       throws IOException {
     ParquetMapping mapping = ParquetMapping.create(file, footer, schema);
     this.columns = mapping.columns().values().asList();
+    this.isParallel = footer.getRowCount() >= ParquetRows.MIN_BULK_ROW_COUNT;
     this.channel = FileChannel.open(file.getPath());
     ValueConverter valueConverter = new ValueConverter(schema, options);
     List<ParquetColumn> stored = footer.getColumns();
@@ -85,8 +87,9 @@ final class ParquetColumnReader implements ColumnReader {
 
   @Override
   public void fillBuffers(List<ColumnBuffer> buffers) {
+    IntStream indexes = IntStream.range(0, copiers.size());
     ColumnTasks.runAll(
-        IntStream.range(0, copiers.size()).parallel(),
+        isParallel ? indexes.parallel() : indexes,
         index -> copiers.get(index).accept(buffers.get(index)));
   }
 

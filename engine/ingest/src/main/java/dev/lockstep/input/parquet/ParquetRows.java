@@ -19,6 +19,7 @@ import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.PageMemory;
 import dev.lockstep.parquet.ParquetDecoder;
 import dev.lockstep.parquet.ParquetFooter;
+import dev.lockstep.staging.ColumnBatch;
 import dev.lockstep.staging.LocalParquet;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
@@ -35,7 +36,12 @@ import org.jspecify.annotations.Nullable;
 /** A Parquet file. */
 public record ParquetRows(InputFile file, InputOptions options) implements RowSource {
   /** For smaller files, setting up threads or a SQL statement costs more than it gains. */
-  private static final long MIN_BULK_ROW_COUNT = 20_000;
+  static final long MIN_BULK_ROW_COUNT = 20_000;
+
+  /**
+   * Bounds the pages of a batch, and separately its binary values, which a dictionary can expand.
+   */
+  private static final int MAX_BATCH_BYTES = 4 << 20;
 
   @Override
   public RowReader openReader(TableSchema schema) {
@@ -56,6 +62,28 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
       PageMemory.checkCopiersFit(channel, footer);
     }
     return Optional.of(new ParquetColumnReader(file, footer, schema, options));
+  }
+
+  @Override
+  public Optional<ColumnBatch> readBatch(TableSchema schema) throws IOException {
+    if (file.isCompressed()) {
+      return Optional.empty();
+    }
+    ParquetFooter footer;
+    try (FileChannel channel = FileChannel.open(file.getPath())) {
+      footer = ParquetFooter.read(channel);
+      if (footer.getRowCount() >= MIN_BULK_ROW_COUNT
+          || footer.getUncompressedBytes() > MAX_BATCH_BYTES) {
+        return Optional.empty();
+      }
+      PageMemory.checkCopiersFit(channel, footer);
+    }
+    Optional<ColumnBatch> batch =
+        ColumnBatch.allocate(
+            schema, (int) footer.getRowCount(), MAX_BATCH_BYTES / schema.columns().size());
+    try (ColumnReader reader = new ParquetColumnReader(file, footer, schema, options)) {
+      return batch.isPresent() && batch.get().fillBuffers(reader) ? batch : Optional.empty();
+    }
   }
 
   @Override

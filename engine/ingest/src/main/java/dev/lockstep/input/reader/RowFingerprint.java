@@ -43,7 +43,10 @@ public final class RowFingerprint {
   public interface Values {
     boolean isNull(int index);
 
-    /** Passes the value that {@link #isNull} has just tested to one of the {@code write} methods of {@code target}. */
+    /**
+     * Passes the value that {@link #isNull} has just tested to one of the {@code write} methods of
+     * {@code target}.
+     */
     void writeValue(int index, RowFingerprint target);
   }
 
@@ -121,9 +124,13 @@ public final class RowFingerprint {
     writeTagAndVarint(LONG_TAG, CodedOutputStream.encodeZigZag64(value));
   }
 
-  public void writeDouble(double value) { reserveBytes(1); buffer[size++] = DOUBLE_TAG; writeFixed64(Double.doubleToRawLongBits(value)); }
+  public void writeDouble(double value) {
+    reserveBytes(1);
+    buffer[size++] = DOUBLE_TAG;
+    writeFixed64(Double.doubleToRawLongBits(value));
+  }
 
-    public void writeString(byte[] utf8, int offset, int length) {
+  public void writeString(byte[] utf8, int offset, int length) {
     writeBytes(STRING_TAG, utf8, offset, length);
   }
 
