@@ -20,6 +20,7 @@ The roofline is the socket calls and one hash for both copies: about 130 µs.
 - **Chosen: repeat a request that the SDK has sent.** An interceptor takes the URL, region, clock offset and encryption headers from a successful PUT. Later PUTs of up to
   2 MiB are signed from that template, and written to a pooled socket. Any result but 200, 412 or 409 drops the template, so the retry goes through
   the SDK, which reports the error. (A 503 at first kept the template too, which hid the bundled store's message about a missing disk.)
+  If the template had never worked, the SDK also sends the next 10 s of PUTs, so that such a server cannot exhaust the retry budget.
   With a proxy, the SDK sends every request.
 
 The sockets have no timeout, because each timed wait of a virtual thread wakes the JVM's timer thread twice. One thread closes overdue sockets every second instead.
@@ -28,4 +29,6 @@ The bundled store verifies the signed SHA-256 of a plain HTTP request, so it get
 ## Result
 
 A PUT takes 0.16 ms, and PUTs per commit **0.6 ms instead of 2.7**; one profile each, as in [ingest-cost](ingest-cost.md#third-round).
-`DirectPutsTest` compares the signature with the SDK's. Amazon S3 itself was not tested.
+`DirectPutsTest` compares the signature with the SDK's. MinIO refuses the second copy before it has read the body, which the SDK reports as a broken pipe;
+a direct PUT reads that response. MinIO also closes the connection without announcing it, so a request that fails on a pooled connection is repeated on a new one.
+ Amazon S3 itself was not tested.

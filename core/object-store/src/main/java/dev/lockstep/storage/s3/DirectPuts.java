@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLSocketFactory;
 import org.apache.hc.core5.http.Header;
@@ -32,11 +33,14 @@ import software.amazon.awssdk.utils.CompletableFutureUtils;
 /**
  * Sends small conditional PUTs without the SDK's pipeline. See journal/direct-puts.md. Thread-safe.
  *
- * <p>The SDK sends an endpoint's first PUT, and the first after a failure. It thus still resolves
- * the URL, follows the bucket's region, corrects the clock and interprets errors.
+ * <p>The SDK sends an endpoint's first PUT, and those after a failure. It thus still resolves the
+ * URL, follows the bucket's region, corrects the clock and interprets errors.
  */
 final class DirectPuts implements AutoCloseable {
   private static final Set<Integer> THROTTLING_STATUSES = Set.of(429, 503);
+
+  /** A server that refuses only direct PUTs must not cost every PUT a retry. */
+  private static final Duration SUSPENSION_PERIOD = Duration.ofSeconds(10);
 
   enum Result {
     CREATED,
@@ -47,13 +51,15 @@ final class DirectPuts implements AutoCloseable {
   private record Route(
       PutTemplate template,
       PutConnections connections,
-      IdentityProvider<? extends AwsCredentialsIdentity> credentials) {}
+      IdentityProvider<? extends AwsCredentialsIdentity> credentials,
+      AtomicBoolean hasSucceeded) {}
 
   private final MemberCountInterceptor memberCounts;
   private final WritePositionInterceptor positions;
   private final MonotonicClock clock;
   private final Supplier<SSLSocketFactory> tlsSockets;
   private final Map<S3Client, Route> routes = new ConcurrentHashMap<>();
+  private final Map<S3Client, Long> failureNanos = new ConcurrentHashMap<>();
   private final Map<URI, PutConnections> connectionsByServer = new ConcurrentHashMap<>();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -79,6 +85,10 @@ final class DirectPuts implements AutoCloseable {
 
   /** Records the template of a PUT that has succeeded through {@code client}. */
   void setTemplate(S3Client client, PutTemplate template) {
+    Long lastFailureNanos = failureNanos.get(client);
+    if (lastFailureNanos != null && !clock.hasElapsed(lastFailureNanos, SUSPENSION_PERIOD)) {
+      return;
+    }
     var credentials = client.serviceClientConfiguration().credentialsProvider();
     // A client whose requests another process signs has no usable credentials.
     if (hasProxy
@@ -89,7 +99,7 @@ final class DirectPuts implements AutoCloseable {
     PutConnections connections =
         connectionsByServer.computeIfAbsent(
             template.getUrl().resolve("/"), url -> new PutConnections(url, tlsSockets, clock));
-    routes.put(client, new Route(template, connections, credentials));
+    routes.put(client, new Route(template, connections, credentials, new AtomicBoolean()));
   }
 
   /**
@@ -106,21 +116,29 @@ final class DirectPuts implements AutoCloseable {
     try {
       int status = sendPut(route, key, content, timeout);
       if (status == HttpStatus.SC_OK || status == HttpStatus.SC_PRECONDITION_FAILED) {
+        route.hasSucceeded.set(true);
         return status == HttpStatus.SC_OK ? Result.CREATED : Result.PRECONDITION_FAILED;
       }
       // The two copies of a PUT often conflict. Any other cause is in the body, which the SDK
       // parses.
       if (status != HttpStatus.SC_CONFLICT) {
-        routes.remove(client, route);
+        removeRoute(client, route);
       }
       String message = "the response has status=" + status;
       throw THROTTLING_STATUSES.contains(status)
           ? S3Exception.builder().statusCode(status).message(message).build()
           : SdkClientException.create(message);
     } catch (IOException e) {
-      routes.remove(client, route);
+      removeRoute(client, route);
       throw e;
     }
+  }
+
+  private void removeRoute(S3Client client, Route route) {
+    if (!route.hasSucceeded.get()) {
+      failureNanos.put(client, clock.getNanos());
+    }
+    routes.remove(client, route);
   }
 
   private int sendPut(Route route, String key, PutContent content, Duration timeout)

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
@@ -71,24 +72,46 @@ final class PutConnections implements AutoCloseable {
     return activeConnections.size();
   }
 
-  /** Sends a request, and returns the response without its body. */
+  /** Sends an idempotent request, and returns the response without its body. */
   HttpResponse sendRequest(byte[] head, byte[] body, Duration timeout) throws IOException {
     Connection idleConnection = idleConnections.pollFirst();
-    Connection connection = idleConnection == null ? new Connection() : idleConnection;
+    if (idleConnection != null) {
+      try {
+        return sendRequest(idleConnection, head, body, timeout);
+      } catch (IOException e) {
+        // A server may close an idle connection at any time, and MinIO does so after a 412.
+        if (hasExpired(idleConnection) || isClosed) {
+          throw e;
+        }
+      }
+    }
+    return sendRequest(new Connection(), head, body, timeout);
+  }
+
+  private HttpResponse sendRequest(
+      Connection connection, byte[] head, byte[] body, Duration timeout) throws IOException {
     connection.deadlineNanos = clock.getNanos() + timeout.toNanos();
     activeConnections.add(connection);
     boolean isReusable = false;
     try {
-      if (idleConnection == null) {
+      if (!connection.socket.isConnected()) {
         openConnection(connection);
       }
-      writeRequest(connection.output, head, body);
+      try {
+        writeRequest(connection.output, head, body);
+      } catch (SocketException e) {
+        // MinIO sends a 412 without reading the body, and then closes the connection.
+        HttpResponse refusal = readResponse(connection.http);
+        if (refusal.getCode() == HttpStatus.SC_OK) {
+          throw e;
+        }
+        return refusal;
+      }
       ClassicHttpResponse response = readResponse(connection.http);
       isReusable = DefaultConnectionReuseStrategy.INSTANCE.keepAlive(null, response, null);
       return response;
     } catch (IOException | HttpException e) {
-      // A server that has restarted has closed the other connections too.
-      closeIdleConnections();
+
       throw hasExpired(connection)
           ? new SocketTimeoutException("no response within timeout=" + timeout)
           : new IOException(e.toString(), e);

@@ -19,6 +19,9 @@ import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.S3Credentials;
 import dev.lockstep.storage.StoreLocation;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -139,7 +142,7 @@ final class DirectPutsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {204, 301, 400, 403, 409, 429, 500, 503})
-  void retriesThroughTheSdkExceptAfterAConflict(int status) throws IOException {
+  void returnsToTheSdkAfterAnyFailureButAConflict(int status) throws IOException {
     try (ScriptedServer server = startServer(CREATED, respondWith(status, ""), CREATED);
         ObjectStore store = openStore(server)) {
       List.of("a", "b", "c").forEach(key -> store.putIfAbsent(key, CONTENT));
@@ -147,7 +150,7 @@ final class DirectPutsTest {
 
     assertThat(requests)
         .extracting(Request::isFromSdk)
-        .containsExactly(true, false, status != 409, false);
+        .containsExactly(true, false, status != 409, status != 409);
   }
 
   @Test
@@ -167,13 +170,40 @@ final class DirectPutsTest {
   }
 
   @Test
-  void retriesAfterAConnectionClosesWithoutAResponse() throws IOException {
-    try (ScriptedServer server = startServer(CREATED, CREATED, _ -> {}, CREATED);
+  void retriesOnANewConnectionAndThenThroughTheSdk() throws IOException {
+    try (ScriptedServer server = startServer(CREATED, CREATED, _ -> {}, _ -> {}, CREATED);
         ObjectStore store = openStore(server)) {
-      List.of("a", "b", "c").forEach(key -> store.putIfAbsent(key, CONTENT));
+      List.of("a", "b", "c", "d").forEach(key -> store.putIfAbsent(key, CONTENT));
     }
 
-    assertThat(requests).extracting(Request::path).endsWith("/bucket/prefix/c", "/bucket/prefix/c");
+    assertThat(requests.get(4).path).isEqualTo("/bucket/prefix/c");
+    assertThat(requests)
+        .extracting(Request::isFromSdk)
+        .containsExactly(true, false, false, false, true, false);
+  }
+
+  @Test
+  void readsARefusalThatPrecedesTheEndOfTheBody() throws Exception {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
+        PutConnections connections =
+            new PutConnections(
+                URI.create("http://127.0.0.1:" + server.getLocalPort()), () -> null, () -> 0)) {
+      FutureTask<Integer> status =
+          new FutureTask<>(
+              () ->
+                  connections
+                      .sendRequest(HEAD, new byte[32 << 20], Duration.ofSeconds(1))
+                      .getCode());
+      Thread.startVirtualThread(status);
+      try (Socket socket = server.accept()) {
+        assertThat(socket.getInputStream().readNBytes(HEAD.length)).isEqualTo(HEAD);
+        socket
+            .getOutputStream()
+            .write("HTTP/1.1 412 Failed\r\ncontent-length: 0\r\n\r\n".getBytes(UTF_8));
+      }
+
+      assertThat(status.get()).isEqualTo(412);
+    }
   }
 
   @Test
