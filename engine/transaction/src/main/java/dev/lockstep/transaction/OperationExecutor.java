@@ -96,7 +96,7 @@ final class OperationExecutor {
   }
 
   private OptionalLong deleteWhere(TableName name, String where) {
-    return evaluateOnce(() -> dmlExecutor.deleteWhere(name, SqlFragment.parse(where)));
+    return evaluateOnce(() -> dmlExecutor.deleteWhere(name, where));
   }
 
   private OptionalLong evaluateOnce(Supplier<OptionalLong> evaluation) {

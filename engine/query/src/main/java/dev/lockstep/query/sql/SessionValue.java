@@ -43,7 +43,12 @@ enum SessionValue {
   }
 
   static boolean isKeyword(String name) {
-    return Stream.of(values()).anyMatch(value -> name.equals(value.keyword));
+    for (SessionValue value : values()) {
+      if (name.equals(value.keyword)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the value that {@code node} calls for, if any. */

@@ -36,7 +36,15 @@ import org.jspecify.annotations.Nullable;
 public final class DmlExecutor {
   private record PredicateKey(String condition, List<Column> columns, @Nullable TableName table) {}
 
+  private record Condition(SqlFragment sql, boolean hasSessionKeyword) {
+    static Condition parse(String text) {
+      SqlFragment sql = SqlFragment.parse(text);
+      return new Condition(sql, sql.hasSessionKeyword());
+    }
+  }
+
   private final Workspace workspace;
+  private final Map<String, Condition> conditions = new HashMap<>();
   private final Map<PredicateKey, Optional<RowPredicate>> predicates = new HashMap<>();
 
   public DmlExecutor(Workspace workspace) {
@@ -73,13 +81,14 @@ public final class DmlExecutor {
   }
 
   /** Deletes the rows that match {@code where}, without reading them if it can be stored. */
-  public OptionalLong deleteWhere(TableName table, SqlFragment where) {
-    if (where.hasSessionKeyword()) {
+  public OptionalLong deleteWhere(TableName table, String where) {
+    Condition condition = conditions.computeIfAbsent(where, Condition::parse);
+    if (condition.hasSessionKeyword()) {
       // A column takes precedence over the keyword, and a cached schema may lack that column.
       // This call refuses cached tables, so the commit is bound again on its snapshot.
       var _ = workspace.getQueryContext();
     }
-    return execute(new Delete(new Target(table, null, null), null, where), false);
+    return execute(new Delete(new Target(table, null, null), null, condition.sql()), false);
   }
 
   /** Inserts the rows that {@code select} returns in {@code context}, and returns their count. */
