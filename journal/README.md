@@ -44,6 +44,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 ## Loading and exporting
 
 - [ingest-cost](ingest-cost.md): The CPU time and allocation of a commit
+- [row-scanner](row-scanner.md): Parsing JSON rows, and loading every format by column
 - [bulk-transfer](bulk-transfer.md): Large loads and results
 - [imports](imports.md): Validating and converting imported Parquet files
 - [ambiguous-input](ambiguous-input.md): Refusing ambiguous CSV files, frames and reruns

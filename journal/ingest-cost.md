@@ -101,8 +101,57 @@ about 30 MB/s through the sequencer, and its cache of recent packs covers a shor
 
 Merges above 8 MiB now run in the node if they fit an eighth of its heap. That gain was not isolated: the runs before and after differed in scale, collector and priority.
 
-## Not tried
+## Third round
 
-- A leaner S3 client for PUT. The SDK's pipeline, without the write and the hash, takes 0.8 ms per commit.
-- Handing a compaction's columns to the local replica, which decodes them again.
-- A JSON scanner of our own. Jackson takes 0.8 ms of a commit, and 8 ms with `--heavy`.
+At the reference load two nodes took 40 ms per commit, and the target is 17. **These changes remove about 6 ms, so they do not reach it.**
+
+```sh
+bin/lockstep cluster up --dir D --store-profile s3 --catalog-nodes 1 --jvm-option=-Xmx6g
+bin/lockstep bench --dir D --scale 0.5 --history-rows 300000 --preload-window 0s --ramp --query-rate 200 --warm-up 40s --duration 145s
+```
+
+All processes shared four cores with other work. After two minutes, async-profiler sampled both nodes: CPU time for 40 s, and then allocation for 15 s. `781fbe73` alternated
+three times with that commit plus only these changes. In the second run of the latter, unchanged code was a fifth slower too.
+
+| Per commit | Before, ms | After, ms | MB before; after | Estimated roofline, ms |
+|---|--:|--:|--:|---|
+| [PUTs](direct-puts.md) | 3.28, 3.16, 2.97 | 0.71, 0.75, 0.65 | 0.56; 0.11 | 0.5: 3.7 writes and reads, one hash of 100 KB |
+| [JSON](row-scanner.md) | 0.99, 1.06, 1.04 | 0.53, 0.73, 0.53 | 0.32; 0.23 | 0.2: 190 KB at 1 GB/s |
+| Fingerprint | 0.42, 0.43, 0.41 | 0.29, 0.34, 0.29 | 0.06; 0.04 | 0.12: SHA-256 of 170 KB |
+| Conversion | 0.25, 0.28, 0.28 | 0.22, 0.31, 0.21 | 0.12; 0.12 | 0.05: 8,000 values |
+| Parquet encoding | 0.58, 0.61, 0.59 | 0.39, 0.51, 0.43 | 0.59; 0.39 | 0.1: three passes |
+| Rest of the request | 1.30, 1.36, 1.27 | 1.17, 1.46, 1.10 | 0.65; 0.59 | 0.2 |
+| Compaction's rewrites | 2.38, 2.57, 2.39 | 1.80, 2.67, 1.95 | 1.97; 1.55 | [0.9](compaction-cost.md), with planning |
+| Compaction's planning | 0.79, 0.90, 0.87 | 0.75, 1.04, 0.77 | 0.46; 0.44 | |
+| Timers | 0.92, 1.04, 0.96 | 0.46, 0.62, 0.42 | | 0 |
+| Parking and waking threads, event loops | 4.2, 4.3, 4.3 | 4.3, 4.8, 3.8 | | |
+| Sequencer, following, queries | 11.4, 11.7, 11.4 | 10.8, 13.1, 10.0 | 4.6; 4.3 | |
+| ZGC | 3.3, 4.4, 4.7 | 4.1, 4.5, 4.2 | | |
+| JIT | 8.7, 7.3, 6.7 | 6.9, 9.4, 7.0 | | |
+| **All** | 38.5, 39.2, 37.9 | 32.4, 40.3, 31.3 | 9.4; 7.9 | |
+| Node cores over the whole run | 2.04, 2.08, 2.04 | 1.72, 1.84, 1.55 | | |
+
+Each change is attributed by its stack frames, from the median of those runs:
+
+| Change | ms | MB |
+|---|--:|--:|
+| Direct PUTs | 2.45 | 0.45 |
+| Row scanner, and counting a body's elements by words | 0.5 | 0.1 |
+| Waits for RPCs, the catalog and hedges use `LazyTimeouts`, which now polls for deadlines every 50 ms | 0.5 | |
+| Bounds encoded and decoded without generated messages, in all components | 0.28 | 0.32 |
+| Footers and page headers written without Thrift objects; word-wise dictionary hashes | 0.16 | 0.2 |
+| Fingerprint in its own buffer | 0.13 | 0.02 |
+| The encoder's own footers and headers read without Thrift's reader, on replicas and in compaction | 0.11 | 0.27 |
+| Compaction: no measuring of strings for small row groups; a replica's lookup column cached for small merges, which made 0.64 RPCs per commit | Not isolated | |
+
+Files, bounds and fingerprints have the same bytes as before; `RequestFingerprintsTest` holds a value of the earlier releases.
+
+*Wrong guess:* that compaction costs 7 ms. Its own code takes 3.3; the earlier figure was that of a whole process, with its collector and feed.
+
+### What remains
+
+- No method has more than 3%. A commit starts 38 virtual threads, its share of queries included, and parks about as often.
+- The intent's RPC and catalog write take about 0.15 ms in our code, plus their wake-ups. Invariant 4 requires them, and concurrent intents already share a transaction, so they stayed.
+- Compaction lists the entries of every changed table four times every 5 s, for 0.3 ms. Totals in the manifest could replace that.
+- Merges above 52,000 values are compressed with zstd each time, for 0.3 ms. The merge policy, and so write amplification, is unchanged.
+- Not tried: handing a compaction's columns to the local replica, which decodes them again.

@@ -8,7 +8,7 @@ this small, a writer's fixed cost outweighs its cost per value.
 
 ## Method
 
-`EncodingBenchmark`, in the tests of the `input` module, encodes 64 different files of 10 columns
+`EncodingBenchmark`, which [`StagingBenchmark`](row-scanner.md#all-formats) has since replaced, encodes 64 different files of 10 columns
 with high-entropy values. It reports the thread's CPU time per file in three runs after warm-up. The
 machine was a 32-core AMD EPYC at a load average of about 27, so differences below 30% are noise.
 The variants ran at the same time, in separate JVMs, before bounds listed distinct values.
