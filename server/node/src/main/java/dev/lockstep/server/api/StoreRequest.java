@@ -139,8 +139,9 @@ public final class StoreRequest {
         "its encryption differs from store-kms-key-id");
   }
 
+  /** As in the signature, only {@code &} separates parameters. A store ignores an unknown one. */
   private static String formatOperation(RequestSigner.Request request) {
-    return Splitter.onPattern("[&;]")
+    return Splitter.on('&')
         .omitEmptyStrings()
         .splitToStream(Strings.nullToEmpty(request.uri().getRawQuery()))
         .map(parameter -> " " + PARAMETER_VALUE.matcher(parameter).replaceFirst("=_"))

@@ -56,6 +56,9 @@ class StoreRequestTest {
     "GET,?versionId=1",
     "POST,?uploads;restore",
     "PUT,?uploadId=&partNumber=",
+    "PUT,?;partNumber=1&;uploadId=a",
+    "PUT,?partNumber=1;uploadId=a",
+    "DELETE,?;uploadId=a",
     "DELETE,?uploadId=",
     "DELETE,?uploadId"
   })
