@@ -148,6 +148,21 @@ final class TableExportTest {
   }
 
   @Test
+  void exportsNoColumnThatACloneHasDropped() throws Exception {
+    String source = createTable("id BIGINT, secret VARCHAR");
+    warehouse.commitSql(
+        "INSERT INTO %s SELECT i, md5(i::VARCHAR) FROM range(%d) t(i)"
+            .formatted(source, STANDALONE_ROW_COUNT));
+
+    warehouse.commitSql("CREATE TABLE fleet.redacted CLONE " + source);
+    warehouse.commitSql("ALTER TABLE fleet.redacted DROP COLUMN secret");
+
+    assertThat(
+            queryFiles(loadTable("fleet.redacted"), "SELECT column_name FROM (DESCRIBE FROM %s)"))
+        .containsExactly("c1");
+  }
+
+  @Test
   void mapsEveryTypeAndKeepsColumnIds() throws Exception {
     String name =
         createTable(

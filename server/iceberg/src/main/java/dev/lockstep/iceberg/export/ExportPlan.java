@@ -7,6 +7,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.format.table.MergeRule;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,7 +80,15 @@ record ExportPlan(
   private static boolean isReadableInPlace(TableSchema schema, DataFile file) {
     return !file.location().isPacked()
         && file.listUncheckedColumnIds().isEmpty()
-        && !hasConvertedColumn(schema, file);
+        && !hasConvertedColumn(schema, file)
+        && !hasDroppedColumn(schema, file);
+  }
+
+  /** A signature covers the whole file, and the reader of a clone may never have had the column. */
+  private static boolean hasDroppedColumn(TableSchema schema, DataFile file) {
+    Set<Integer> columnIds = Set.copyOf(schema.getColumnIds());
+    return file.columnIds().stream()
+        .anyMatch(id -> id != ImportIds.COLUMN.id() && !columnIds.contains(id));
   }
 
   private static DataFile getFile(FileEntry entry) {
