@@ -28,7 +28,9 @@ import dev.lockstep.storage.RestoredImports;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +93,10 @@ public final class BackupRestore {
                 object ->
                     copier.copyObject(objects, object.objectKey(), target, object.objectKey())));
     BackupManifest manifest = backup.manifest();
-    copier.runAll(manifest.getImportsList(), file -> restoreImport(file, copier));
+    // A URI holds one content, as it did for the original, although older entries can name others.
+    Map<String, ImportedFile> importsByUri = new LinkedHashMap<>();
+    manifest.getImportsList().forEach(file -> importsByUri.putIfAbsent(file.getUri(), file));
+    copier.runAll(importsByUri.values(), file -> restoreImport(file, copier));
     accessWriter.accept(manifest.getAccessSnapshot());
 
     IndexedBackup newest = selectBackup(backups, null);

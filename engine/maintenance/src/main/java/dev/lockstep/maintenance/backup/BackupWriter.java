@@ -19,6 +19,7 @@ import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceContext;
@@ -33,14 +34,19 @@ import dev.lockstep.storage.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -128,13 +134,15 @@ final class BackupWriter {
             && ledger.findRecordOf(object).filter(filter).isPresent();
   }
 
-  private Set<FileLocation> listImports(Backup backup, ObjectCopier copier) {
+  /** Returns the files of later versions first, and of each version the later imports first. */
+  private List<FileLocation> listImports(Backup backup, ObjectCopier copier) {
     RootPointer pointer = backup.getPointer();
     VersionIndex index = new VersionIndex(context.nodes(), Head.read(context.nodes(), pointer));
-    Set<FileLocation> files = ConcurrentHashMap.newKeySet();
-    Set<Long> versions = new TreeSet<>(backup.manifest().getTagsMap().values());
+    Set<FileLocation> files = new LinkedHashSet<>();
+    NavigableSet<Long> versions = new TreeSet<>(backup.manifest().getTagsMap().values());
     versions.add(pointer.version());
-    for (long version : versions) {
+    for (long version : versions.reversed()) {
+      Queue<FileEntry> entries = new ConcurrentLinkedQueue<>();
       Snapshot snapshot = index.findSnapshot(version).orElseThrow(() -> createExpiredError(backup));
       copier.runAll(
           snapshot.listDatasets(),
@@ -143,17 +151,23 @@ final class BackupWriter {
               table
                   .listEntries(summary -> summary.layout().mayHaveImports(), Integer.MAX_VALUE)
                   .stream()
-                  .flatMap(entry -> entry.content().findFile().stream())
-                  .map(DataFile::location)
-                  .filter(FileLocation::isImported)
-                  .forEach(files::add);
+                  .filter(entry -> findImport(entry).isPresent())
+                  .forEach(entries::add);
             }
           });
+      entries.stream()
+          .sorted(Comparator.comparingLong(FileEntry::sequence).reversed())
+          .forEach(entry -> files.add(findImport(entry).orElseThrow()));
     }
-    return files;
+    return List.copyOf(files);
   }
 
-  private Collection<ImportedFile> copyImports(Set<FileLocation> files, ObjectCopier copier) {
+  private static Optional<FileLocation> findImport(FileEntry entry) {
+    return entry.content().findFile().map(DataFile::location).filter(FileLocation::isImported);
+  }
+
+  /** Keeps the order of {@code files}. */
+  private List<ImportedFile> copyImports(List<FileLocation> files, ObjectCopier copier) {
     Map<ImportedFile, ImportedFile> baseCopies =
         base == null
             ? Map.of()
@@ -164,20 +178,27 @@ final class BackupWriter {
     copier.runAll(
         files,
         file -> {
-          FileLocation.Tail tail = requireNonNull(file.tail());
-          ImportedFile identity =
-              ImportedFile.newBuilder()
-                  .setUri(file.objectKey())
-                  .setLength(file.length())
-                  .setTailLength(tail.length())
-                  .setTailChecksum(tail.checksum())
-                  .build();
+          ImportedFile identity = createIdentity(file);
           copies.put(
               identity,
               Objects.requireNonNullElseGet(
                   baseCopies.get(identity), () -> copyImport(file, identity, copier)));
         });
-    return copies.values();
+    return files.stream()
+        .map(BackupWriter::createIdentity)
+        .distinct()
+        .map(identity -> requireNonNull(copies.get(identity)))
+        .toList();
+  }
+
+  private static ImportedFile createIdentity(FileLocation file) {
+    FileLocation.Tail tail = requireNonNull(file.tail());
+    return ImportedFile.newBuilder()
+        .setUri(file.objectKey())
+        .setLength(file.length())
+        .setTailLength(tail.length())
+        .setTailChecksum(tail.checksum())
+        .build();
   }
 
   private ImportedFile copyImport(FileLocation file, ImportedFile identity, ObjectCopier copier) {

@@ -14,14 +14,26 @@ import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.input.parquet.ParquetImporter;
 import dev.lockstep.maintenance.MaintainedWarehouse;
+import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
+import dev.lockstep.storage.RestoredImports;
 import dev.lockstep.storage.StoreLocation;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -217,6 +229,21 @@ class BackupTest {
   }
 
   @Test
+  void restoresTheLastImportedContentOfAUri() throws Exception {
+    String uri = "s3://lake/daily.parquet";
+    for (int day = 0; day < 6; day++) {
+      importRow(warehouse.createTable("day" + day, /* keyed= */ false), uri, day);
+      createBackup();
+
+      InMemoryObjectStore target = new InMemoryObjectStore();
+      restoreBackup(null, target).close();
+
+      assertThat(new RestoredImports(target).getObject(uri))
+          .isEqualTo(warehouse.objects.getObject(uri));
+    }
+  }
+
+  @Test
   void refusesUnsafeLocations() {
     openStore(StoreLocation.parse("s3://backups/used"))
         .putIfAbsent("objects/report.csv", new byte[1]);
@@ -240,6 +267,26 @@ class BackupTest {
                     openStore(StoreLocation.parse(LOCATION)),
                     warehouse.scheduler))
         .hasMessageContaining("holds backups");
+  }
+
+  /** Overwrites {@code uri} with a file that has one row, and imports it. */
+  private void importRow(TableName name, String uri, long id) throws Exception {
+    Path file = directory.resolve("import.parquet");
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute("COPY (SELECT %d::BIGINT AS id) TO '%s'".formatted(id, file));
+    }
+    warehouse.objects.overwriteObject(uri, Files.readAllBytes(file));
+    Table target = warehouse.getTable(name);
+    Stager stager =
+        new Stager(warehouse.objects, new StagingPrefix("0123456789"), directory, new Random(1));
+    EntryContent rows =
+        new EntryContent.Rows(
+            new ParquetImporter(warehouse.objects, stager)
+                .importFile(uri, target.getSchema())
+                .getFirst());
+    warehouse.commit(
+        _ -> List.of(new Change.WriteRows(TableTarget.of(target), List.of(rows), null)));
   }
 
   private PruneReport pruneToNewest(int backupCount) {
