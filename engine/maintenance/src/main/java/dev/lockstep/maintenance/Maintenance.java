@@ -21,6 +21,7 @@ import dev.lockstep.maintenance.verification.Verifier;
 import dev.lockstep.query.QueryEngine;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -105,9 +106,11 @@ public final class Maintenance implements AutoCloseable {
   public BackupService startBackups(
       BackupLocations locations,
       Supplier<ByteString> accessReader,
+      Supplier<Optional<String>> copyIdReader,
       Path scratchDirectory,
       BooleanSupplier isDuty) {
-    BackupService backups = new BackupService(context, locations, accessReader, scratchDirectory);
+    BackupService backups =
+        new BackupService(context, locations, accessReader, copyIdReader, scratchDirectory);
     if (!locations.prefixes().isEmpty()) {
       startLoop("backup", () -> BackupService.POLL_INTERVAL, isDuty, backups::runSchedule);
     }

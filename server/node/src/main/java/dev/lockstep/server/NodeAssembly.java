@@ -254,6 +254,7 @@ final class NodeAssembly {
         maintenance.startBackups(
             backends.backupLocations(),
             tokens::readSnapshot,
+            tokens::readCopyId,
             createEmptyDirectory("backups"),
             () -> duties.ownsDataset(""));
     metrics.addGauge(

@@ -48,9 +48,7 @@ final class BackupPruner {
   }
 
   /** Keeps the backups of the last {@code keepDuration}, and always the newest. Call it once. */
-  PruneReport pruneBackups(Duration keepDuration) {
-    List<IndexedBackup> backups =
-        repository.bindWarehouse(Warehouse.readId(context.catalog())).getBackupsList();
+  PruneReport pruneBackups(List<IndexedBackup> backups, Duration keepDuration) {
     if (backups.isEmpty()) {
       return new PruneReport(0, 0);
     }

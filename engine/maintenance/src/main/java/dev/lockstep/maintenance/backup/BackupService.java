@@ -29,27 +29,33 @@ public final class BackupService {
   private final MaintenanceContext context;
   private final BackupLocations locations;
   private final Supplier<ByteString> accessReader;
+  private final Supplier<Optional<String>> copyIdReader;
   private final Path scratchDirectory;
   private final StoredRegister scheduleRegister;
   private volatile @Nullable BackupSchedule lastSchedule;
   private volatile long lastBackupMillis;
 
-  /** {@code accessReader} returns a snapshot of the access log. */
+  /**
+   * {@code accessReader} returns a snapshot of the access log, and {@code copyIdReader} an id if
+   * the warehouse was opened from a copy.
+   */
   public BackupService(
       MaintenanceContext context,
       BackupLocations locations,
       Supplier<ByteString> accessReader,
+      Supplier<Optional<String>> copyIdReader,
       Path scratchDirectory) {
     this.context = context;
     this.locations = locations;
     this.accessReader = accessReader;
+    this.copyIdReader = copyIdReader;
     this.scratchDirectory = scratchDirectory;
     this.scheduleRegister = new StoredRegister(context.store(), "backup-schedule/");
   }
 
   public BackupProgress createBackup(String uri, Consumer<BackupProgress> progressListener) {
     try (BackupRepository repository = openRepository(uri)) {
-      return new BackupWriter(context, repository)
+      return new BackupWriter(context, repository, bindRepository(repository))
           .writeBackup(accessReader.get(), scratchDirectory, progressListener);
     }
   }
@@ -70,7 +76,8 @@ public final class BackupService {
 
   public PruneReport pruneBackups(String uri, Duration keepDuration) {
     try (BackupRepository repository = openRepository(uri)) {
-      return new BackupPruner(context, repository).pruneBackups(keepDuration);
+      return new BackupPruner(context, repository)
+          .pruneBackups(bindRepository(repository), keepDuration);
     }
   }
 
@@ -89,7 +96,7 @@ public final class BackupService {
               .formatted(schedule.getIntervalMillis(), POLL_INTERVAL.toMillis()));
     }
     try (BackupRepository repository = openRepository(schedule.getUri())) {
-      var _ = repository.bindWarehouse(Warehouse.readId(context.catalog()));
+      var _ = bindRepository(repository);
     }
     writeSchedule(schedule);
   }
@@ -140,6 +147,12 @@ public final class BackupService {
       throw new LockstepException(
           ErrorCode.CONFLICT, "another request changed the backup schedule at the same time");
     }
+  }
+
+  /** Returns the backups. A copy of the prefix has its original's warehouse id and schedule. */
+  private List<IndexedBackup> bindRepository(BackupRepository repository) {
+    String suffix = copyIdReader.get().map(copyId -> "/" + copyId).orElse("");
+    return repository.bindWarehouse(Warehouse.readId(context.catalog()) + suffix).getBackupsList();
   }
 
   private BackupRepository openRepository(String uri) {

@@ -6,7 +6,6 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.ledger.ObjectLedger;
@@ -63,11 +62,10 @@ final class BackupWriter {
 
   private final long baseId;
 
-  BackupWriter(MaintenanceContext context, BackupRepository repository) {
+  BackupWriter(
+      MaintenanceContext context, BackupRepository repository, List<IndexedBackup> backups) {
     this.context = context;
     this.repository = repository;
-    List<IndexedBackup> backups =
-        repository.bindWarehouse(Warehouse.readId(context.catalog())).getBackupsList();
     this.base = backups.isEmpty() ? null : repository.readBackup(backups.getLast());
     this.baseId = backups.isEmpty() ? 0 : backups.getLast().getId();
   }

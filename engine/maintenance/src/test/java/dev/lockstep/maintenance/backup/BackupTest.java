@@ -39,6 +39,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -73,6 +74,7 @@ class BackupTest {
                 List.of(StoreLocation.parse("s3://backups"), StoreLocation.parse("s3://memory")),
                 this::openStore),
             () -> ByteString.EMPTY,
+            Optional::empty,
             directory);
     table = warehouse.createTable("events", /* keyed= */ true);
   }

@@ -119,6 +119,52 @@ final class BackupRestoreTest {
         .containsExactly("total", "5");
   }
 
+  @Test
+  void refusesTheOriginalsLocationToACopyOfThePrefix() throws Exception {
+    Path source = directory.resolve("source");
+    Path copy = directory.resolve("copy");
+    Map<String, String> copyConfig =
+        startCluster(copy, 0, Map.of("backup-prefixes", "s3://backups/")).getNodeConfig();
+    LocalCluster original =
+        startCluster(
+            source,
+            1,
+            Map.of(
+                "backup-prefixes", "s3://backups/",
+                "backup-endpoints", copyConfig.get("store-endpoints"),
+                "backup-access-key-id", copyConfig.get("store-access-key-id"),
+                "backup-secret-access-key", copyConfig.get("store-secret-access-key")));
+    runSuccessfully(source, "backup", "create", LOCATION);
+    original.stopAll();
+    // This starts the store without the node.
+    original.prepareCatalogRestore();
+    try (ObjectStore sourceStore = openStore(copyConfig.get("store"), original.getNodeConfig());
+        ObjectStore copyStore = openStore(copyConfig.get("store"), copyConfig)) {
+      sourceStore
+          .streamObjects("")
+          .forEach(
+              object -> copyStore.putIfAbsent(object.key(), sourceStore.getObject(object.key())));
+    }
+    runSuccessfully(copy, "catalog", "restore");
+    runSuccessfully(copy, "cluster", "down");
+    runSuccessfully(copy, "cluster", "up", "--nodes", "1");
+
+    assertThat(runCommand("backup", "create", LOCATION, "--dir", copy).output())
+        .contains("holds the backups of warehouse");
+    assertThat(runCommand("backup", "prune", LOCATION, "--keep", "0s", "--dir", copy).output())
+        .contains("holds the backups of warehouse");
+    runSuccessfully(copy, "backup", "create", LOCATION + "-copy");
+  }
+
+  private static ObjectStore openStore(String location, Map<String, String> config) {
+    return S3ObjectStore.open(
+        S3Config.forEndpoints(
+            location,
+            List.of(URI.create(config.get("store-endpoints"))),
+            new S3Credentials(
+                config.get("store-access-key-id"), config.get("store-secret-access-key"))));
+  }
+
   private LocalCluster startCluster(
       Path clusterDirectory, int nodeCount, Map<String, String> nodeOptions) throws Exception {
     clusterDirectories.add(clusterDirectory);
@@ -132,14 +178,7 @@ final class BackupRestoreTest {
     Path file = directory.resolve("a.parquet");
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement();
-        ObjectStore archive =
-            S3ObjectStore.open(
-                S3Config.forEndpoints(
-                    "s3://archive",
-                    List.of(URI.create(config.get("store-endpoints"))),
-                    new S3Credentials(
-                        config.get("store-access-key-id"),
-                        config.get("store-secret-access-key"))))) {
+        ObjectStore archive = openStore("s3://archive", config)) {
       statement.execute(
           "COPY (SELECT 1::BIGINT AS id, (hash(range) >> 1)::BIGINT AS noise FROM range(1000000)) TO '%s'"
               .formatted(file));

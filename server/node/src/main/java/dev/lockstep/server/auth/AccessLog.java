@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -209,6 +210,7 @@ public final class AccessLog implements AutoCloseable {
           "the store is a copy of {}, so its {} tokens and issuers are disabled; `lockstep token enable` or `lockstep issuer enable` enables one",
           current.storeAddresses(),
           changes.size());
+      changes.add(AccessState.createCopyChange(UUID.randomUUID().toString()));
     }
     if (isRewritten
         || current.sentinel().isEmpty()

@@ -17,20 +17,32 @@ import java.util.Optional;
  * The result of the entries 1 to {@code sequence} of the {@link AccessLog}.
  *
  * @param storeAddresses where the log has been written; anywhere else it may be a backup
+ * @param copyId changes whenever the log is opened as a backup
  */
 record AccessState(
     long sequence,
     ImmutableMap<String, StoredToken> tokensById,
     ImmutableMap<String, Issuer> issuersByName,
     ImmutableSet<String> storeAddresses,
-    Optional<CopySentinel> sentinel) {
+    Optional<CopySentinel> sentinel,
+    Optional<String> copyId) {
   static final AccessState EMPTY =
-      new AccessState(0, ImmutableMap.of(), ImmutableMap.of(), ImmutableSet.of(), Optional.empty());
+      new AccessState(
+          0,
+          ImmutableMap.of(),
+          ImmutableMap.of(),
+          ImmutableSet.of(),
+          Optional.empty(),
+          Optional.empty());
 
   static AccessChange createAddressChange(Collection<String> addresses) {
     return AccessChange.newBuilder()
         .setStoreAddresses(StoreAddresses.newBuilder().addAllAddresses(addresses))
         .build();
+  }
+
+  static AccessChange createCopyChange(String copyId) {
+    return AccessChange.newBuilder().setCopyId(copyId).build();
   }
 
   static AccessChange createSentinelChange(CopySentinel sentinel) {
@@ -46,6 +58,7 @@ record AccessState(
     Map<String, Issuer> issuers = new LinkedHashMap<>(issuersByName);
     Collection<String> addresses = storeAddresses;
     Optional<CopySentinel> lastSentinel = sentinel;
+    Optional<String> lastCopyId = copyId;
     for (AccessEntry entry : entries) {
       for (AccessChange change : entry.getChangesList()) {
         switch (change.getKindCase()) {
@@ -57,6 +70,7 @@ record AccessState(
           case DELETED_ISSUER_NAME -> issuers.remove(change.getDeletedIssuerName());
           case STORE_ADDRESSES -> addresses = change.getStoreAddresses().getAddressesList();
           case SENTINEL -> lastSentinel = Optional.of(change.getSentinel());
+          case COPY_ID -> lastCopyId = Optional.of(change.getCopyId());
           case KIND_NOT_SET -> throw Messages.createUnknownKindError("access change");
         }
       }
@@ -66,7 +80,8 @@ record AccessState(
         ImmutableMap.copyOf(tokens),
         ImmutableMap.copyOf(issuers),
         ImmutableSet.copyOf(addresses),
-        lastSentinel);
+        lastSentinel,
+        lastCopyId);
   }
 
   /** Returns the entry that turns {@link #EMPTY} into this state. */
@@ -74,6 +89,7 @@ record AccessState(
     return AccessEntry.newBuilder()
         .setSequence(sequence)
         .addChanges(createAddressChange(storeAddresses))
+        .addAllChanges(copyId.stream().map(AccessState::createCopyChange).toList())
         .addAllChanges(sentinel.stream().map(AccessState::createSentinelChange).toList())
         .addAllChanges(tokensById.values().stream().map(StoredToken::toChange).toList())
         .addAllChanges(issuersByName.values().stream().map(Issuer::toChange).toList())

@@ -201,6 +201,11 @@ public final class TokenStore {
     log.applyChange(state -> getToken(state, id).withDisabled(false).toChange());
   }
 
+  /** Returns what distinguishes this store from the one that it was copied from, if any. */
+  public Optional<String> readCopyId() {
+    return log.readLatest().copyId();
+  }
+
   /** Returns the latest state of the access log, for a backup. */
   public ByteString readSnapshot() {
     return log.resolveLatest().toSnapshot().toByteString();

@@ -138,6 +138,18 @@ class AccessLogTest {
   }
 
   @Test
+  void givesOnlyACopyANewCopyId() {
+    assertThat(startNode().readCopyId()).isEmpty();
+    assertThat(startNode(catalog, "moved").readCopyId()).isEmpty();
+    assertThat(startNode(new InMemoryCatalog(), "moved").readCopyId()).isEmpty();
+
+    String copyId = startNode(new InMemoryCatalog(), "copy").readCopyId().orElseThrow();
+
+    assertThat(startNode(new InMemoryCatalog(), "copy").readCopyId()).contains(copyId);
+    assertThat(startNode(new InMemoryCatalog(), "other").readCopyId()).get().isNotEqualTo(copyId);
+  }
+
+  @Test
   void keepsTheTokensOfAStoreThatMovesWithItsCatalog() {
     String token = createToken(startNode()).token();
 
