@@ -33,9 +33,13 @@ import java.util.stream.Stream;
  */
 public final class StoreRequest {
   private static final Set<String> READS = Set.of("GET", "HEAD");
-  private static final Set<String> CONDITIONAL_WRITES = Set.of("PUT", "POST uploadId=_");
+  private static final Set<String> CONDITIONAL_WRITES = Set.of("PUT", "POST uploadId=<value>");
   private static final Set<String> MULTIPART_STEPS =
-      Set.of("POST uploads", "POST uploads=", "PUT partNumber=_ uploadId=_", "DELETE uploadId=_");
+      Set.of(
+          "POST uploads",
+          "POST uploads=",
+          "PUT partNumber=<value> uploadId=<value>",
+          "DELETE uploadId=<value>");
 
   /** S3 refuses an unsigned {@code x-amz-} header, so no other one has an effect. */
   private static final Set<String> SIGNED_HEADERS =
@@ -144,7 +148,7 @@ public final class StoreRequest {
     return Splitter.on('&')
         .omitEmptyStrings()
         .splitToStream(Strings.nullToEmpty(request.uri().getRawQuery()))
-        .map(parameter -> " " + PARAMETER_VALUE.matcher(parameter).replaceFirst("=_"))
+        .map(parameter -> " " + PARAMETER_VALUE.matcher(parameter).replaceFirst("=<value>"))
         .sorted()
         .collect(Collectors.joining("", request.method(), ""));
   }

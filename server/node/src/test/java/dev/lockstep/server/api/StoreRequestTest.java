@@ -58,6 +58,7 @@ class StoreRequestTest {
     "PUT,?uploadId=&partNumber=",
     "PUT,?;partNumber=1&;uploadId=a",
     "PUT,?partNumber=1;uploadId=a",
+    "PUT,?partNumber=_&uploadId=a",
     "DELETE,?;uploadId=a",
     "DELETE,?uploadId=",
     "DELETE,?uploadId"
