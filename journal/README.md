@@ -138,6 +138,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 
 - [benchmark](benchmark.md): The benchmark's checker, peer and limit
 - [query-tail](query-tail.md): The query p99 on one machine
+- [query-stages](query-stages.md): Each stage of the median and the p99 query
 - [time-slices](time-slices.md): Wake-up latency in the kernel's scheduler
 - [missed-targets](missed-targets.md): Profiles of missed latency targets
 - [optimization-gains](optimization-gains.md): The gain of each switch

@@ -24,3 +24,8 @@ For a forwarded statement the entry node makes the check, just after it has sent
 
 Two traps showed in the design. A caller that is busy with its statement cannot give up a lost round, so any reader whose wait times out now replaces old rounds.
 And a replica no longer knows the root at which a PostgreSQL transaction continues, so the entry node sends the dataset's reference with it.
+
+## Gain
+
+On one machine the median falls [from 1,201 to 979 µs](query-stages.md). The round trip that a forwarded query saves has not been timed on separate machines.
+With the comparison disabled, all four simulation seeds tried and 11 of 13 cases of `SpeculativeReadTest` failed.

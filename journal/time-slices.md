@@ -49,3 +49,17 @@ query threads. Each figure is the median of four intervals' p99s, for three runs
 
 Even idle-priority background threads leave most of the delay, so it arises between foreground threads. The likely source, not proven, is that the
 carriers also parse commits and follow them, for milliseconds at a time.
+
+## A generator that does not sleep
+
+Queries are now encoded before their scheduled time, and one spinning thread writes them and polls their sockets. The p99 of its lateness is 31 µs for the send and 40 µs for
+the response, against 920 and up to 1,894 with sleeping threads. It costs a core, and needs no privilege. The lower bound for a stale read is taken at the write, not at the encoding.
+
+`stub_query` still has a p99 of 3 ms. That is now the one wake-up of the stub's thread, and so the floor for any server that sleeps on this kernel.
+A sleeping sender used to hand its core to the server: the p99 until a node's loop has read rose from 1.6 to 2.8 ms.
+
+## The scheduler trace
+
+`perf record -e sched:sched_switch -e sched:sched_waking` over 4 s confirmed the suspicion. An HTTP loop woke after 48 µs at the median and 1,958 at the p99.
+Of about 300 wake-ups above 0.5 ms, 201 followed a carrier on the same core and 40 a thread of the generator. An idle core was not among the nine most common causes.
+The trials above gave carriers and loops the same slice, so neither preempted the other.
