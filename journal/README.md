@@ -76,7 +76,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [change-feed](change-feed.md): Routing, the change feed and file push
 - [following](following.md): A replica's cost of following commits
 - [replicas](replicas.md): How many replicas a dataset gets
-- [cold-start-capacity](cold-start-capacity.md): What three and five times the load cost on 32 cores
+- [cold-start-capacity](cold-start-capacity.md): The load that 32 cores hold from a cold start
 - [frozen-replicas](frozen-replicas.md): Hedging around frozen nodes
 - [forwarding](forwarding.md): Forwarding and cancelling queries
 - [direct-replica-routing](direct-replica-routing.md): Clients that connect to replicas

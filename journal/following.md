@@ -89,3 +89,20 @@ two runs of the old build and one of the new. In the others, unchanged code was 
 The slower host may explain the worse latency, but a regression is not excluded, so these changes need separate measurements.
 
 Commit requests on platform threads with a 20 ms time slice, switched every 10 s at 1x, gave no gain: the query p99 was 5.1 to 7.2 ms with them, and 5.1 to 6.7 ms without.
+
+## Third round: pauses, bounded queues and declined tables
+
+- A follower pauses for 30 times a round's duration, at most 250 ms. Rounds get longer on a busy node, which therefore follows less often.
+- Pushes and preloads wait in a `PushQueue` for at most 2 s. Pushes share one virtual thread, instead of the platform threads above.
+- A replica declines the files of a table that it neither queries nor compacts, and the sender omits them for 5 s. The check first happens after 5 minutes:
+  at once, it would cost each table's first query a GET, which we estimate at several percent of a cold cluster's queries. Its gain was not measured, since no run was that long.
+
+One core with G1 followed one dataset at 100 commits and 20 queries a second, with the command above, `--ramp --warm-up 60s --duration 30s`. One run per cell, on a busy machine.
+
+| Measure | Before | After |
+|---|--:|--:|
+| These changes alone: cores of the follower's rounds; of the node | 0.058; 0.43 | 0.028; 0.37 |
+| `781fbe73` against all changes of the time, side by side: node cores; query p99 | 0.42; 79 ms | 0.30; 47 ms |
+
+**The target of 0.12 cores is missed.** Of the 0.37, the collector took 0.08, the compilers 0.05, queries 0.05, and decoding the outputs of compaction 0.04.
+A third of the young generation survives each pause. Decoded columns outside the heap are the next step.

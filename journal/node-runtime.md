@@ -78,3 +78,17 @@ They also name G1. On one core the JVM chose the serial collector, which on sepa
 DuckDB uses the C library's `malloc`, which with `free` took about 9% of a node's CPU time. The launchers set `GLIBC_TUNABLES` for a larger per-thread cache, and to keep freed blocks instead of returning them to the kernel. Afterwards, `_int_malloc` and `malloc_consolidate` (3.7% before) were no longer among the leading functions. The effect on latency was not measured alone. Each arena can keep up to 256 MiB of freed memory; a `GLIBC_TUNABLES` value in the environment replaces these settings.
 
 These settings were removed once DuckDB ran in child processes, which have their own. In a node they only made the resident size grow: after 30 minutes, one trim freed 310 MB. The JVM now trims each minute.
+
+## ZGC's heap
+
+At five times the reference load, two nodes with 8 GiB each logged over 5,000 allocation stalls. Two nodes on 8 cores at 100 commits a second reproduced that with small heaps. One run each:
+
+| Heap; options | Collector cores | Stalls |
+|---|--:|--:|
+| 1.6 GiB | 1.09 | 604 |
+| 1.6 GiB; a tenuring threshold of 1 | 0.88 | 186 |
+| 3.2 GiB; that threshold, and compact object headers | About 0.5 | 67 |
+| 1.6 GiB; G1 | 0.19 | |
+
+So nodes use that threshold, and a local cluster gives each up to 16 GiB. A young collection every 8 s keeps a light load from touching all of it.
+A fixed number of workers did not stop the stalls, and generational Shenandoah recovered from a cold start no sooner than ZGC.

@@ -104,3 +104,9 @@ beside the replay and ends with it. A node on standby used to run it for 25 s fi
 - Loads are not stored, so after a restart of all nodes a hot dataset begins with the minimum of replicas.
 - One core completes only 350 to 1,000 synthetic queries, too few for C2 to compile the request path.
 
+## A cluster that is loaded first
+
+The first real commits ended the synthetic load, after 3 to 6 rounds in a benchmark's preload. So the dashboards of a new cluster met interpreted code. With four or more
+cores, its queries now continue beside real commits, from up to three clients, through both the local and the forwarded path. Readiness still does not wait for it.
+
+Two nodes on 8 cores got 120 commits and 800 queries a second at once, 20 s after their start. One run each: without any warm-up, 5,334 requests failed in 20 s; with it, none.

@@ -27,8 +27,9 @@ taskset -c 0-3 bin/lockstep chaos --dir /tmp/chaos --duration 70s --seed 2 --fau
 | `781fbe73` | 240 of 1,140 |
 | With the other changes of [the cold start](../cold-start-capacity.md) | 341 of 1,599 |
 | With this fix too, from 25 to 55 s | 1,405 of 1,529 |
+| A later build, two more runs | 1,190 of 1,527; 1,354 of 1,628 |
 
-Commits lose CPU time to those pages: 201 requests succeeded in that interval, against 242 and 304. In the first 15 s after the restore, two thirds of the pages still failed.
+Commits lose CPU time to those pages: 201 requests succeeded in the third row, against 242 and 304. Four cores cannot compile and serve nine cold processes at once: in the first 30 s after the restore, 41 and 84% of the pages of the last two runs still failed.
 
 ## Tests
 
