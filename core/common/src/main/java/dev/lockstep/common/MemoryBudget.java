@@ -45,7 +45,13 @@ public final class MemoryBudget {
 
   public MemoryBudget(long heapBytes) {
     // A load does not yield, so fewer run at once than there are carrier threads (cores + 2).
-    this(heapBytes, Runtime.getRuntime().availableProcessors() + 1, MonotonicClock.SYSTEM);
+    this(
+        heapBytes,
+        Integer.getInteger(
+                "jdk.virtualThreadScheduler.parallelism",
+                Runtime.getRuntime().availableProcessors())
+            + 1,
+        MonotonicClock.SYSTEM);
   }
 
   MemoryBudget(long heapBytes, int maxLargeLoadCount, MonotonicClock clock) {

@@ -66,7 +66,7 @@ final class ClusterConfigureCommand extends ClusterSubcommand {
             new ProcessSpec(dataRoot, role, index, getPort(line), _ -> line.host(), usesTls), line);
       }
     }
-    ProcessConfigs configs = new ProcessConfigs(settings, List.copyOf(processes.keySet()), 0);
+    ProcessConfigs configs = new ProcessConfigs(settings, List.copyOf(processes.keySet()), 0, 0);
     for (Map.Entry<ProcessSpec, HostList.Line> process : processes.entrySet()) {
       HostList.Line line = process.getValue();
       Map<String, String> config = configs.createPortableConfig(process.getKey());

@@ -392,7 +392,8 @@ public final class LocalCluster {
   private ProcessConfigs createConfigs(ClusterSettings startSettings) {
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return new ProcessConfigs(startSettings, processes, memoryBytes >> 20);
+    return new ProcessConfigs(
+        startSettings, processes, memoryBytes >> 20, Runtime.getRuntime().availableProcessors());
   }
 
   private List<ProcessSpec> getProcesses(Role role) {

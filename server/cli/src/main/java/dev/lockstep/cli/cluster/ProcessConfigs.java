@@ -8,9 +8,11 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Derives each process's config file and JVM options from the settings. No I/O. */
-record ProcessConfigs(ClusterSettings settings, List<ProcessSpec> processes, long memoryMebibytes) {
+record ProcessConfigs(
+    ClusterSettings settings, List<ProcessSpec> processes, long memoryMebibytes, int coreCount) {
   static final String STORE_ACCESS_KEY_ID = "lockstep";
   static final String STORE_LOCATION = "s3://lockstep/warehouse";
+  private static final int MIN_CORE_SHARE = 4;
 
   /** Returns the config of a process that shares this machine with the others. */
   Map<String, String> createConfig(ProcessSpec process) {
@@ -19,6 +21,9 @@ record ProcessConfigs(ClusterSettings settings, List<ProcessSpec> processes, lon
       config.putIfAbsent(
           "query-memory",
           getMemoryShare(0.25, settings.options().nodeCount(), 256, 16_384) + "MiB");
+      config.putIfAbsent(
+          "query-threads",
+          Integer.toString(computeCoreShare(coreCount, settings.options().nodeCount())));
     }
     return config;
   }
@@ -61,6 +66,11 @@ record ProcessConfigs(ClusterSettings settings, List<ProcessSpec> processes, lon
         };
     List<String> jvmOptions = new ArrayList<>();
     jvmOptions.add("-Xmx" + heapMebibytes + "m");
+    if (process.role() == Role.NODE) {
+      jvmOptions.add(
+          "-Djdk.virtualThreadScheduler.parallelism="
+              + computeCoreShare(coreCount, options.nodeCount()));
+    }
     jvmOptions.addAll(options.jvmOptions());
     return jvmOptions;
   }
@@ -83,6 +93,16 @@ record ProcessConfigs(ClusterSettings settings, List<ProcessSpec> processes, lon
       config.put("store-secret-access-key", settings.storeSecret());
     }
     config.putAll(options.nodeOptions());
+  }
+
+  /**
+   * Several nodes divide three quarters of the cores. With a carrier per core each, their requests
+   * would queue in the kernel, which favors no short one. See journal/cold-start-capacity.md.
+   */
+  static int computeCoreShare(int coreCount, int nodeCount) {
+    return nodeCount == 1
+        ? coreCount
+        : Math.max(coreCount * 3 / 4 / nodeCount, Math.min(coreCount, MIN_CORE_SHARE));
   }
 
   private long getMemoryShare(double fraction, int processCount, long min, long max) {
