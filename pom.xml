@@ -39,6 +39,7 @@
     <module>server/distribution</module>
     <module>clients/java-http</module>
     <module>clients/java</module>
+    <module>clients/kafka-connect</module>
     <module>testing/simulation</module>
     <module>testing/chaos</module>
     <module>testing/benchmark</module>
@@ -173,6 +174,10 @@
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.5.1</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-assembly-plugin</artifactId>
+          <version>3.8.0</version>
         </plugin>
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>

@@ -101,6 +101,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 
 - [access-log](access-log.md): Tokens in a log in the object store
 - [stream-positions](stream-positions.md): Stream positions in the relation tree
+- [kafka-sink](kafka-sink.md): The Kafka Connect sink
 - [clones](clones.md): Clones reuse the restore
 - [online-backup](online-backup.md): Online backups from the object ledger
 - [row-policies](row-policies.md): Restricting a tenant to its rows

@@ -50,11 +50,26 @@
       <properties>
         <distribution.format>tar.gz</distribution.format>
       </properties>
+      <dependencies>
+        <dependency>
+          <groupId>dev.lockstep</groupId>
+          <artifactId>lockstep-kafka-connect</artifactId>
+          <version>${project.version}</version>
+          <classifier>plugin</classifier>
+          <type>zip</type>
+          <scope>provided</scope>
+          <exclusions>
+            <exclusion>
+              <groupId>*</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+          </exclusions>
+        </dependency>
+      </dependencies>
       <build>
         <plugins>
           <plugin>
             <artifactId>maven-assembly-plugin</artifactId>
-            <version>3.8.0</version>
             <configuration>
               <descriptors>
                 <descriptor>src/assembly/distribution.xml</descriptor>

@@ -16,7 +16,16 @@
       </includes>
       <excludes>
         <exclude>**/target/**</exclude>
+        <exclude>examples/kafka/run*</exclude>
       </excludes>
+    </fileSet>
+    <fileSet>
+      <directory>../..</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>examples/kafka/run*</include>
+      </includes>
+      <fileMode>0755</fileMode>
     </fileSet>
   </fileSets>
   <files>
@@ -31,6 +40,15 @@
       <useProjectArtifact>false</useProjectArtifact>
       <outputDirectory>lib</outputDirectory>
       <outputFileNameMapping>${artifact.groupId}.${artifact.artifactId}-${artifact.version}${dashClassifier?}.${artifact.extension}</outputFileNameMapping>
+    </dependencySet>
+    <dependencySet>
+      <useProjectArtifact>false</useProjectArtifact>
+      <scope>provided</scope>
+      <includes>
+        <include>dev.lockstep:lockstep-kafka-connect</include>
+      </includes>
+      <outputDirectory>plugins</outputDirectory>
+      <outputFileNameMapping>lockstep-kafka-connect.zip</outputFileNameMapping>
     </dependencySet>
   </dependencySets>
 </assembly>

@@ -1,0 +1,163 @@
+package dev.lockstep.kafka;
+
+import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.lockstep.client.Changes;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
+
+/** The oldest entries of a buffer, which one commit covers. Immutable. */
+final class Batch {
+  static final int MAX_RECORD_COUNT = 50_000;
+  static final int MAX_BYTES = 8 << 20;
+
+  /** With the deletes and the positions, this stays below the operation limit of a commit. */
+  private static final int MAX_TABLE_COUNT = 1_000;
+
+  private static final int MAX_KEYS_PER_DELETE = 1_000;
+
+  private final Map<TargetTable, List<TableWrite>> writesByTable = new LinkedHashMap<>();
+  private final Map<TopicPartition, Long> nextOffsets = new HashMap<>();
+  private final List<String> addColumnStatements = new ArrayList<>();
+  private final List<Future<?>> acknowledgements = new ArrayList<>();
+
+  private int entryCount;
+  private int recordCount;
+  private long byteCount;
+
+  /**
+   * Takes up to {@code maxRecordCount} encoded records. One that adds columns is the last, because
+   * later ones were encoded without the types of those columns.
+   *
+   * @throws DataException if the first entry is fatal
+   */
+  Batch(List<BufferEntry> buffer, int maxRecordCount) {
+    for (BufferEntry entry : buffer) {
+      if (entry.content() instanceof BufferEntry.Encoded encoded) {
+        if (recordCount == maxRecordCount
+            || byteCount >= MAX_BYTES
+            || writesByTable.size() >= MAX_TABLE_COUNT
+            || addsColumns()) {
+          break;
+        }
+        for (TableWrite write : encoded.writes()) {
+          writesByTable.computeIfAbsent(write.table(), absentKey -> new ArrayList<>()).add(write);
+        }
+        addColumnStatements.addAll(encoded.addColumnStatements());
+        recordCount++;
+      } else if (entry.content() instanceof BufferEntry.Reported reported) {
+        acknowledgements.add(reported.acknowledgement());
+      } else if (entry.content() instanceof BufferEntry.Fatal fatal) {
+        if (entryCount == 0) {
+          throw fatal.error();
+        }
+        break;
+      }
+      nextOffsets.put(entry.partition(), entry.nextOffset());
+      byteCount += entry.estimateBytes();
+      entryCount++;
+    }
+  }
+
+  /** A position must not pass an invalid record before the dead-letter queue has stored it. */
+  void awaitDeadLetters() {
+    acknowledgements.forEach(FutureResults::awaitResult);
+  }
+
+  /** Returns the operations on tables. */
+  Changes createChanges() {
+    Changes changes = new Changes();
+    addColumnStatements.forEach(changes::executeSql);
+    writesByTable.forEach((table, writes) -> addWrites(table, writes, changes));
+    return changes;
+  }
+
+  /**
+   * Deletes first, and then writes the rows that follow the last tombstone of their key. That
+   * equals applying {@code writes} in order, also with LATEST BY, and makes one file.
+   */
+  private static void addWrites(TargetTable table, List<TableWrite> writes, Changes changes) {
+    Set<List<Object>> deletedKeys = new HashSet<>();
+    List<RawValue> rows = new ArrayList<>(writes.size());
+    for (TableWrite write : Lists.reverse(writes)) {
+      if (write.row() == null) {
+        deletedKeys.add(write.key());
+      } else if (!deletedKeys.contains(write.key())) {
+        rows.add(new RawValue(write.row()));
+      }
+    }
+    Iterables.partition(deletedKeys, MAX_KEYS_PER_DELETE)
+        .forEach(keys -> addDelete(table, keys, changes));
+    if (table.getKeyColumns().isEmpty()) {
+      changes.appendRows(table.getName().toSql(), Lists.reverse(rows));
+    } else if (!rows.isEmpty()) {
+      changes.upsertRows(table.getName().toSql(), Lists.reverse(rows));
+    }
+  }
+
+  /** The condition has a form that a node can store, so the delete reads no row. */
+  private static void addDelete(TargetTable table, List<List<Object>> keys, Changes changes) {
+    List<String> columns =
+        table.getKeyColumns().stream()
+            .map(column -> TableName.quoteIdentifier(column.name()))
+            .toList();
+    int lastIndex = columns.size() - 1;
+    List<Object> parameters = new ArrayList<>();
+    List<String> terms = new ArrayList<>();
+    for (var group :
+        keys.stream().collect(Collectors.groupingBy(key -> key.subList(0, lastIndex))).entrySet()) {
+      List<String> tests = new ArrayList<>();
+      for (int index = 0; index < lastIndex; index++) {
+        tests.add(columns.get(index) + " = " + addParameter(group.getKey().get(index), parameters));
+      }
+      List<String> placeholders = new ArrayList<>();
+      group
+          .getValue()
+          .forEach(key -> placeholders.add(addParameter(key.get(lastIndex), parameters)));
+      tests.add(columns.get(lastIndex) + " IN (" + String.join(", ", placeholders) + ")");
+      terms.add(String.join(" AND ", tests));
+    }
+    changes.executeSql(
+        "DELETE FROM " + table.getName().toSql() + " WHERE " + String.join(" OR ", terms),
+        parameters.toArray());
+  }
+
+  private static String addParameter(Object value, List<Object> parameters) {
+    parameters.add(value instanceof ByteBuffer bytes ? ConnectValues.copyBytes(bytes) : value);
+    return "$" + parameters.size();
+  }
+
+  Set<TargetTable> getTables() {
+    return writesByTable.keySet();
+  }
+
+  Map<TopicPartition, Long> getNextOffsets() {
+    return nextOffsets;
+  }
+
+  boolean addsColumns() {
+    return !addColumnStatements.isEmpty();
+  }
+
+  int getEntryCount() {
+    return entryCount;
+  }
+
+  int getRecordCount() {
+    return recordCount;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+}

@@ -1,0 +1,42 @@
+package dev.lockstep.kafka;
+
+import java.util.List;
+import java.util.concurrent.Future;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
+
+/** An uncommitted step of a partition to {@code nextOffset}. */
+record BufferEntry(TopicPartition partition, long nextOffset, Content content) {
+  sealed interface Content {}
+
+  /**
+   * The effect of a record.
+   *
+   * @param addColumnStatements the DDL that must precede {@code writes}
+   * @param source kept only if there is a dead-letter queue
+   */
+  record Encoded(
+      List<TableWrite> writes, List<String> addColumnStatements, @Nullable SinkRecord source)
+      implements Content {}
+
+  /** Offsets without a record to load. */
+  record Skipped() implements Content {}
+
+  /** An invalid record on its way to the dead-letter queue. */
+  record Reported(Future<?> acknowledgement) implements Content {}
+
+  /** An invalid record that fails the task, once the records before it are committed. */
+  record Fatal(DataException error) implements Content {}
+
+  long estimateBytes() {
+    long byteCount = 0;
+    if (content instanceof Encoded encoded) {
+      for (TableWrite write : encoded.writes()) {
+        byteCount += write.estimateBytes();
+      }
+    }
+    return byteCount;
+  }
+}

@@ -1,0 +1,184 @@
+package dev.lockstep.kafka;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.CharArrayWriter;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.Temporal;
+import java.util.Collection;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.connect.data.Date;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.Time;
+import org.apache.kafka.connect.errors.DataException;
+import org.jspecify.annotations.Nullable;
+
+/** Maps Connect's values and schemas to the JSON forms and the types of Lockstep. */
+final class ConnectValues {
+  /** The logical type of a string that holds JSON text. */
+  private static final String DEBEZIUM_JSON = "io.debezium.data.Json";
+
+  private static final long MAX_EXACT_DOUBLE = 1L << 53;
+
+  private static final Map<Class<?>, String> TYPES_BY_CLASS =
+      Map.of(
+          Boolean.class,
+          "BOOLEAN",
+          byte[].class,
+          "BLOB",
+          LocalDate.class,
+          "DATE",
+          Instant.class,
+          "TIMESTAMPTZ");
+
+  private ConnectValues() {}
+
+  /** Replaces the classes whose meaning depends on the schema, or that have two forms. */
+  static Object normalizeValue(@Nullable Schema schema, Object value) {
+    if (value instanceof java.util.Date date) {
+      // The subclasses in java.sql do not all support toInstant.
+      @SuppressWarnings("JavaUtilDate")
+      Instant instant = Instant.ofEpochMilli(date.getTime());
+      return switch (getLogicalName(schema)) {
+        case Date.LOGICAL_NAME -> LocalDate.ofInstant(instant, ZoneOffset.UTC);
+        case Time.LOGICAL_NAME ->
+            DateTimeFormatter.ISO_LOCAL_TIME.format(instant.atOffset(ZoneOffset.UTC));
+        default -> instant;
+      };
+    }
+    return value instanceof ByteBuffer bytes ? copyBytes(bytes) : value;
+  }
+
+  static byte[] copyBytes(ByteBuffer buffer) {
+    byte[] bytes = new byte[buffer.remaining()];
+    buffer.duplicate().get(bytes);
+    return bytes;
+  }
+
+  private static String getLogicalName(@Nullable Schema schema) {
+    return schema == null || schema.name() == null ? "" : schema.name();
+  }
+
+  /**
+   * Writes the value of a column. The node validates it, so this refuses only what the node would
+   * accept with another meaning.
+   */
+  static void writeColumn(
+      TargetTable.Column column,
+      @Nullable Schema schema,
+      @Nullable Object connectValue,
+      JsonGenerator output)
+      throws IOException {
+    output.writeFieldName(column.name());
+    if (connectValue == null) {
+      output.writeNull();
+      return;
+    }
+    Object value = normalizeValue(schema, connectValue);
+    String type = column.type();
+    if (type.equals("JSON") && value instanceof JsonText json) {
+      output.writeString(json.text());
+    } else if (type.equals("JSON") && !getLogicalName(schema).equals(DEBEZIUM_JSON)) {
+      // A node parses a string for this column, so the string "1" needs a second pair of quotes.
+      CharArrayWriter text = new CharArrayWriter();
+      try (JsonGenerator generator = JsonText.FACTORY.createGenerator(text)) {
+        writeValue(schema, value, generator);
+      }
+      output.writeString(text.toString());
+    } else if (value instanceof JsonText json && json.isStructure()) {
+      throw new DataException(
+          "column '%s': an array or object is not a valid %s".formatted(column.name(), type));
+    } else if (value instanceof byte[] && !type.equals("BLOB")) {
+      throw new DataException(
+          "column '%s': bytes are not a valid %s".formatted(column.name(), type));
+    } else if (type.equals("DOUBLE") && value instanceof Long number && !isExactDouble(number)) {
+      throw new DataException(
+          "column '%s': a DOUBLE cannot hold the integer %d".formatted(column.name(), number));
+    } else {
+      writeValue(schema, value, output);
+    }
+  }
+
+  private static boolean isExactDouble(long number) {
+    return Math.abs(number >> Long.numberOfTrailingZeros(number)) < MAX_EXACT_DOUBLE;
+  }
+
+  private static void writeValue(
+      @Nullable Schema schema, @Nullable Object connectValue, JsonGenerator output)
+      throws IOException {
+    Object value = connectValue == null ? null : normalizeValue(schema, connectValue);
+    if (value instanceof String text) {
+      output.writeString(text);
+    } else if (value instanceof Long number) {
+      output.writeNumber(number);
+    } else if (value instanceof JsonText json) {
+      output.writeRawValue(json.text());
+    } else if (value == null
+        || value instanceof Number
+        || value instanceof Boolean
+        || value instanceof byte[]) {
+      output.writeObject(value);
+    } else if (value instanceof Temporal || value instanceof UUID) {
+      output.writeString(value.toString());
+    } else if (value instanceof Collection<?> elements) {
+      output.writeStartArray();
+      for (Object element : elements) {
+        writeValue(schema == null ? null : schema.valueSchema(), element, output);
+      }
+      output.writeEndArray();
+    } else if (value instanceof Map<?, ?> map
+        && schema != null
+        && schema.keySchema().type() != Schema.Type.STRING) {
+      writePairs(schema, map, output);
+    } else {
+      output.writeStartObject();
+      for (RecordField field : RecordField.listFields(schema, value)) {
+        output.writeFieldName(field.name());
+        writeValue(field.schema(), field.value(), output);
+      }
+      output.writeEndObject();
+    }
+  }
+
+  /** Connect's JsonConverter has the same form for keys that are no strings. */
+  private static void writePairs(Schema schema, Map<?, ?> map, JsonGenerator output)
+      throws IOException {
+    output.writeStartArray();
+    for (var entry : map.entrySet()) {
+      output.writeStartArray();
+      writeValue(schema.keySchema(), entry.getKey(), output);
+      writeValue(schema.valueSchema(), entry.getValue(), output);
+      output.writeEndArray();
+    }
+    output.writeEndArray();
+  }
+
+  /** Returns the type of a new column. It is wide enough for a field whose schema widens later. */
+  static String inferColumnType(@Nullable Schema schema, Object connectValue) {
+    Object value = normalizeValue(schema, connectValue);
+    if (value instanceof BigDecimal decimal) {
+      return "DECIMAL(38," + Math.max(0, decimal.scale()) + ")";
+    }
+    if (value instanceof Float
+        || value instanceof Double
+        || (value instanceof JsonText json && json.isFloatingPoint())) {
+      return "DOUBLE";
+    }
+    if (value instanceof Number number) {
+      // JSON writers print 21.0 as 21, and a BIGINT column would refuse the next value, 21.5.
+      boolean fitsDouble =
+          number.longValue() > -MAX_EXACT_DOUBLE && number.longValue() < MAX_EXACT_DOUBLE;
+      return schema == null && fitsDouble ? "DOUBLE" : "BIGINT";
+    }
+    if (value instanceof String) {
+      return getLogicalName(schema).equals(DEBEZIUM_JSON) ? "JSON" : "VARCHAR";
+    }
+    return TYPES_BY_CLASS.getOrDefault(value.getClass(), "JSON");
+  }
+}

@@ -1,0 +1,95 @@
+package dev.lockstep.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the brokers. */
+final class KafkaTopicLogs implements TopicLogs {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(10);
+  private static final int MAX_POLL_COUNT = 100;
+
+  private final Map<String, Object> consumerProperties;
+  private final Admin admin;
+  private @Nullable KafkaConsumer<byte[], byte[]> consumer;
+
+  KafkaTopicLogs(Map<String, Object> properties) {
+    admin = Admin.create(properties);
+    consumerProperties = new HashMap<>(properties);
+    consumerProperties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+    consumerProperties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+  }
+
+  @Override
+  public Map<TopicPartition, LogRange> fetchRanges(Set<TopicPartition> partitions) {
+    var starts = admin.listOffsets(Maps.toMap(partitions, partition -> OffsetSpec.earliest()));
+    var ends = admin.listOffsets(Maps.toMap(partitions, partition -> OffsetSpec.latest()));
+    List<String> names = partitions.stream().map(TopicPartition::topic).distinct().toList();
+    var topics = FutureResults.awaitResult(admin.describeTopics(names).allTopicNames());
+    return Maps.toMap(
+        partitions,
+        partition ->
+            new LogRange(
+                requireNonNull(topics.get(partition.topic())).topicId(),
+                FutureResults.awaitResult(starts.partitionResult(partition)).offset(),
+                FutureResults.awaitResult(ends.partitionResult(partition)).offset()));
+  }
+
+  @Override
+  public Map<TopicPartition, Long> skipGaps(Map<TopicPartition, Long> offsets) {
+    if (consumer == null) {
+      consumer =
+          new KafkaConsumer<>(
+              consumerProperties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+    consumer.assign(offsets.keySet());
+    offsets.forEach(consumer::seek);
+    // An open transaction holds back the end offset of this consumer, and nothing would arrive.
+    Set<TopicPartition> remaining = new HashSet<>();
+    consumer
+        .endOffsets(offsets.keySet())
+        .forEach(
+            (partition, endOffset) -> {
+              if (endOffset > requireNonNull(offsets.get(partition))) {
+                remaining.add(partition);
+              }
+            });
+    Map<TopicPartition, Long> nextOffsets = new HashMap<>();
+    for (int pollCount = 0; pollCount < MAX_POLL_COUNT && !remaining.isEmpty(); pollCount++) {
+      consumer.assign(remaining);
+      ConsumerRecords<byte[], byte[]> polled = consumer.poll(POLL_TIMEOUT);
+      for (TopicPartition partition : List.copyOf(remaining)) {
+        var records = polled.records(partition);
+        long position = consumer.position(partition);
+        if (position > requireNonNull(offsets.get(partition))) {
+          nextOffsets.put(partition, records.isEmpty() ? position : records.get(0).offset());
+          remaining.remove(partition);
+        }
+      }
+    }
+    consumer.unsubscribe();
+    return nextOffsets;
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
+    if (consumer != null) {
+      consumer.close();
+    }
+  }
+}

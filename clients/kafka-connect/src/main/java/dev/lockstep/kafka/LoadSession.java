@@ -1,0 +1,285 @@
+package dev.lockstep.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Range;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import dev.lockstep.client.Changes;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.errors.RetriableException;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Buffers and commits the records that follow one seek. A second thread commits one batch while the
+ * worker's thread encodes the next. After any exception the session must be discarded.
+ */
+final class LoadSession implements AutoCloseable {
+  static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(5);
+
+  private static final int MAX_CONCURRENT_CHECKS = 8;
+  private static final Duration BUSY_POLL_TIMEOUT = Duration.ofMillis(10);
+  private static final Duration IDLE_POLL_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration FULL_BUFFER_TIMEOUT = Duration.ofMillis(500);
+
+  /** The errors that one record, or the size of a batch, can cause. */
+  private static final Set<ErrorCode> RECORD_ERROR_CODES =
+      Set.of(ErrorCode.INVALID_DATA, ErrorCode.INVALID_SQL, ErrorCode.LIMIT_EXCEEDED);
+
+  private record RunningCommit(Batch batch, Future<Long> version) {}
+
+  private final TaskServices services;
+  private final MonotonicClock clock;
+  private final StreamPositions positions;
+  private final TableCache tables;
+  private final RecordEncoder encoder;
+  private final @Nullable ErrantRecordReporter reporter;
+  private final ExecutorService executor =
+      Executors.newFixedThreadPool(
+          1 + MAX_CONCURRENT_CHECKS,
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("lockstep-commit").build());
+  private final List<BufferEntry> buffer = new ArrayList<>();
+
+  /** For each partition, the offset after its last entry. */
+  private final Map<TopicPartition, Long> nextOffsets = new HashMap<>();
+
+  /** For each partition, the last offsets that an idle check has skipped. */
+  private final Map<TopicPartition, Range<Long>> skippedGaps = new HashMap<>();
+
+  private Map<TopicPartition, Long> offsetsAtIdleCheck;
+  private @Nullable RunningCommit runningCommit;
+  private long bufferedBytes;
+  private long commitStartNanos;
+  private long idleCheckNanos;
+  private boolean hasCommitted;
+
+  /** Halved after a refusal and doubled after a commit, which isolates an invalid record. */
+  private int maxRecordCount = Batch.MAX_RECORD_COUNT;
+
+  LoadSession(TaskServices services, StreamPositions positions) {
+    this.services = services;
+    this.clock = services.clock();
+    this.positions = positions;
+    this.tables = new TableCache(services.client());
+    this.reporter =
+        services.config().toleratesErrors() ? services.context().errantRecordReporter() : null;
+    this.encoder =
+        new RecordEncoder(services.config(), tables, /* keepsSource= */ reporter != null);
+    this.idleCheckNanos = clock.getNanos();
+    this.commitStartNanos = idleCheckNanos;
+    this.offsetsAtIdleCheck = Map.copyOf(positions.getOffsets());
+    nextOffsets.putAll(offsetsAtIdleCheck);
+    // Without a position, the deletion of a partition's first records could not be detected.
+    positions
+        .getUnstoredOffsets()
+        .forEach((partition, offset) -> addEntry(partition, offset, new BufferEntry.Skipped()));
+  }
+
+  /** Returns whether a new session can continue after {@code error}. */
+  static boolean isRecoverable(LockstepException error) {
+    return error.getCode().isRetryable() || error.getCode() == ErrorCode.CONFLICT;
+  }
+
+  void loadRecords(Collection<SinkRecord> records) {
+    tables.expireChecks();
+    records.forEach(this::addRecord);
+    RunningCommit commit = runningCommit;
+    if (commit != null) {
+      if (!(isFull()
+          ? FutureResults.awaitCompletion(commit.version, FULL_BUFFER_TIMEOUT)
+          : commit.version.isDone())) {
+        return;
+      }
+      runningCommit = null;
+      finishCommit(commit);
+    }
+    if (clock.hasElapsed(idleCheckNanos, IDLE_CHECK_INTERVAL)) {
+      checkIdlePartitions();
+    }
+    if (buffer.size() >= maxRecordCount
+        || bufferedBytes >= Batch.MAX_BYTES
+        || (!buffer.isEmpty()
+            && clock.hasElapsed(commitStartNanos, services.config().getCommitInterval()))) {
+      Batch batch = new Batch(buffer, maxRecordCount);
+      commitStartNanos = clock.getNanos();
+      runningCommit = new RunningCommit(batch, executor.submit(() -> commitBatch(batch)));
+    }
+  }
+
+  private void addRecord(SinkRecord record) {
+    // A transformation can change the topic and the partition.
+    TopicPartition partition =
+        new TopicPartition(record.originalTopic(), record.originalKafkaPartition());
+    long offset = record.originalKafkaOffset();
+    long expectedOffset = requireNonNull(nextOffsets.get(partition));
+    if (offset < expectedOffset) {
+      if (skippedGaps.containsKey(partition) && skippedGaps.get(partition).contains(offset)) {
+        throw new RetriableException(
+            "a record of %s was compacted after it was fetched".formatted(partition));
+      }
+      throw new ConnectException(
+          "%s delivered offset=%d before expectedOffset=%d, so it was truncated or recreated; check 'lockstep position list %s' and restart the task"
+              .formatted(partition, offset, expectedOffset, services.config().getDataset()));
+    }
+    BufferEntry.Content content;
+    try {
+      content = encoder.encodeRecord(record);
+    } catch (DataException e) {
+      content = rejectRecord(record, partition, offset, e);
+    }
+    addEntry(partition, offset + 1, content);
+  }
+
+  private BufferEntry.Content rejectRecord(
+      @Nullable SinkRecord record, TopicPartition partition, long offset, RuntimeException cause) {
+    DataException error =
+        new DataException(
+            "the record at offset=%d of %s is invalid: %s"
+                .formatted(offset, partition, cause.getMessage()),
+            cause);
+    return reporter == null
+        ? new BufferEntry.Fatal(error)
+        : new BufferEntry.Reported(reporter.report(requireNonNull(record), error));
+  }
+
+  /** Declares that {@code partition} has no further record to load before {@code offset}. */
+  void skipToOffset(TopicPartition partition, long offset) {
+    if (offset > requireNonNull(nextOffsets.get(partition))) {
+      addEntry(partition, offset, new BufferEntry.Skipped());
+    }
+  }
+
+  private void addEntry(TopicPartition partition, long nextOffset, BufferEntry.Content content) {
+    BufferEntry entry = new BufferEntry(partition, nextOffset, content);
+    buffer.add(entry);
+    bufferedBytes += entry.estimateBytes();
+    nextOffsets.put(partition, nextOffset);
+  }
+
+  /** Runs on the second thread, while the worker's thread leaves the positions unchanged. */
+  private long commitBatch(Batch batch) {
+    // A node would accept some rows of an outdated definition, such as one that omits a new column.
+    List<Future<?>> checks = new ArrayList<>();
+    for (TargetTable table : batch.getTables()) {
+      checks.add(executor.submit(() -> table.checkUnchanged(services.client())));
+    }
+    checks.add(executor.submit(() -> positions.checkLogs(batch.getNextOffsets().keySet())));
+    batch.awaitDeadLetters();
+    Changes changes =
+        batch.createChanges().setMessage("Kafka connector " + services.config().getConnectorName());
+    checks.forEach(FutureResults::awaitResult);
+    positions.addAdvances(batch.getNextOffsets(), changes);
+    return services.client().commitChanges("kafka-" + UUID.randomUUID(), changes);
+  }
+
+  private void finishCommit(RunningCommit commit) {
+    Batch batch = commit.batch;
+    try {
+      FutureResults.awaitResult(commit.version);
+    } catch (LockstepException e) {
+      handleRefusal(batch, e);
+      return;
+    }
+    hasCommitted = true;
+    positions.recordCommit(batch.getNextOffsets());
+    buffer.subList(0, batch.getEntryCount()).clear();
+    bufferedBytes -= batch.getByteCount();
+    maxRecordCount = Math.min(Batch.MAX_RECORD_COUNT, 2 * maxRecordCount);
+    if (batch.addsColumns()) {
+      throw new RetriableException("a record has added columns");
+    }
+  }
+
+  private void handleRefusal(Batch batch, LockstepException error) {
+    if (isRecoverable(error)) {
+      throw error;
+    }
+    boolean isRecordError =
+        RECORD_ERROR_CODES.contains(error.getCode()) && batch.getRecordCount() > 0;
+    if (isRecordError && batch.getRecordCount() > 1) {
+      maxRecordCount = batch.getRecordCount() / 2;
+      return;
+    }
+    tables.checkUnchanged(batch.getTables());
+    if (!isRecordError) {
+      throw error;
+    }
+    for (int index = 0; index < batch.getEntryCount(); index++) {
+      BufferEntry entry = buffer.get(index);
+      if (entry.content() instanceof BufferEntry.Encoded encoded) {
+        bufferedBytes -= entry.estimateBytes();
+        var content =
+            rejectRecord(encoded.source(), entry.partition(), entry.nextOffset() - 1, error);
+        buffer.set(index, new BufferEntry(entry.partition(), entry.nextOffset(), content));
+      }
+    }
+  }
+
+  /** Does for partitions without new records what commits do for the others. */
+  private void checkIdlePartitions() {
+    Map<TopicPartition, Long> idleOffsets = new HashMap<>(offsetsAtIdleCheck);
+    idleOffsets.entrySet().retainAll(nextOffsets.entrySet());
+    if (!idleOffsets.isEmpty()) {
+      positions.checkUnchanged();
+      positions
+          .checkLogs(idleOffsets.keySet())
+          .forEach((partition, range) -> idleOffsets.remove(partition, range.endOffset()));
+    }
+    if (!idleOffsets.isEmpty()) {
+      // Once retention has deleted a final transaction marker, it would look like a lost record.
+      services.logs().skipGaps(idleOffsets).forEach(this::skipGap);
+    }
+    offsetsAtIdleCheck = Map.copyOf(nextOffsets);
+    idleCheckNanos = clock.getNanos();
+    services.context().requestCommit();
+  }
+
+  private void skipGap(TopicPartition partition, long endOffset) {
+    Range<Long> gap = Range.closedOpen(requireNonNull(nextOffsets.get(partition)), endOffset);
+    skippedGaps.merge(
+        partition, gap, (last, next) -> last.isConnected(next) ? last.span(next) : next);
+    skipToOffset(partition, endOffset);
+  }
+
+  boolean isFull() {
+    return buffer.size() >= 2 * Batch.MAX_RECORD_COUNT || bufferedBytes >= 2L * Batch.MAX_BYTES;
+  }
+
+  Duration getPollTimeout() {
+    return buffer.isEmpty() ? IDLE_POLL_TIMEOUT : BUSY_POLL_TIMEOUT;
+  }
+
+  Set<TopicPartition> getPartitions() {
+    return nextOffsets.keySet();
+  }
+
+  Map<TopicPartition, Long> getStoredOffsets() {
+    return positions.getOffsets();
+  }
+
+  boolean hasCommitted() {
+    return hasCommitted;
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+}

@@ -1,0 +1,65 @@
+package dev.lockstep.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.client.LockstepHttpClient;
+import dev.lockstep.common.MonotonicClock;
+import java.util.Collection;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.sink.SinkTask;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a {@link PartitionLoader} to the worker. */
+public final class LockstepSinkTask extends SinkTask {
+  private @Nullable PartitionLoader loader;
+
+  @Override
+  public String version() {
+    return LockstepSinkConnector.VERSION;
+  }
+
+  @Override
+  public void start(Map<String, String> properties) {
+    SinkConfig config = new SinkConfig(properties);
+    LockstepHttpClient client = LockstepHttpClient.create(config.getHttpConfig());
+    loader =
+        new PartitionLoader(
+            new TaskServices(
+                config,
+                context,
+                client,
+                new KafkaTopicLogs(config.getKafkaProperties()),
+                MonotonicClock.SYSTEM));
+  }
+
+  @Override
+  public void open(Collection<TopicPartition> partitions) {
+    requireNonNull(loader).discardSession();
+  }
+
+  @Override
+  public void put(Collection<SinkRecord> records) {
+    requireNonNull(loader).loadRecords(records);
+  }
+
+  @Override
+  public Map<TopicPartition, OffsetAndMetadata> preCommit(
+      Map<TopicPartition, OffsetAndMetadata> consumedOffsets) {
+    return requireNonNull(loader).exchangeOffsets(consumedOffsets);
+  }
+
+  @Override
+  public void close(Collection<TopicPartition> partitions) {
+    requireNonNull(loader).discardSession();
+  }
+
+  @Override
+  public void stop() {
+    if (loader != null) {
+      loader.close();
+    }
+  }
+}

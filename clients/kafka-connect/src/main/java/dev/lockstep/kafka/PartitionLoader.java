@@ -1,0 +1,133 @@
+package dev.lockstep.kafka;
+
+import dev.lockstep.common.Backoff;
+import dev.lockstep.common.LockstepException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.errors.RetriableException;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Loads the partitions of one task. It recovers from a rebalance, a conflict, an outage and a
+ * schema change in one way: it discards its session, and seeks to the stored positions. A commit of
+ * a discarded session may still take effect, in which case the next commit conflicts.
+ *
+ * <p>Only the worker's thread calls this class.
+ */
+final class PartitionLoader implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionLoader.class);
+  private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(2));
+
+  private final TaskServices services;
+  private final SinkTaskContext context;
+  private final Random random = new Random();
+  private @Nullable LoadSession session;
+  private int failureCount;
+  private boolean mayBePaused;
+
+  /** The worker seeks before its next poll. Until then it reports the offsets before the seek. */
+  private boolean isSeekPending;
+
+  PartitionLoader(TaskServices services) {
+    this.services = services;
+    this.context = services.context();
+    // Without a timeout, the worker does not call a task whose partitions have no new record.
+    context.timeout(BACKOFF.initialDelay().toMillis());
+  }
+
+  /**
+   * Never throws {@link RetriableException}: the worker would deliver {@code records} again, even
+   * after a seek, and the records before them would look like a gap in the offsets.
+   */
+  void loadRecords(Collection<SinkRecord> records) {
+    isSeekPending = false;
+    try {
+      if (session != null && session.getPartitions().equals(context.assignment())) {
+        session.loadRecords(records);
+      } else {
+        // The records precede the seek, so they are dropped.
+        startSession();
+      }
+    } catch (RetriableException | org.apache.kafka.common.errors.RetriableException e) {
+      recordFailure(e);
+    } catch (LockstepException e) {
+      if (!LoadSession.isRecoverable(e)) {
+        throw new ConnectException(e.getCode() + ": " + e.getMessage(), e);
+      }
+      recordFailure(e);
+    }
+    setPaused(session == null || session.isFull());
+    context.timeout(
+        (session == null ? BACKOFF.getDelay(failureCount, random) : session.getPollTimeout())
+            .toMillis());
+  }
+
+  private void startSession() {
+    discardSession();
+    StreamPositions positions = new StreamPositions(services, context.assignment());
+    context.offset(positions.getOffsets());
+    isSeekPending = true;
+    session = new LoadSession(services, positions);
+  }
+
+  private void recordFailure(RuntimeException failure) {
+    LOG.warn("continuing from the stored positions: {}", failure.getMessage());
+    discardSession();
+    failureCount++;
+  }
+
+  void discardSession() {
+    if (session != null) {
+      failureCount = session.hasCommitted() ? 0 : failureCount;
+      session.close();
+      session = null;
+    }
+    // The worker pauses a partition again if it was paused before a rebalance.
+    mayBePaused = true;
+  }
+
+  private void setPaused(boolean isPaused) {
+    if (isPaused) {
+      context.pause(context.assignment().toArray(TopicPartition[]::new));
+    } else if (mayBePaused) {
+      context.resume(context.assignment().toArray(TopicPartition[]::new));
+    }
+    mayBePaused = isPaused;
+  }
+
+  /**
+   * Moves the positions past records that the worker has filtered out. Returns the stored
+   * positions, which the consumer group keeps only for lag monitoring.
+   */
+  Map<TopicPartition, OffsetAndMetadata> exchangeOffsets(
+      Map<TopicPartition, OffsetAndMetadata> consumedOffsets) {
+    Map<TopicPartition, OffsetAndMetadata> storedOffsets = new HashMap<>();
+    if (session != null && !isSeekPending) {
+      for (var stored : session.getStoredOffsets().entrySet()) {
+        OffsetAndMetadata consumed = consumedOffsets.get(stored.getKey());
+        if (consumed != null) {
+          session.skipToOffset(stored.getKey(), consumed.offset());
+          storedOffsets.put(stored.getKey(), new OffsetAndMetadata(stored.getValue()));
+        }
+      }
+    }
+    return storedOffsets;
+  }
+
+  @Override
+  public void close() {
+    discardSession();
+    services.client().close();
+    services.logs().close();
+  }
+}

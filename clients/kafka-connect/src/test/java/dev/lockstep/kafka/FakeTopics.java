@@ -1,0 +1,70 @@
+package dev.lockstep.kafka;
+
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.sink.SinkRecord;
+
+/** Topics of one partition each, in memory. A record's offset is its index, and null is a gap. */
+final class FakeTopics implements TopicLogs {
+  static final class Log {
+    final List<SinkRecord> records = Collections.synchronizedList(new ArrayList<>());
+    volatile Uuid topicId = Uuid.randomUuid();
+    volatile long startOffset;
+  }
+
+  final Map<TopicPartition, Log> logs = new ConcurrentHashMap<>();
+
+  Log getLog(String topic) {
+    return logs.computeIfAbsent(new TopicPartition(topic, 0), _ -> new Log());
+  }
+
+  /** Single quotes in a string value stand for double quotes. */
+  void addRecord(String topic, Object key, Object value) {
+    List<SinkRecord> records = getLog(topic).records;
+    Schema schema = value instanceof Struct struct ? struct.schema() : null;
+    records.add(
+        new SinkRecord(
+            topic,
+            0,
+            null,
+            key,
+            schema,
+            value instanceof String text ? text.replace('\'', '"') : value,
+            records.size()));
+  }
+
+  @Override
+  public Map<TopicPartition, LogRange> fetchRanges(Set<TopicPartition> partitions) {
+    return Maps.toMap(
+        partitions,
+        partition -> {
+          Log log = logs.get(partition);
+          return new LogRange(log.topicId, log.startOffset, log.records.size());
+        });
+  }
+
+  @Override
+  public Map<TopicPartition, Long> skipGaps(Map<TopicPartition, Long> offsets) {
+    return Maps.toMap(
+        offsets.keySet(),
+        partition ->
+            offsets.get(partition)
+                + logs.get(partition).records.stream()
+                    .skip(offsets.get(partition))
+                    .takeWhile(Objects::isNull)
+                    .count());
+  }
+
+  @Override
+  public void close() {}
+}

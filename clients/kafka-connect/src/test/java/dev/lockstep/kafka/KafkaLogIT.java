@@ -1,0 +1,134 @@
+package dev.lockstep.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.Test;
+
+/** Checks what the fake topics and the fake worker assume about Kafka and Connect. */
+class KafkaLogIT extends KafkaTestBase {
+  @Override
+  String getStoreProfile() {
+    return "none";
+  }
+
+  @Test
+  void skipsTransactionGapsButNoDeletedRecord() throws Exception {
+    TestCluster.Dataset dataset = cluster.createDataset("events (id BIGINT)");
+    String topic = dataset.name;
+    kafka.createTopic(topic, 1);
+    kafka.createConnector(
+        dataset.createConnectorConfig(
+            "lockstep.tables=" + topic + "=events",
+            "consumer.override.allow.auto.create.topics=false"));
+    try (var producer = kafka.createProducer(Map.of("transactional.id", topic))) {
+      producer.initTransactions();
+      for (int id = 0; id < 4; id++) {
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>(topic, "{\"id\":" + id + "}")).get();
+        if (id % 2 == 0) {
+          producer.commitTransaction();
+        } else {
+          producer.abortTransaction();
+        }
+      }
+    }
+    TestCluster.waitUntil(
+        "the position passes the last marker", () -> dataset.listPositions().containsValue(8L));
+    assertThat(dataset.queryColumn("FROM ds.events ORDER BY id")).containsExactly(0L, 2L);
+
+    String path = "/connectors/" + topic;
+    var _ = kafka.sendRequest(0, "PUT", path + "/stop", "");
+    TestCluster.waitUntil(
+        "a reset is refused",
+        () ->
+            kafka
+                .sendRequest(0, "DELETE", path + "/offsets", "")
+                .toString()
+                .contains("lockstep position"));
+    sendValues(topic, "{\"id\":8}", "{\"id\":9}");
+    kafka
+        .getAdmin()
+        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(9)))
+        .all()
+        .get();
+    var _ = kafka.sendRequest(0, "PUT", path + "/resume", "");
+    awaitTaskFailure(topic, "startOffset=9");
+
+    kafka.getAdmin().deleteTopics(List.of(topic)).all().get();
+    kafka.createTopic(topic, 1);
+    sendValues(topic, Collections.nCopies(20, "{\"id\":10}").toArray(String[]::new));
+    var _ = kafka.sendRequest(0, "POST", path + "/tasks/0/restart", "");
+    awaitTaskFailure(topic, "was recreated");
+    assertThat(dataset.countRows("events")).isEqualTo(2);
+  }
+
+  @Test
+  void loadsTransformedRecordsWithSchemasAndReportsInvalidOnes() throws Exception {
+    TestCluster.Dataset dataset = cluster.createDataset("events (id SMALLINT, day DATE)");
+    kafka.createTopic(dataset.name, 1);
+    String template =
+        """
+        {"schema": {"type": "struct", "fields": [{"field": "id", "type": "int32"},
+          {"field": "day", "type": "int32", "name": "org.apache.kafka.connect.data.Date"}]},
+         "payload": {"id": ID, "day": 1}}
+        """;
+    String invalidValue = template.replace("ID", "40000");
+    sendValues(
+        dataset.name, template.replace("ID", "1"), invalidValue, template.replace("ID", "2"), null);
+
+    kafka.createConnector(
+        dataset.createConnectorConfig(
+            "value.converter=org.apache.kafka.connect.json.JsonConverter",
+            "errors.tolerance=all",
+            "errors.deadletterqueue.topic.name=invalid",
+            "errors.deadletterqueue.topic.replication.factor=1",
+            "transforms=route,filter",
+            "transforms.route.type=org.apache.kafka.connect.transforms.RegexRouter",
+            "transforms.route.regex=.*",
+            "transforms.route.replacement=events",
+            "transforms.filter.type=org.apache.kafka.connect.transforms.Filter",
+            "transforms.filter.predicate=tombstone",
+            "predicates=tombstone",
+            "predicates.tombstone.type=org.apache.kafka.connect.transforms.predicates.RecordIsTombstone"));
+
+    TestCluster.waitUntil(
+        "the position passes the filtered record", () -> dataset.listPositions().containsValue(4L));
+    LocalDate day = LocalDate.ofEpochDay(1);
+    assertThat(dataset.queryRows("FROM ds.events ORDER BY id"))
+        .containsExactly(List.of(1L, day), List.of(2L, day));
+    try (var consumer =
+        new KafkaConsumer<>(
+            kafka.createClientConfig(Map.of("auto.offset.reset", "earliest")),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      consumer.assign(List.of(new TopicPartition("invalid", 0)));
+      assertThat(consumer.poll(Duration.ofMinutes(1)))
+          .map(record -> record.value())
+          .containsOnly(invalidValue);
+    }
+  }
+
+  private void sendValues(String topic, String... values) throws Exception {
+    try (var producer = kafka.createProducer(Map.of())) {
+      for (String value : values) {
+        producer.send(new ProducerRecord<>(topic, value)).get();
+      }
+    }
+  }
+
+  private void awaitTaskFailure(String connector, String message) throws Exception {
+    TestCluster.waitUntil(
+        "the task fails with " + message,
+        () -> kafka.listTasks(0, connector).toString().contains(message));
+  }
+}

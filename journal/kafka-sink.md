@@ -1,0 +1,36 @@
+# The Kafka Connect sink
+
+Each ingest job needed a hand-written consumer, and the Java client did not load on Java 17. Unless a row has numbers, the options were compared by reasoning and by reading `WorkerSinkTask` of Kafka 4.1.
+
+## Delivery
+
+A task has one way to recover: drop the buffer, read the stream positions, and seek. It never resolves an unknown outcome, because a late commit makes the next one conflict.
+
+| Option | Result |
+|---|---|
+| `RetriableException` for backpressure, as most sinks do | Loses records. The worker redelivers the batch after a seek, and the records between the position and that batch then look like a gap. The task pauses partitions instead. |
+| Trust `preCommit`'s offsets at any time | Loses records. Between the request for a seek and the next poll, they are those before the seek. |
+| Refuse gaps in offsets | Compaction, transaction markers and filters all leave gaps. |
+| `auto.offset.reset=none` to detect deleted records | The worker asks for a position before it opens the task, so a new group fails. It also misses a recreated topic that has grown. |
+| **Ask the brokers for the topic id and the log range before each commit** | Chosen. Connect hides its own client settings, so users must repeat them. |
+| A new topic id starts a new stream silently | Hides unread records of the old topic, and duplicates a mirrored one. The task fails instead. |
+
+A position after the last record can point at a transaction marker. Once retention deletes that, it looks like a lost record, so an idle task moves past markers with a consumer of its own.
+Connect reads aborted records by default and a plug-in cannot change that, so the connector does not start without `read_committed`.
+
+## Rows
+
+| Question | Decision |
+|---|---|
+| Order of upserts and tombstones | An operation per run would make a file per run. A batch deletes first, and then writes the rows after each key's last tombstone. That needs equal keys to compare equal, so the sink converts key values itself. |
+| Finding the record that a node refuses | Halving the batch. Parsing the error's row number needs fewer requests, but depends on message text; validating in the sink would repeat the node's rules. |
+| `ADD COLUMN IF NOT EXISTS` | Not used. If another task has added the column as JSON, the string `"1"` would be stored as a number. Without the clause the commit is refused, and the record is encoded again. |
+| Type for an integer without a schema | `DOUBLE`. JSON writers print 21.0 as 21, and `BIGINT` cannot widen. An integer that `DOUBLE` would round is invalid. |
+| Cached definitions | Wrong guess: a node refuses whatever an outdated definition produces. A test showed that a column added to a route's second table stayed NULL. A column replaced by a JSON column has the same problem as the row above. Every commit now first checks its tables, concurrently with the brokers. |
+
+Still open: that check is not atomic with the commit, so DDL that replaces a column or a key in between gets rows that were encoded for the old one. The API has no condition on a definition without a numeric base.
+
+## Client modules
+
+`LockstepException` and `Query` are documented names, so the Java 17 modules keep their packages, each of which now spans two jars. New names would have needed a translation layer.
+Java 17 has no virtual threads: a request gets a thread for health checks only once it has outlasted one probe interval.
