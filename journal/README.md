@@ -145,6 +145,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [optimization-gains](optimization-gains.md): The gain of each switch
 - [real-machines](real-machines.md): Runs that failed on separate machines
 - [large-clusters](large-clusters.md): Cold starts on separate machines
+- [node-count](node-count.md): The work of the sequencer and the catalog with up to 1,000 members
 - [ten-times-load](ten-times-load.md): Attempts at ten times the load
 - [single-machine-runs](single-machine-runs.md): Past results on one machine
 - [cluster-runs](cluster-runs.md): Past results on up to 903 machines, and the soak
