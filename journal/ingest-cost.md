@@ -153,5 +153,5 @@ Files, bounds and fingerprints have the same bytes as before; `RequestFingerprin
 - No method has more than 3%. A commit starts 38 virtual threads, its share of queries included, and parks about as often.
 - The intent's RPC and catalog write take about 0.15 ms in our code, plus their wake-ups. Invariant 4 requires them, and concurrent intents already share a transaction, so they stayed.
 - Compaction lists the entries of every changed table four times every 5 s, for 0.3 ms. Totals in the manifest could replace that.
-- Merges above 52,000 values are compressed with zstd each time, for 0.3 ms. The merge policy, and so write amplification, is unchanged.
+- Outputs with their own object are compressed with zstd on each rewrite, for 0.3 ms. The merge policy, and so write amplification, is unchanged.
 - Not tried: handing a compaction's columns to the local replica, which decodes them again.
