@@ -19,6 +19,8 @@ Columns were mapped by id only within one table id. A replacement has a new id, 
 Each replacement records how its columns map to those of its predecessors, as differences from equal ids. A restore is refused if a policy would then test another column.
 Hiding the versions before a predecessor's last schema change needed less code, but would have hidden them after any `ADD COLUMN` too.
 
+`CREATE OR REPLACE TABLE t CLONE t AT VERSION n` at first skipped that check, and exposed the same rows. Restores and clones now share it.
+
 ## Tests
 
 `TenantTest.followsAPolicyColumnThroughReplacementsWhenItsNameWasReused`.

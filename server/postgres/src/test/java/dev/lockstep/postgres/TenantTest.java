@@ -171,6 +171,12 @@ class TenantTest extends EndpointTestBase {
     assertThat(query(tenant, oldTotals)).containsExactly(OWN_TOTALS);
     assertThat(restoreTrips(oldVersion).body()).contains("drop the policy first");
 
+    String clone =
+        "CREATE OR REPLACE TABLE %1$s.trips CLONE %1$s.trips AT VERSION %2$d"
+            .formatted(dataset, oldVersion);
+    assertThat(commitOperation(Map.of("op", "sql", "sql", clone)).body())
+        .contains("drop the policy first");
+
     assertThat(restoreTrips(renamedVersion).statusCode()).isEqualTo(200);
     assertThat(query(tenant, oldTotals)).containsExactly(OWN_TOTALS);
     assertThat(query(tenant, TOTALS + "trips")).containsExactly(OWN_TOTALS);
@@ -311,10 +317,13 @@ class TenantTest extends EndpointTestBase {
   }
 
   private HttpResponse<String> restoreTrips(long version) throws Exception {
-    Map<String, ?> restore =
-        Map.of("op", "restore", "table", dataset + ".trips", "version", version);
+    return commitOperation(
+        Map.of("op", "restore", "table", dataset + ".trips", "version", version));
+  }
+
+  private HttpResponse<String> commitOperation(Map<String, ?> operation) throws Exception {
     return sendRequest(
-        TestNodes.ADMIN_TOKEN, "POST", "/v1/commits", Map.of("operations", List.of(restore)));
+        TestNodes.ADMIN_TOKEN, "POST", "/v1/commits", Map.of("operations", List.of(operation)));
   }
 
   private String createToken(Map<String, ?> fields) throws Exception {

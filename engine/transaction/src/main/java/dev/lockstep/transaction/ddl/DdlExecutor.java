@@ -141,13 +141,8 @@ public final class DdlExecutor {
   }
 
   /** Like {@link #replaceTable}, for a table that will get the rows of {@code source}. */
-  public BoundTable restoreDefinition(Table source) {
-    findTable(source.getName(), true).ifPresent(table -> policies.checkRestore(table, source));
-    return copyDefinition(source.getName(), source);
-  }
-
-  /** Like {@link #replaceTable}, with the schema of {@code source}. */
   public BoundTable copyDefinition(TableName name, Table source) {
+    findTable(name, true).ifPresent(table -> policies.checkRestore(table, source));
     // A TTL would delete the rows of an old version again.
     return replaceTable(
         name, new PropertyDefinitions(source.getName(), source.getSchema()).replaceTtl(null));

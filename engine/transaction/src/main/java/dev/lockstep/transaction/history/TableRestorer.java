@@ -140,7 +140,7 @@ public final class TableRestorer {
 
   private void restoreTable(Table source) {
     ddlExecutor.createDataset(source.getName().dataset(), /* ifNotExists= */ true);
-    copyEntries(source, ddlExecutor.restoreDefinition(source));
+    copyEntries(source, ddlExecutor.copyDefinition(source.getName(), source));
   }
 
   private void copyEntries(Table source, BoundTable table) {
