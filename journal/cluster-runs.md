@@ -144,7 +144,7 @@ a node that had been killed and wiped at minute 62. The table has means of ten-m
 ## Faults
 
 25 machines at commit `696c7bd`: five catalog members, five store members, thirteen 2-core nodes, of which three had the
-sequencer duty, and two [recorders](../docs/chaos.md), which together sent 40 commits a second for 19 minutes. Then every node was
+sequencer duty, and two [recorders](../testing/chaos/README.md), which together sent 40 commits a second for 19 minutes. Then every node was
 destroyed, and `chaos reread` read every key and table from three new ones.
 
 The checker judged 29,475 committed keys, 95,916 pages and 126,778 key lookups under 17 faults, and found **no violation**.

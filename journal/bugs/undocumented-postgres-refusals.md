@@ -22,7 +22,7 @@ The engine or DuckDB lacks these forms. Each is an error that applies nothing.
 
 ## Fix
 
-The forms stay refused, since each would be a new feature. [The manual](../../docs/postgresql-refusals.md) lists them with an example each, together with the
+The forms stay refused, since each would be a new feature. [The manual](../../testing/postgresql/refusals.md) lists them with an example each, together with the
 other kinds of refusal that the differential test meets, and the functions that are missing.
 
 ## Failed attempts

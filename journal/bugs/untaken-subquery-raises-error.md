@@ -18,7 +18,7 @@ DuckDB turns the subquery into a join, which it computes for all rows.
 
 The condition of the branch would have to guard the outer references of the subquery. That changes the plan of every
 correlated subquery in a `CASE`, and a condition with an aggregate, a window function or a grouped expression cannot move into a subquery. Not attempted.
-The manual [lists the error](../../docs/postgresql-refusals.md), with `nullif` as the alternative.
+The manual [lists the error](../../testing/postgresql/refusals.md), with `nullif` as the alternative.
 
 ## Failed attempts
 

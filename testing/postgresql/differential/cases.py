@@ -8,7 +8,7 @@ from pathlib import Path
 from differential.session import Parameter, Statement
 
 CASE_DIRECTORY = Path(__file__).parents[1] / "cases"
-REFUSAL_PAGE = Path(__file__).parents[3] / "docs" / "postgresql-refusals.md"
+REFUSAL_PAGE = Path(__file__).parents[1] / "refusals.md"
 TIME_ZONES = ("UTC", "America/New_York", "Asia/Kolkata")
 STATEMENT_START = re.compile(r"(SELECT|WITH|VALUES|TABLE|CREATE|BEGIN|INSERT|UPDATE|DELETE)\b")
 
@@ -40,7 +40,7 @@ def read_written_cases() -> Iterator[Case]:
 
 
 def read_documented_refusals() -> Iterator[Case]:
-    """Yields the example in each table row of the manual, in a transaction that is rolled back."""
+    """Yields the example in each table row of REFUSAL_PAGE, in a rolled-back transaction."""
     for row in re.findall(r"^\| (?!Refused \|)(.*) \|$", REFUSAL_PAGE.read_text(), re.MULTILINE):
         script = row.split(" | ")[1].strip("`").replace("\\|", "|")
         statements = tuple(map(Statement, ["BEGIN", *script.split("; ")]))
