@@ -105,3 +105,7 @@ step. Power loss with dropped writes is not tested here.
 
 A JDK 25 AOT cache cut `cluster status` from 1.03–1.06 s to 0.65–0.84 s (three alternating runs),
 but added 4.5 s and 25 MB to each build. The launcher does not use it.
+
+## Pauses with 1,000 sessions
+
+On a shared 32-core machine, with three local members, writes paused for 0.9 to 1.1 s when the leader was killed and 3.0 s when it was frozen.

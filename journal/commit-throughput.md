@@ -56,7 +56,7 @@ refusal or cache miss rolls the group back, and its commits are applied one by o
 never waits for a worker to start, so a busy node falls back to one thread.
 
 With the same options, this step alone went from 1,555 commits/s at a p99 of 3,518 ms to 1,990 at 394 ms, and from 491 to 285
-serial µs. Three later runs are in [the manual](../docs/commit-protocol.md#measurements). In the round at a load average of 88,
+serial µs. Three later runs are in [Load tools and their results](#load-tools-and-their-results). In the round at a load average of 88,
 it completed only 536 commits/s, with five times the usual collector pauses.
 
 3,000 seeds of the simulation passed. It has two datasets and runs one task at a time, so only `CommitGroupTest` and the load
@@ -74,3 +74,38 @@ runs cover concurrent writes to a pack.
 Each maintenance node made two barrier reads and two listings of all datasets a second. It now reads the catalog at most once a
 second, and only while its cached pointer does not advance; it lists every 5 s. A node without datasets does both every 5 s.
 The ledger recognizes data keys by their prefix instead of a regular expression. Neither change was timed.
+
+## Load tools and their results
+
+`CommitLoad` measures the protocol alone, in one process: open-loop commits to 20 of 2,000 tables,
+with the `s3` profile's latencies (no hedging) and 2 ms per catalog call. Latency includes the
+intent and the data pack's PUT.
+
+```sh
+./mvnw -q -Dquick -pl core/commit -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+java -Xms8g -Xmx8g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages -XX:MaxGCPauseMillis=20 \
+  -XX:MaxTenuringThreshold=1 -cp "core/commit/target/classes:core/commit/target/test-classes:$(cat core/commit/target/classpath)" \
+  dev.lockstep.commit.load.CommitLoad 2000 25
+```
+
+Three runs of 50,000 commits, on six cores of a machine shared with other work. The rate of completion
+includes the wait for the last commit.
+
+| Offered/s | Done/s | Failed | p50 / p99 ms | PUTs per commit | Metadata per commit | CPU per commit |
+|---|---|---|---|---|---|---|
+| 2,000 | 1,988 | 0 | 163 / 383 | 1.03 | 20.9 KiB | 2.2 ms |
+| 2,000 | 1,993 | 0 | 160 / 414 | 1.03 | 20.9 KiB | 2.2 ms |
+| 2,000 | 1,983 | 0 | 137 / 304 | 1.04 | 20.9 KiB | 1.9 ms |
+
+These commits append to 50 equally busy datasets; [other workloads](#limits) cost more.
+
+`SequencerLoad NODE_CONFIG SCALE SECONDS`, in the tests of `server/cli`, sends change sets like the reference workload's to a running
+cluster whose nodes have `duties=sequencer`. Build its class path in the same way. [The journal](sequencer-load.md) has its results.
+
+`CommitCostTest` commits to 20 tables, with one pack per commit. A warm commit makes two requests, for its pack and its marker.
+
+| Warehouse | Metadata per commit | Requests on a cold sequencer |
+|---|---|---|
+| 200 tables, 10 versions | 15.0 KiB | 16 |
+| 20,000 tables, 10 versions | 16.7 KiB | 16 |
+| 200 tables, 10,000 versions | 24.6 KiB | 12 |

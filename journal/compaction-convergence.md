@@ -94,8 +94,27 @@ pruned by that column, so the merge should not undo it. Sorting recent files aga
 
 ## At full size
 
-`measure_compaction.py`, whose results are in [the manual](../docs/maintenance.md#measured-layouts), also samples the keyed table after each commit. Its peak was 2.9 and 4.3 times the live size in two runs, with a
+`measure_compaction.py`, whose results are in [Measured layouts](#measured-layouts), also samples the keyed table after each commit. Its peak was 2.9 and 4.3 times the live size in two runs, with a
 writer that never paused and a node at idle priority on a machine with a load average of 150 to 270. Nothing throttled large files then; [now samples of their keys do](compaction-throttles.md).
 
 The backlog metric was computed at the start of a round, so it stood still during a slow one. Planning a major step tested every delete against every small file, which was half of
 compaction's CPU time on an overloaded dataset.
+
+## Measured layouts
+
+One run of `edcd455c`, with tables of 6 million rows. Each step checks the table's totals.
+
+```sh
+bin/lockstep cluster up --dir D --nodes 1 --catalog-nodes 1 --retention 20s --node-option import-prefixes=s3://imports/
+python clients/python/benchmarks/measure_compaction.py --dir D --rows 6000000
+```
+
+| Step | Table afterwards | Compaction wrote |
+|---|---|--:|
+| A keyed table, in 20 commits | 91 MB in 3 files | 218 MB |
+| Then 15 times as many random upserts | 95 MB in 3 files, 1.05 times its size. It reached 4.3 times while the node was short of CPU. | 2,658 MB |
+| A clustered table, in 20 commits | 94 MB in 2 files | 108 MB |
+| Then 30 deleted customers in 150 s | Unchanged | 0 |
+| Then `CLUSTER BY`, to erase them | 91 MB in 2 files | 91 MB |
+| An import of 20 files | 160 MB in 20 files | 0 |
+| Then `CLUSTER BY` | 99 MB in 5 files | 99 MB |

@@ -121,3 +121,7 @@ threads: 1.3 billion events, 2.5 million commits, 506,000 epochs, 345,000 crashe
 and 759,000 deletions.
 
 At `f012541`, with concurrent groups, takeovers and reservation cooldowns, `bin/simulate 0 100000` again had no failing seed.
+
+## A later run
+
+Seeds 0 to 19,999 kept every promise at commit `91955874`, progress deadlines included, with 421,000 commits and 100,000 crashes.

@@ -61,3 +61,24 @@ The first version answered errors without reading the request body. A client wit
 - Replication is not cheap: the three processes used 1.5 ms of CPU per client request, averaged over PUTs and GETs. A warm single member used 0.23 ms.
 - With 80,000 objects, an empty member was ready in 9 s and a restarted one in 4 s, JVM start included. A restart compares the whole index, so it grows with the key count.
 - A single member with 2,000,000 objects opened in 1.4 s. A 1,000-key listing at a random position took 22 ms and a random GET 4.7 ms (medians, through a cold client in the same JVM).
+
+## Throughput of small objects
+
+`StoreLoad` (in `store-server`'s test classes) writes objects, then reads and verifies them:
+
+```sh
+./mvnw -q -Dquick -pl server/store-server -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+java -cp "server/store-server/target/test-classes:$(cat server/store-server/target/classpath)" \
+  dev.lockstep.storeserver.StoreLoad ACCESS_KEY SECRET 30000 4096 64 http://127.0.0.1:7500
+```
+
+These are 4 KiB objects at concurrency 64 on loopback, on a 32-core x86-64 VM with one ext4 disk that other jobs were also using.
+
+| Store | PUT/s | PUT p50 / p99 ms | GET/s | GET p50 / p99 ms |
+|---|---|---|---|---|
+| One member on one core, first run | 1,439 | 29 / 97 | 4,533 | 10 / 36 |
+| The same process, third run | 2,983 | 16 / 49 | 6,176 | 10 / 17 |
+| One member on four cores | 5,812 | 7 / 32 | 16,424 | 3 / 14 |
+| Three members, second run | 3,295 | 11 / 44 | 11,362 | 5 / 13 |
+
+A member with an empty disk copied 80,000 such objects in 9 s.

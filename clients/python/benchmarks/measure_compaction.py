@@ -1,6 +1,6 @@
 """Measures the layout in which each way of loading ends, on a local cluster that is otherwise idle.
 
-Every scenario checks the table's totals against a model. See docs/maintenance.md.
+Every scenario checks the table's totals against a model. See journal/compaction-convergence.md.
 """
 
 import argparse

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 
 /**
  * A closed-loop load generator that writes objects, then reads and verifies them. The figures in
- * docs/object-store.md come from it.
+ * journal/store-replication.md come from it.
  */
 public final class StoreLoad {
   private StoreLoad() {}

@@ -27,7 +27,7 @@ import java.util.function.Function;
 
 /**
  * Measures the commit protocol alone, in one process: open-loop commits of 20 of 2,000 tables, with
- * modelled store and catalog latencies. docs/commit-protocol.md shows how to run it.
+ * modelled store and catalog latencies. journal/commit-throughput.md shows how to run it.
  */
 public final class CommitLoad {
   private static final int TABLE_COUNT = 2000;

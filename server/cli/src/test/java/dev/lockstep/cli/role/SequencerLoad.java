@@ -51,7 +51,7 @@ import java.util.stream.IntStream;
 /**
  * Loads a running sequencer with the change sets of the reference workload and of its compaction,
  * without their files, and with followers that discard the feed. The cluster's nodes must have only
- * the sequencer duty. docs/commit-protocol.md shows how to run it.
+ * the sequencer duty. journal/commit-throughput.md shows how to run it.
  */
 final class SequencerLoad {
   private static final Scheduler SCHEDULER = SystemScheduler.INSTANCE;
