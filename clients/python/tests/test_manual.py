@@ -142,11 +142,22 @@ class TestManual:
         terminal.run_page(page)
 
 
-def test_links_name_existing_files() -> None:
+def read_anchors(page: Path) -> set[str]:
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def is_valid_link(page: Path, link: str) -> bool:
+    path, _, anchor = link.partition("#")
+    target = page.parent / path if path else page
+    return target.exists() and (not anchor or anchor in read_anchors(target))
+
+
+def test_links_name_existing_files_and_headings() -> None:
     broken_links = [
-        f"{page.name}: {target}"
-        for page in (README, *ROOT.glob("docs/*.md"))
-        for target in re.findall(r"\]\((?!https?:)([^)#]+)", page.read_text())
-        if not (page.parent / target).exists()
+        f"{page.name}: {link}"
+        for page in (README, *ROOT.glob("docs/*.md"), *ROOT.glob("testing/*/*.md"))
+        for link in re.findall(r"\]\((?!https?:)([^)]+)", page.read_text())
+        if not is_valid_link(page, link)
     ]
     assert broken_links == []
