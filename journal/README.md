@@ -84,6 +84,9 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [warm-up](warm-up.md): Warming a node before it is ready
 - [overload](overload.md): Overload on one-core nodes
 - [scheduler](scheduler.md): One scheduler for all work
+- [fair-shares](fair-shares.md): Sharing a node among tenants
+- [quotas](quotas.md): Optional limits on a tenant
+- [query-log](query-log.md): The query log, and metrics by dataset
 - [event-loop](event-loop.md): Queueing and refusing queries before they are parsed
 - [memory-budget](memory-budget.md): One budget for requests and caches
 - [node-runtime](node-runtime.md): The garbage collector and the allocator

@@ -29,6 +29,7 @@ public record QueryContext(
     Function<FileLocation, Optional<byte[]>> localFiles,
     Runnable yieldPoint,
     TenantShare tenantShare,
+    QueryLogRows queryLog,
     @Nullable Instant now) {
 
   public static QueryContext of(Snapshot snapshot, AccessPolicy accessPolicy) {
@@ -41,6 +42,7 @@ public record QueryContext(
         _ -> Optional.empty(),
         () -> {},
         TenantShare.UNATTRIBUTED,
+        QueryLogRows.UNAVAILABLE,
         null);
   }
 
@@ -54,6 +56,7 @@ public record QueryContext(
         localFiles,
         yieldPoint,
         tenantShare,
+        queryLog,
         now);
   }
 
@@ -67,6 +70,7 @@ public record QueryContext(
         localFiles,
         yieldPoint,
         tenantShare,
+        queryLog,
         now);
   }
 
@@ -80,6 +84,7 @@ public record QueryContext(
         localFiles,
         yieldPoint,
         tenantShare,
+        queryLog,
         now);
   }
 
@@ -93,6 +98,7 @@ public record QueryContext(
         files,
         yieldPoint,
         tenantShare,
+        queryLog,
         now);
   }
 
@@ -106,6 +112,21 @@ public record QueryContext(
         localFiles,
         newYieldPoint,
         newShare,
+        queryLog,
+        now);
+  }
+
+  public QueryContext withQueryLog(QueryLogRows rows) {
+    return new QueryContext(
+        snapshot,
+        accessPolicy,
+        defaultDataset,
+        timeout,
+        cancellation,
+        localFiles,
+        yieldPoint,
+        tenantShare,
+        rows,
         now);
   }
 
@@ -119,6 +140,7 @@ public record QueryContext(
         localFiles,
         yieldPoint,
         tenantShare,
+        queryLog,
         newNow);
   }
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param fileCount the data and delta files of the version that remain after pruning, cached or not
  * @param prunedFileCount the other data and delta files of the tables read
  * @param cacheMissCount the files, or row groups of large files, that came from the object store
+ * @param resultRowCount -1 if DuckDB ran the statement, since it streams its result
  * @param fallbackReason why DuckDB ran the statement, or null if the Java executor did
  */
 public record QueryStats(
@@ -17,6 +18,7 @@ public record QueryStats(
     long cacheHitCount,
     long cacheMissCount,
     long fetchedBytes,
+    long resultRowCount,
     Timings timings,
     @Nullable String fallbackReason) {
   /** Returns {@code java} or {@code duckdb}. */

@@ -13,6 +13,7 @@ import dev.lockstep.cli.client.LogCommand;
 import dev.lockstep.cli.client.PinsCommand;
 import dev.lockstep.cli.client.PositionCommand;
 import dev.lockstep.cli.client.QueriesCommand;
+import dev.lockstep.cli.client.QuotaCommand;
 import dev.lockstep.cli.client.RestoreCommand;
 import dev.lockstep.cli.client.RetentionCommand;
 import dev.lockstep.cli.client.SqlCommand;
@@ -66,6 +67,7 @@ public final class LockstepCommand {
           RetentionCommand.class,
           TokenCommand.class,
           IssuerCommand.class,
+          QuotaCommand.class,
           TablesCommand.class,
           DatasetsCommand.class,
           PinsCommand.class,

@@ -57,16 +57,19 @@ import dev.lockstep.server.metrics.NodeMetrics;
 import dev.lockstep.server.query.ClusterStatements;
 import dev.lockstep.server.query.ForwardedQueryHandler;
 import dev.lockstep.server.query.LocalExecutor;
+import dev.lockstep.server.query.QueryLog;
 import dev.lockstep.server.query.QueryService;
 import dev.lockstep.server.query.ReplicaWarmer;
 import dev.lockstep.server.query.ShapeGossip;
 import dev.lockstep.server.query.SlowQueryLog;
 import dev.lockstep.server.query.SnapshotSource;
+import dev.lockstep.server.query.StatementRecorder;
 import dev.lockstep.server.query.StatementRegistry;
 import dev.lockstep.server.query.WorkingSetSaver;
 import dev.lockstep.server.query.WorkingSetStore;
 import dev.lockstep.server.service.Admission;
 import dev.lockstep.server.service.QueryQueue;
+import dev.lockstep.server.service.QuotaLimiter;
 import dev.lockstep.server.service.SlotScheduler;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.ObjectStore;
@@ -216,23 +219,24 @@ final class NodeAssembly {
             openAccessLog(), config.adminToken(), InstantSource.system(), new SecureRandom());
     StatementRegistry statements =
         shutdown.add(new StatementRegistry(config.name(), tokens, slowQueryLog));
+    QueryLog queryLog = shutdown.add(QueryLog.start(config.name()));
+    ClusterStatements clusterStatements =
+        new ClusterStatements(statements, queryLog, membership, rpcServer, rpcClient);
     ComponentMetrics.registerEngine(metrics, engine);
     ComponentMetrics.registerCommits(metrics, commits);
     ComponentMetrics.registerMaintenance(metrics, maintenance.getMetrics());
-    metrics.addGauge(
-        "request_memory.bytes",
-        "Heap that requests have reserved",
-        engine.getMemoryBudget()::getUsedBytes);
-    metrics.addGauge("active_requests", "Requests in progress", admission::getActiveRequestCount);
-    metrics.addGauge(
-        "members", "Nodes in the view", () -> membership.getView().getMembers().size());
+    addLoadGauges(admission);
     return new NodeServices(
         tokens,
         admission,
-        startQueryService(snapshots, statements, admission, retention),
+        startQueryService(
+            createExecutor(snapshots, tokens, queryLog, clusterStatements),
+            statements,
+            admission,
+            retention),
         scheduler,
         statements,
-        new ClusterStatements(statements, membership, rpcServer, rpcClient),
+        clusterStatements,
         snapshots,
         engine,
         transactions,
@@ -268,13 +272,43 @@ final class NodeAssembly {
     return new StoreWatch(storeCheck, moveCheck, membership, stopAction);
   }
 
-  private QueryService startQueryService(
+  private void addLoadGauges(Admission admission) {
+    metrics.addGauge(
+        "request_memory.bytes",
+        "Heap that requests have reserved",
+        engine.getMemoryBudget()::getUsedBytes);
+    metrics.addGauge("active_requests", "Requests in progress", admission::getActiveRequestCount);
+    metrics.addGauge(
+        "members", "Nodes in the view", () -> membership.getView().getMembers().size());
+  }
+
+  private LocalExecutor createExecutor(
       SnapshotSource snapshots,
+      TokenStore tokens,
+      QueryLog queryLog,
+      ClusterStatements clusterStatements) {
+    StatementRecorder recorder =
+        new StatementRecorder(
+            slowQueryLog,
+            queryLog,
+            metrics.getDatasetMetrics(),
+            reader -> () -> clusterStatements.readQueryLog(reader));
+    return new LocalExecutor(
+        engine,
+        snapshots,
+        scheduler,
+        membership,
+        tenantShares,
+        new QuotaLimiter(tokens.getQuotas()::findQuota, CLOCK),
+        recorder);
+  }
+
+  private QueryService startQueryService(
+      LocalExecutor executor,
       StatementRegistry statements,
       Admission admission,
       Retention retention) {
-    LocalExecutor executor =
-        new LocalExecutor(engine, snapshots, scheduler, membership, tenantShares, slowQueryLog);
+
     ReplicaWarmer warmer = new ReplicaWarmer(executor, membership, rpcClient);
     warmer.register(rpcServer);
     shutdown

@@ -27,6 +27,7 @@ import dev.lockstep.common.TenantShares;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.metrics.DatasetMetrics;
 import dev.lockstep.server.proto.ForwardedQuery;
 import dev.lockstep.server.proto.ForwardedStatement;
 import dev.lockstep.server.proto.ResultBatch;
@@ -36,18 +37,22 @@ import dev.lockstep.server.query.ExpectedSchemas;
 import dev.lockstep.server.query.ForwardedQueryHandler;
 import dev.lockstep.server.query.LocalExecutor;
 import dev.lockstep.server.query.Page;
+import dev.lockstep.server.query.QueryLog;
 import dev.lockstep.server.query.QueryRequest;
 import dev.lockstep.server.query.QueryService;
 import dev.lockstep.server.query.ReadSource;
 import dev.lockstep.server.query.ReplicaWarmer;
 import dev.lockstep.server.query.SlowQueryLog;
 import dev.lockstep.server.query.SqlStatement;
+import dev.lockstep.server.query.StatementRecorder;
 import dev.lockstep.server.service.Admission;
 import dev.lockstep.server.service.QueryQueue;
+import dev.lockstep.server.service.QuotaLimiter;
 import dev.lockstep.server.service.SlotScheduler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -363,7 +368,12 @@ class ForwardingTest extends SingleNodeTest {
         services.scheduler(),
         services.membership(),
         new TenantShares(MonotonicClock.SYSTEM),
-        new SlowQueryLog(Duration.ofMinutes(1)));
+        new QuotaLimiter(_ -> null, MonotonicClock.SYSTEM),
+        new StatementRecorder(
+            new SlowQueryLog(Duration.ofMinutes(1)),
+            new QueryLog("node", InstantSource.system()),
+            new DatasetMetrics(),
+            _ -> List::of));
   }
 
   private Member startReplica() {

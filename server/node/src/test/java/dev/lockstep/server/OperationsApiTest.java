@@ -58,7 +58,7 @@ class OperationsApiTest extends SingleNodeTest {
     assertThat(client.get("/metrics").getText())
         .contains("lockstep_request_seconds_count{operation=\"POST /v1/commits\",status=\"200\"}")
         .contains("lockstep_store_requests_total{type=\"PUT\"}", "jvm_memory_used_bytes")
-        .doesNotContain(dataset);
+        .doesNotContainPattern("(?m)^(?!lockstep_dataset_).*" + dataset);
   }
 
   @Test

@@ -68,6 +68,12 @@ public final class VersionIndex {
         .map(found -> Snapshot.open(reader, version, found.root));
   }
 
+  /** Returns the commit time of {@code version} if it is still indexed. */
+  public Optional<Instant> findCommitTime(long version) {
+    return TREE.find(reader, head.versionIndex(), toKey(version))
+        .map(found -> Timestamps.toInstant(found.timestampMicros));
+  }
+
   /** Returns up to {@code limit} indexed versions from {@code firstVersion} on, in order. */
   public List<Snapshot> listSnapshots(long firstVersion, int limit) {
     return TREE

@@ -13,6 +13,7 @@ import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.query.QueryLogRows;
 import dev.lockstep.query.sql.FilterBinder;
 import dev.lockstep.query.sql.Scan;
 import dev.lockstep.sql.ResultColumn;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The standard views and DESCRIBE, for the readable datasets of the version being read. */
 final class InformationSchema {
@@ -37,11 +39,15 @@ final class InformationSchema {
   private record ColumnInfo(ResultColumn column, boolean nullable, boolean key) {}
 
   private final RelationResolver resolver;
+  private final Iterable<List<@Nullable Object>> queryLog;
   private final Function<TableName, List<ResultColumn>> viewDescriber;
 
   InformationSchema(
-      RelationResolver resolver, Function<TableName, List<ResultColumn>> viewDescriber) {
+      RelationResolver resolver,
+      Iterable<List<@Nullable Object>> queryLog,
+      Function<TableName, List<ResultColumn>> viewDescriber) {
     this.resolver = resolver;
+    this.queryLog = queryLog;
     this.viewDescriber = viewDescriber;
   }
 
@@ -118,6 +124,7 @@ final class InformationSchema {
                   "pending_file_count#"),
               restriction,
               this::addMaterializedView);
+      case "query_log" -> new SystemTable(QueryLogRows.COLUMNS, List.of(), queryLog);
       case "table_options" -> listOptions(restriction);
       case "columns" ->
           fill(

@@ -1,5 +1,6 @@
 package dev.lockstep.query.bind;
 
+import com.google.common.base.Suppliers;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
@@ -8,6 +9,7 @@ import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.query.QueryContext;
+import dev.lockstep.query.QueryLogRows;
 import dev.lockstep.query.sql.Arguments;
 import dev.lockstep.query.sql.ConstantFolder;
 import dev.lockstep.query.sql.FilterBinder;
@@ -28,6 +30,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Renders the statements of one execution for DuckDB, with their views expanded. */
@@ -44,6 +47,8 @@ public final class StatementBinder {
   private final ExposedRelations exposedRelations;
   private final RelationResolver resolver;
   private final BindingProbes probes;
+  private final Supplier<List<List<@Nullable Object>>> queryLog =
+      Suppliers.memoize(this::readQueryLog);
   private long reservedLength;
   private boolean hasShadowedKeywords;
   private boolean hasRewrittenCounts;
@@ -60,6 +65,12 @@ public final class StatementBinder {
     this.probes = new BindingProbes(execution, exposedRelations);
     this.now = compiler.resolveNow(context);
     this.filters = new FilterBinder(compiler.constants, execution);
+  }
+
+  private List<List<@Nullable Object>> readQueryLog() {
+    List<List<@Nullable Object>> rows = context.queryLog().readRows();
+    execution.reserveHeap(rows.size() * QueryLogRows.HEAP_BYTES_PER_ROW);
+    return rows;
   }
 
   /** Lets statements read the connection's temporary relation {@code name}. */
@@ -297,7 +308,9 @@ public final class StatementBinder {
       findings.deterministic = false;
       InformationSchema schema =
           new InformationSchema(
-              resolver, view -> describeRelation(view, resolver.getRelation(view), findings));
+              resolver,
+              () -> queryLog.get().iterator(),
+              view -> describeRelation(view, resolver.getRelation(view), findings));
       String sql =
           (scan.describe() ? schema.describe(name) : schema.read(name, restriction))
               .render(execution);

@@ -1,5 +1,6 @@
 package dev.lockstep.query.bind;
 
+import com.google.common.collect.Iterables;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
@@ -13,8 +14,15 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Rows about the warehouse itself, which are computed while a statement is bound. */
-record SystemTable(List<Column> columns, List<List<@Nullable Object>> rows) {
+/**
+ * Rows about the warehouse itself, which are computed while a statement is bound.
+ *
+ * @param deferredRows further rows, which are computed only if the statement runs
+ */
+record SystemTable(
+    List<Column> columns,
+    List<List<@Nullable Object>> rows,
+    Iterable<List<@Nullable Object>> deferredRows) {
   static final int MAX_ROW_COUNT = 3_000_000;
 
   /**
@@ -26,7 +34,7 @@ record SystemTable(List<Column> columns, List<List<@Nullable Object>> rows) {
       TypeKind kind = name.endsWith("#") ? TypeKind.INTEGER : TypeKind.VARCHAR;
       columns.add(new Column(columns.size() + 1, name.replace("#", ""), ColumnType.of(kind), true));
     }
-    return new SystemTable(columns, new ArrayList<>());
+    return new SystemTable(columns, new ArrayList<>(), List.of());
   }
 
   void addRow(@Nullable Object... values) {
@@ -44,6 +52,7 @@ record SystemTable(List<Column> columns, List<List<@Nullable Object>> rows) {
   }
 
   String render(Execution execution) {
-    return execution.registerRowSource(RowSource.ofRows(columns, rows.size(), rows));
+    return execution.registerRowSource(
+        RowSource.ofRows(columns, rows.size(), Iterables.concat(rows, deferredRows)));
   }
 }

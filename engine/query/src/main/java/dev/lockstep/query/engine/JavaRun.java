@@ -214,7 +214,10 @@ final class JavaRun {
     }
     QueryStats stats =
         runContext.createStats(
-            parseNanos, plannedNanos - startNanos - parseNanos, System.nanoTime() - plannedNanos);
+            rows.rows().size(),
+            parseNanos,
+            plannedNanos - startNanos - parseNanos,
+            System.nanoTime() - plannedNanos);
     return new BatchedResult(
         rows,
         () -> rows,

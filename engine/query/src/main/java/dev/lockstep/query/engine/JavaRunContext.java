@@ -176,7 +176,7 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
   /**
    * Returns the statistics of a statement whose execution, waits included, took {@code runNanos}.
    */
-  QueryStats createStats(long parseNanos, long planNanos, long runNanos) {
+  QueryStats createStats(long rowCount, long parseNanos, long planNanos, long runNanos) {
     long executeNanos = runNanos - fetchNanos - queueNanos;
     return new QueryStats(
         counters.get(ScanCounters.Counter.FILES),
@@ -184,6 +184,7 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
         counters.get(ScanCounters.Counter.CACHE_HITS),
         counters.get(ScanCounters.Counter.CACHE_MISSES),
         counters.get(ScanCounters.Counter.FETCHED_BYTES),
+        rowCount,
         new QueryStats.Timings(
             Duration.ofNanos(parseNanos),
             Duration.ofNanos(planNanos),

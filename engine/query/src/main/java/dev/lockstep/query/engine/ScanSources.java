@@ -236,6 +236,7 @@ final class ScanSources {
         counters.get(ScanCounters.Counter.CACHE_HITS),
         counters.get(ScanCounters.Counter.CACHE_MISSES),
         counters.get(ScanCounters.Counter.FETCHED_BYTES),
+        /* resultRowCount= */ -1,
         timings,
         fallbackReason);
   }

@@ -210,6 +210,18 @@ class ClientCommandsTest {
   }
 
   @Test
+  void managesQuotas() {
+    runSuccessfully("token", "create", "limited", "--claim", "tenant=a b/c");
+    runSuccessfully("quota", "set", "tenant:a b/c", "--cores", "0.5");
+
+    assertThat(runSuccessfully("quota", "list", "--format", "csv"))
+        .isEqualTo("subject,cores,concurrent_statements\ntenant:a b/c,0.5,\n");
+    runSuccessfully("quota", "delete", "tenant:a b/c");
+    assertThat(run("quota", "delete", "tenant:a b/c").errors())
+        .contains("no quota has this subject");
+  }
+
+  @Test
   void reportsOnIntentsGarbageAndIntegrity() throws IOException {
     runSuccessfully("sql", "CREATE TABLE fleet.checked AS SELECT 1 AS id");
 
@@ -229,7 +241,7 @@ class ClientCommandsTest {
 
     assertThat(runSuccessfully("tables", "sized", "--format", "csv"))
         .matches(
-            "table,stored_row_count,stored_bytes,file_count\nsized.a,0,0,0\nsized.b,1000,[1-9]\\d+,1\n");
+            "table,stored_row_count,stored_bytes,file_count,last_commit_version,last_commit_time\nsized.a,0,0,0,\\d+,20.+Z\nsized.b,1000,[1-9]\\d+,1,\\d+,20.+Z\n");
     assertThat(runSuccessfully("tables")).contains("sized.b");
     assertThat(run("tables", "missing").errors()).contains("dataset missing does not exist");
     assertThat(runSuccessfully("pins", "--format", "csv"))

@@ -22,6 +22,7 @@ public final class HttpApi {
                 .getRoutes(),
             new TokenApi(services.tokens()).getRoutes(),
             new IssuerApi(services.tokens().getIssuers()).getRoutes(),
+            new QuotaApi(services.tokens().getQuotas()).getRoutes(),
             new OperationsApi(services).getRoutes())
         .flatMap(List::stream)
         .toList();

@@ -64,7 +64,13 @@ final class OperationsApi {
   }
 
   private void getMetrics(Exchange exchange) {
-    exchange.sendBytes(PROMETHEUS_MEDIA_TYPE, services.metrics().formatText().getBytes(UTF_8));
+    String text =
+        services.metrics().formatText()
+            + services
+                .metrics()
+                .getDatasetMetrics()
+                .formatText(exchange.getPrincipal().grants()::canRead);
+    exchange.sendBytes(PROMETHEUS_MEDIA_TYPE, text.getBytes(UTF_8));
   }
 
   private static void getHealth(Exchange exchange) throws IOException {

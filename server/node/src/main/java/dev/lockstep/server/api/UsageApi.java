@@ -11,6 +11,7 @@ import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.Table;
@@ -20,6 +21,7 @@ import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.http.Route;
 import dev.lockstep.server.json.Json;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +56,8 @@ final class UsageApi {
       List<Table> tables =
           mapInBatches(datasets, snapshot::listTables).stream().flatMap(List::stream).toList();
       ObjectNode body = Json.createObject().put("version", snapshot.getVersion());
-      body.putArray("tables").addAll(mapInBatches(tables, UsageApi::formatTable));
+      VersionIndex versions = services.resolver().readVersionIndex();
+      body.putArray("tables").addAll(mapInBatches(tables, table -> formatTable(table, versions)));
       exchange.sendJson(body);
     }
   }
@@ -92,13 +95,18 @@ final class UsageApi {
         .toList();
   }
 
-  private static ObjectNode formatTable(Table table) {
+  private static ObjectNode formatTable(Table table, VersionIndex versions) {
     Optional<EntrySummary> summary = table.findSummary();
+
     return Json.createObject()
         .put("table", table.getName().toString())
         .put("stored_row_count", summary.map(EntrySummary::rowCount).orElse(0L))
         .put("stored_bytes", summary.map(EntrySummary::byteCount).orElse(0L))
-        .put("file_count", table.countFiles());
+        .put("file_count", table.countFiles())
+        .put("last_commit_version", table.getContentVersion())
+        .put(
+            "last_commit_time",
+            versions.findCommitTime(table.getContentVersion()).map(Instant::toString).orElse(null));
   }
 
   private static <T, R> List<R> mapInBatches(List<T> inputs, Function<T, R> reader) {

@@ -23,12 +23,14 @@ record AccessState(
     long sequence,
     ImmutableMap<String, StoredToken> tokensById,
     ImmutableMap<String, Issuer> issuersByName,
+    ImmutableMap<String, Quota> quotasBySubject,
     ImmutableSet<String> storeAddresses,
     Optional<CopySentinel> sentinel,
     Optional<String> copyId) {
   static final AccessState EMPTY =
       new AccessState(
           0,
+          ImmutableMap.of(),
           ImmutableMap.of(),
           ImmutableMap.of(),
           ImmutableSet.of(),
@@ -56,6 +58,7 @@ record AccessState(
     }
     Map<String, StoredToken> tokens = new LinkedHashMap<>(tokensById);
     Map<String, Issuer> issuers = new LinkedHashMap<>(issuersByName);
+    Map<String, Quota> quotas = new LinkedHashMap<>(quotasBySubject);
     Collection<String> addresses = storeAddresses;
     Optional<CopySentinel> lastSentinel = sentinel;
     Optional<String> lastCopyId = copyId;
@@ -68,6 +71,9 @@ record AccessState(
           case ISSUER ->
               issuers.put(change.getIssuer().getName(), Issuer.fromMessage(change.getIssuer()));
           case DELETED_ISSUER_NAME -> issuers.remove(change.getDeletedIssuerName());
+          case QUOTA ->
+              quotas.put(change.getQuota().getSubject(), Quota.fromMessage(change.getQuota()));
+          case DELETED_QUOTA_SUBJECT -> quotas.remove(change.getDeletedQuotaSubject());
           case STORE_ADDRESSES -> addresses = change.getStoreAddresses().getAddressesList();
           case SENTINEL -> lastSentinel = Optional.of(change.getSentinel());
           case COPY_ID -> lastCopyId = Optional.of(change.getCopyId());
@@ -79,6 +85,7 @@ record AccessState(
         entries.getLast().getSequence(),
         ImmutableMap.copyOf(tokens),
         ImmutableMap.copyOf(issuers),
+        ImmutableMap.copyOf(quotas),
         ImmutableSet.copyOf(addresses),
         lastSentinel,
         lastCopyId);
@@ -93,6 +100,7 @@ record AccessState(
         .addAllChanges(sentinel.stream().map(AccessState::createSentinelChange).toList())
         .addAllChanges(tokensById.values().stream().map(StoredToken::toChange).toList())
         .addAllChanges(issuersByName.values().stream().map(Issuer::toChange).toList())
+        .addAllChanges(quotasBySubject.values().stream().map(Quota::toChange).toList())
         .build();
   }
 }

@@ -41,7 +41,7 @@ public record Grants(
     Map<String, String> claims,
     Set<String> importPrefixes) {
   private static final int MAX_CLAIMS_LENGTH = 4_096;
-  private static final Pattern PRINCIPAL_PATTERN = Pattern.compile("[a-z0-9_.-]{1,64}");
+  static final Pattern PRINCIPAL_PATTERN = Pattern.compile("[a-z0-9_.-]{1,64}");
 
   public static final String ALL_DATASETS = "*";
   public static final Grants ADMIN = new Grants(true, Set.of(), Set.of());

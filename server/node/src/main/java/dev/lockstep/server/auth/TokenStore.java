@@ -40,7 +40,7 @@ public final class TokenStore {
   static final Duration REVOCATION_DELIVERY_TIME = Duration.ofMillis(25);
 
   private static final Instant MAX_EXPIRY = Instant.parse("9999-12-31T23:59:59Z");
-  private static final String ADMIN_TOKEN_ID = "admin";
+  static final String ADMIN_TOKEN_ID = "admin";
   private static final Pattern TOKEN_PATTERN = Pattern.compile("lst_([0-9a-f]{16})_[0-9a-f]{64}");
 
   /** A new token. This is the only time that its secret is available. */
@@ -173,6 +173,10 @@ public final class TokenStore {
           return change;
         });
     return new IssuedToken(info, token);
+  }
+
+  public QuotaStore getQuotas() {
+    return new QuotaStore(log);
   }
 
   public IssuerStore getIssuers() {

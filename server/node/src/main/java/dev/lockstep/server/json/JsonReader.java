@@ -123,6 +123,13 @@ public final class JsonReader {
     return parser.hasToken(JsonToken.VALUE_TRUE);
   }
 
+  public double readDouble() throws IOException {
+    if (!parser.currentToken().isNumeric()) {
+      throw createError("must be a number");
+    }
+    return parser.getDoubleValue();
+  }
+
   public long readNonNegativeLong() throws IOException {
     if (!parser.hasToken(JsonToken.VALUE_NUMBER_INT)
         || parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER

@@ -19,7 +19,10 @@ import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 
-/** The metrics of one node. No label holds a name that users choose. Thread-safe. */
+/**
+ * The metrics of one node. Only those of {@link DatasetMetrics} have names that users choose.
+ * Thread-safe.
+ */
 public final class NodeMetrics implements AutoCloseable {
   private static final Duration[] LATENCY_BUCKETS =
       LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 500, 1000, 2500, 5000, 10_000)
@@ -30,6 +33,7 @@ public final class NodeMetrics implements AutoCloseable {
 
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final DatasetMetrics datasetMetrics = new DatasetMetrics();
   private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
   private final Map<RequestClass, Timer> requestTimers = new ConcurrentHashMap<>();
 
@@ -71,7 +75,11 @@ public final class NodeMetrics implements AutoCloseable {
         .register(registry);
   }
 
-  /** Returns all metrics in the Prometheus text format. */
+  public DatasetMetrics getDatasetMetrics() {
+    return datasetMetrics;
+  }
+
+  /** Returns all other metrics in the Prometheus text format. */
   public String formatText() {
     return registry.scrape();
   }

@@ -15,6 +15,7 @@ import dev.lockstep.common.TenantShares;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.query.QueryCancelledException;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.QueryResult;
@@ -23,6 +24,7 @@ import dev.lockstep.query.TableScan;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.json.JsonResultWriter;
 import dev.lockstep.server.proto.ResultFormat;
+import dev.lockstep.server.service.QuotaLimiter;
 import dev.lockstep.server.service.SlotScheduler;
 import dev.lockstep.server.service.SqlCost;
 import dev.lockstep.sql.ResultColumn;
@@ -51,7 +53,8 @@ public final class LocalExecutor {
   private final SlotScheduler scheduler;
   private final Membership membership;
   private final TenantShares tenantShares;
-  private final SlowQueryLog slowQueryLog;
+  private final QuotaLimiter quotas;
+  private final StatementRecorder recorder;
 
   private final WorkingSets workingSets = new WorkingSets(InstantSource.system());
   private final ShapeHistory slotTimes = new ShapeHistory();
@@ -67,13 +70,15 @@ public final class LocalExecutor {
       SlotScheduler scheduler,
       Membership membership,
       TenantShares tenantShares,
-      SlowQueryLog slowQueryLog) {
+      QuotaLimiter quotas,
+      StatementRecorder recorder) {
     this.tenantShares = tenantShares;
     this.engine = engine;
     this.snapshots = snapshots;
     this.scheduler = scheduler;
     this.membership = membership;
-    this.slowQueryLog = slowQueryLog;
+    this.quotas = quotas;
+    this.recorder = recorder;
   }
 
   public long getOpenPageCount() {
@@ -131,11 +136,11 @@ public final class LocalExecutor {
         Comparators.max(
             slotTimes.findLatency(shape).orElse(Duration.ZERO),
             SqlCost.estimateTime(request.getSqlLength()));
-    long startNanos = MonotonicClock.SYSTEM.getNanos();
     Grants grants = caller.principal().grants();
     Supplier<Snapshot> latest = Suppliers.memoize(() -> snapshots.readLatest(datasets));
     LocalPage page = new LocalPage(caller, request, datasets, shape);
     try {
+      page.cleanups.push(quotas.admitPage(page.tenant)::close);
       scheduler.checkAdmissible(page.tenant, expectedTime);
       page.cleanups.push(
           SqlCost.openLease(engine.getMemoryBudget(), request.getSqlLength())::close);
@@ -168,14 +173,14 @@ public final class LocalExecutor {
           };
       // Waiting for the latest policies must not hold a slot.
       var _ = context.accessPolicy().findTenant().map(tenant -> tenant.latestSnapshot().get());
-      page.snapshotTime = MonotonicClock.SYSTEM.getElapsedSince(startNanos);
+      page.snapshotTime = MonotonicClock.SYSTEM.getElapsedSince(page.statementStartNanos);
       page.admitPage(expectedTime);
       page.setContext(context);
       page.checkSchemas();
       return page;
     } catch (RuntimeException e) {
+      page.recordFailure(e);
       page.close();
-
       throw e;
     }
   }
@@ -200,8 +205,10 @@ public final class LocalExecutor {
     private @Nullable Dataset unconfirmedInput;
     private boolean isRefusedAfterStart;
     private int statementIndex;
-    private long statementStartNanos;
+    private long statementStartNanos = MonotonicClock.SYSTEM.getNanos();
     private long rowCount;
+    private long admissionNanos;
+    private boolean hasFailed;
 
     LocalPage(Caller caller, QueryRequest request, List<String> datasets, long shape) {
       this.shape = shape;
@@ -297,7 +304,8 @@ public final class LocalExecutor {
       SlotScheduler.Slot slot =
           scheduler.admitStatement(tenant, caller.cancellation(), expectedTime);
       this.slot = slot;
-      statementStartNanos = MonotonicClock.SYSTEM.getNanos();
+      admissionNanos =
+          MonotonicClock.SYSTEM.getNanos() - statementStartNanos - snapshotTime.toNanos();
       cleanups.push(
           () -> {
             slot.close();
@@ -323,6 +331,8 @@ public final class LocalExecutor {
               .withTimeout(request.timeout())
               .withNow(request.now() != null ? request.now() : baseContext.now())
               .withCancellation(caller.cancellation())
+              .withQueryLog(
+                  hasClient() ? recorder.clusterLog().apply(caller.principal()) : List::of)
               .withScheduling(tenant, requireNonNull(slot)::yieldIfDue);
     }
 
@@ -411,13 +421,15 @@ public final class LocalExecutor {
 
     @Override
     public @Nullable List<@Nullable Object> readRow() {
-      if (++rowCount % ROWS_PER_CHECKPOINT == 0) {
+      if ((rowCount + 1) % ROWS_PER_CHECKPOINT == 0) {
         requireNonNull(context).runCheckpoint();
       }
       try {
         List<@Nullable Object> row = requireNonNull(result).readRow();
         if (row == null) {
           finishStatement(result.getStats());
+        } else {
+          rowCount++;
         }
         return row;
       } catch (RuntimeException e) {
@@ -428,20 +440,51 @@ public final class LocalExecutor {
     private RuntimeException translateFailure(RuntimeException failure) {
       isRefusedAfterStart |=
           failure instanceof LockstepException error && error.getCode() == ErrorCode.OVERLOADED;
-      return snapshots.translateFailure(getVersion(), failure);
+      RuntimeException translated = snapshots.translateFailure(getVersion(), failure);
+      recordFailure(translated);
+      return translated;
+    }
+
+    private void recordFailure(RuntimeException failure) {
+      if (!hasFailed && statementIndex < request.statements().size()) {
+        hasFailed = true;
+        recordStatement(RunningStatement.describeFailure(failure), null, /* resultRowCount= */ -1);
+      }
+    }
+
+    private void recordStatement(String outcome, @Nullable QueryStats stats, long resultRowCount) {
+      long nowNanos = MonotonicClock.SYSTEM.getNanos();
+      if (hasClient()) {
+        recorder.recordStatement(
+            caller.principal(),
+            request.statements().get(statementIndex).sql(),
+            stats == null ? 0 : getVersion(),
+            new FinishedStatement(
+                tenant.getTenantId(),
+                caller.principal().tokenId(),
+                datasets.isEmpty() ? "" : datasets.getFirst(),
+                outcome,
+                nowNanos - statementStartNanos,
+                statementIndex == 0 ? snapshotTime.toNanos() : 0,
+                statementIndex == 0 ? admissionNanos : 0,
+                stats,
+                resultRowCount),
+            this::isDataset);
+      }
+      statementStartNanos = nowNanos;
+    }
+
+    private boolean isDataset(String dataset) {
+      return requireNonNull(context).snapshot().findDataset(dataset).isPresent();
     }
 
     private void finishStatement(QueryStats stats) {
-      if (hasClient()) {
-        slowQueryLog.recordStatement(
-            caller.principal(),
-            request.statements().get(statementIndex).sql(),
-            getVersion(),
-            MonotonicClock.SYSTEM.getElapsedSince(statementStartNanos),
-            stats);
-      }
+      recordStatement(
+          RunningStatement.SUCCESS,
+          stats,
+          request.format() == ResultFormat.ARROW ? stats.resultRowCount() : rowCount);
+      rowCount = 0;
       statementIndex++;
-      statementStartNanos = MonotonicClock.SYSTEM.getNanos();
       if (!datasets.isEmpty()) {
         if (stats.fallbackReason() != null) {
           duckDbCpuTime = duckDbCpuTime.plus(stats.timings().executeCpu());
@@ -472,6 +515,9 @@ public final class LocalExecutor {
     @Override
     public void close() {
       try {
+        if (!hasFailed && statementIndex < request.statements().size()) {
+          recordFailure(new QueryCancelledException());
+        }
         closeResult();
       } finally {
         while (!cleanups.isEmpty()) {

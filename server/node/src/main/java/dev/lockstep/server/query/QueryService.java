@@ -14,6 +14,7 @@ import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.server.metrics.NodeMetrics;
 import dev.lockstep.server.proto.ForwardedQuery;
+import dev.lockstep.server.service.QuotaLimiter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -138,7 +139,8 @@ public final class QueryService {
     } catch (RuntimeException e) {
       if (!datasets.isEmpty()
           && e instanceof LockstepException error
-          && error.getCode() == ErrorCode.OVERLOADED) {
+          && error.getCode() == ErrorCode.OVERLOADED
+          && !QuotaLimiter.isRefusal(error)) {
         executor.recordRefusal(datasets.getFirst());
       }
       statement.recordFailure(e);
@@ -288,7 +290,7 @@ public final class QueryService {
       try {
         return Optional.of(executor.openPage(statement.getCaller(), request, datasets));
       } catch (LockstepException e) {
-        if (e.getCode() != ErrorCode.OVERLOADED) {
+        if (e.getCode() != ErrorCode.OVERLOADED || QuotaLimiter.isRefusal(e)) {
           throw e;
         }
         recordRefusal(e);
@@ -474,7 +476,7 @@ public final class QueryService {
           mayBeFatal |= call.getStream().isRequestSent() && !hasSucceeded();
           recordLoss(call, e, /* mayHaveExecuted= */ true);
         } catch (LockstepException e) {
-          if (!e.getCode().isRetryable()) {
+          if (!e.getCode().isRetryable() || QuotaLimiter.isRefusal(e)) {
             throw e;
           }
           removeCall(call);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A page or a write that a client of this node waits for. Thread-safe. */
 final class RunningStatement implements AutoCloseable {
-  private static final String SUCCESS = "OK";
+  static final String SUCCESS = "OK";
 
   private final long number;
   private final Caller caller;
@@ -77,12 +77,15 @@ final class RunningStatement implements AutoCloseable {
   }
 
   void recordFailure(Exception failure) {
-    outcome =
-        switch (failure) {
-          case QueryCancelledException _ -> "CANCELLED";
-          case LockstepException error -> error.getCode().name();
-          default -> "FAILED";
-        };
+    outcome = describeFailure(failure);
+  }
+
+  static String describeFailure(Exception failure) {
+    return switch (failure) {
+      case QueryCancelledException _ -> "CANCELLED";
+      case LockstepException error -> error.getCode().name();
+      default -> "FAILED";
+    };
   }
 
   boolean isVisibleTo(Principal principal) {

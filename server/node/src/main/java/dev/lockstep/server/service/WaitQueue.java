@@ -43,6 +43,9 @@ final class WaitQueue<T> {
   /** With more waiting tenants, the overload is general, and nobody is exempt from refusals. */
   private static final int MAX_EXEMPT_TENANT_COUNT = 64;
 
+  /** Up to this many tenants can always queue one element, however slow the others' are. */
+  private static final int MIN_ADMITTED_TENANT_COUNT = 8;
+
   /** Bounds the time spent on looking for expired elements. */
   private static final long EXPIRY_INTERVAL_NANOS_PER_TENANT = 10_000;
 
@@ -103,6 +106,8 @@ final class WaitQueue<T> {
     sampleGrowth(nowNanos);
     boolean isRefused =
         delayNanos >= TARGET_DELAY.toNanos()
+            && (queuesByTenant.containsKey(tenant)
+                || queuesByTenant.size() >= MIN_ADMITTED_TENANT_COUNT)
             && !isExempt(tenant, nowNanos)
             && (isOverloaded()
                 || clock.hasElapsed(lastShortDelayNanos, INTERVAL)

@@ -449,13 +449,15 @@ paths:
                     type: array
                     items:
                       type: object
-                      required: [table, stored_row_count, stored_bytes, file_count]
+                      required: [table, stored_row_count, stored_bytes, file_count, last_commit_version, last_commit_time]
                       additionalProperties: false
                       properties:
                         table: {type: string}
                         stored_row_count: {type: integer, description: Includes deleted and replaced rows until compaction.}
                         stored_bytes: {type: integer}
                         file_count: {type: integer}
+                        last_commit_version: {type: integer, description: Compaction does not change it.}
+                        last_commit_time: {type: [string, "null"], format: date-time, description: Null once that version has expired.}
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{dataset}/{table}:
     get:
@@ -550,6 +552,48 @@ paths:
       parameters: [{name: name, in: path, required: true, schema: {type: string}}]
       responses:
         "204": {description: The issuer is enabled.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/quotas:
+    get:
+      operationId: listQuotas
+      summary: List the limits on tenants and tokens.
+      responses:
+        "200":
+          description: The quotas.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [quotas]
+                additionalProperties: false
+                properties:
+                  quotas: {type: array, items: {$ref: "#/components/schemas/Quota"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/quotas/{subject}:
+    parameters:
+      - name: subject
+        in: path
+        required: true
+        schema: {type: string}
+        description: "`tenant:ID`, `principal:NAME`, `token:ID`, `issuer:NAME tenant:ID`, or `issuer:NAME` for each of its tenants."
+    put:
+      operationId: setQuota
+      summary: Replace all limits of a subject.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Quota"}}
+      responses:
+        "200":
+          description: The quota.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Quota"}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteQuota
+      summary: Remove the limits of a subject.
+      responses:
+        "204": {description: The quota is deleted.}
         default: {$ref: "#/components/responses/Error"}
   /v1/tokens:
     get:
@@ -1034,6 +1078,14 @@ components:
         read: {type: array, minItems: 1, items: {type: string}, description: "Datasets, or `*`."}
         max_lifetime_ms: {type: integer, default: 3600000}
         disabled: {type: boolean, readOnly: true, description: True for an issuer from a backup until it is enabled.}
+    Quota:
+      type: object
+      description: Limits on each node that executes the subject's queries. Null is no limit.
+      additionalProperties: false
+      properties:
+        subject: {type: string, readOnly: true}
+        cores: {type: [number, "null"], description: The mean CPU use over 5 s.}
+        concurrent_statements: {type: [integer, "null"]}
     Token:
       type: object
       required: [name]

@@ -20,7 +20,9 @@ import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.format.Messages;
 import dev.lockstep.server.TestCluster;
+import dev.lockstep.server.proto.AccessEntry;
 import dev.lockstep.storage.InMemoryObjectStore;
 import java.security.Key;
 import java.security.SecureRandom;
@@ -175,6 +177,18 @@ class JwtTest {
     copy.getIssuers().enableIssuer(ADMIN, NAME);
 
     assertThat(copy.authenticate(jwt).grants().claims()).containsEntry("tenant", "7");
+  }
+
+  @Test
+  void keepsTheQuotaOfAnIssuerInTheLogAndInABackup() {
+    Quota quota = new Quota("issuer:" + NAME, 0.5, null);
+    node.getQuotas().setQuota(ADMIN, quota);
+
+    assertThat(startNode(new InMemoryCatalog(), "store").getQuotas().listQuotas(ADMIN))
+        .containsExactly(quota);
+    AccessEntry backup = Messages.parse(AccessEntry.parser(), node.readSnapshot());
+    assertThat(AccessState.EMPTY.applyEntries(List.of(backup)).quotasBySubject().values())
+        .containsExactly(quota);
   }
 
   @Test

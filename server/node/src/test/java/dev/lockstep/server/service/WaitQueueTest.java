@@ -65,6 +65,7 @@ class WaitQueueTest {
     assertThat(queue.refusesArrival(tenant)).isFalse();
     nanos.incrementAndGet();
     assertThat(queue.refusesArrival(tenant)).isTrue();
+    assertThat(queue.refusesArrival(shares.getShare("other"))).isFalse();
   }
 
   @ParameterizedTest

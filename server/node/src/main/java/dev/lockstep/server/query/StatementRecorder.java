@@ -1,0 +1,43 @@
+package dev.lockstep.server.query;
+
+import dev.lockstep.query.QueryLogRows;
+import dev.lockstep.query.QueryStats;
+import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.metrics.DatasetMetrics;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Reports this node's statements to its logs and metrics. Thread-safe.
+ *
+ * @param clusterLog returns what a caller may see of all nodes' query logs
+ */
+public record StatementRecorder(
+    SlowQueryLog slowQueryLog,
+    QueryLog queryLog,
+    DatasetMetrics metrics,
+    Function<Principal, QueryLogRows> clusterLog) {
+
+  /** Records {@code statement}. Its dataset is a guess from {@code sql}, and may not exist. */
+  void recordStatement(
+      Principal principal,
+      String sql,
+      long version,
+      FinishedStatement statement,
+      Predicate<String> isDataset) {
+    QueryStats stats = statement.stats();
+    queryLog.addStatement(statement, sql);
+    if (stats == null) {
+      metrics.recordFailure(statement.dataset());
+    } else {
+      metrics.recordSuccess(
+          statement.dataset(),
+          isDataset,
+          statement.elapsedNanos(),
+          stats.timings().executeCpu().toNanos());
+      slowQueryLog.recordStatement(
+          principal, sql, version, Duration.ofNanos(statement.elapsedNanos()), stats);
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package dev.lockstep.server.service;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.lockstep.common.BargingLock;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.common.TenantShare;
+import dev.lockstep.server.auth.Quota;
+import java.time.Duration;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Enforces quotas on this node. See journal/quotas.md. Thread-safe. */
+public final class QuotaLimiter {
+  /** An idle tenant accumulates the CPU time of this period. */
+  static final Duration BURST_PERIOD = Duration.ofSeconds(5);
+
+  private static final String REFUSAL_PREFIX = "quota exceeded: ";
+
+  private final Function<String, @Nullable Quota> quotaFinder;
+  private final MonotonicClock clock;
+  private final Cache<TenantShare, Account> accounts =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
+  public QuotaLimiter(Function<String, @Nullable Quota> quotaFinder, MonotonicClock clock) {
+    this.quotaFinder = quotaFinder;
+    this.clock = clock;
+  }
+
+  /**
+   * Returns whether {@code error}, from any node, is a quota's refusal. Clients handle it like
+   * overload, so it has that code, but it says nothing about the node's load.
+   */
+  public static boolean isRefusal(LockstepException error) {
+    return error.getCode() == ErrorCode.OVERLOADED
+        && String.valueOf(error.getMessage()).startsWith(REFUSAL_PREFIX);
+  }
+
+  /** Admits a page of {@code tenant}, or throws {@code OVERLOADED}. */
+  public Admission.Ticket admitPage(TenantShare tenant) {
+    Quota quota = quotaFinder.apply(tenant.getTenantId());
+    if (quota == null) {
+      return () -> {};
+    }
+    Account account = accounts.get(tenant, _ -> new Account());
+    account.startPage(quota, tenant);
+    return account::finishPage;
+  }
+
+  /** A token bucket of CPU time, which can go into debt, and the running pages. */
+  private final class Account {
+    private final BargingLock lock = new BargingLock();
+    private @Nullable Quota lastQuota;
+    private double balanceNanos;
+    private long lastUpdateNanos;
+    private long lastUsedNanos;
+    private int runningCount;
+
+    // A quota that was deleted and set again is equal, but must not charge the time in between.
+    @SuppressWarnings("ReferenceEquality")
+    void startPage(Quota quota, TenantShare tenant) {
+      try (var _ = lock.acquireLock()) {
+        if (quota.cores() != null) {
+          updateBalance(quota.cores(), tenant.getUsedNanos(), /* isNewQuota= */ quota != lastQuota);
+          lastQuota = quota;
+          if (balanceNanos <= 0) {
+            throw createRefusal("cores=" + quota.cores());
+          }
+        }
+        if (quota.concurrentStatements() != null && runningCount >= quota.concurrentStatements()) {
+          throw createRefusal("concurrent_statements=" + quota.concurrentStatements());
+        }
+        runningCount++;
+      }
+    }
+
+    void finishPage() {
+      try (var _ = lock.acquireLock()) {
+        runningCount--;
+      }
+    }
+
+    private void updateBalance(double cores, long usedNanos, boolean isNewQuota) {
+      long nowNanos = clock.getNanos();
+      double maxNanos = cores * BURST_PERIOD.toNanos();
+      double changeNanos = cores * (nowNanos - lastUpdateNanos) - (usedNanos - lastUsedNanos);
+      balanceNanos = isNewQuota ? maxNanos : Math.min(maxNanos, balanceNanos + changeNanos);
+      lastUpdateNanos = nowNanos;
+      lastUsedNanos = usedNanos;
+    }
+  }
+
+  private static LockstepException createRefusal(String limit) {
+    return new LockstepException(
+        ErrorCode.OVERLOADED,
+        REFUSAL_PREFIX + "this caller is limited to " + limit + "; retry later");
+  }
+}
