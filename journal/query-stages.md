@@ -45,6 +45,19 @@ Collector pauses were not stamped. The tail is [wake-ups](time-slices.md), and n
 | Only two witnesses are asked | 1,136 / 6,340 | Rejected: the slower of two is much slower than the second of three. |
 | All processes at the nodes' nice value | 999 / 4,662 | The nodes' lower priority costs nothing at this load. |
 
+## By protocol
+
+The three protocols took turns each second in one cluster at `de2122d4`, so each warmed up on a part of the load. Each cell is p50 / p99 in ms over 2,500 to 6,100 queries of one run.
+No answer was wrong, and 1.3% of the speculative statements of `fleet` ran again. The run ended before `dashboards-holdout` had a result.
+
+| Workload; warm-up | JSON | Arrow | PostgreSQL port |
+|---|--:|--:|--:|
+| `fleet`; 30 s | 1.08 / 4.2 | 1.20 / 5.7 | 1.78 / 8.9 |
+| `dashboards`; 15 s | 1.66 / 7.2 | 1.77 / 11.7 | 2.72 / 23.1 |
+| `metering`; 15 s | 0.99 / 3.4 | 1.11 / 3.8 | 1.47 / 4.2 |
+
+Arrow's writer costs about 0.12 ms. The PostgreSQL port still translates each statement once per table name and list length, and parses the translated text at every execution.
+
 ## Wrong guesses
 
 - **Huge pages.** ZGC's heap is shared memory, which gets none here. `MADV_COLLAPSE` gave them to all 6.5 GiB of one node, and its median then equalled the other node's, 1,025 µs.

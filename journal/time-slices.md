@@ -63,3 +63,14 @@ A sleeping sender used to hand its core to the server: the p99 until a node's lo
 `perf record -e sched:sched_switch -e sched:sched_waking` over 4 s confirmed the suspicion. An HTTP loop woke after 48 µs at the median and 1,958 at the p99.
 Of about 300 wake-ups above 0.5 ms, 201 followed a carrier on the same core and 40 a thread of the generator. An idle core was not among the nine most common causes.
 The trials above gave carriers and loops the same slice, so neither preempted the other.
+
+Event loops and witness threads now request the short slice, on four or more cores. Switched every second in one run, with about 6,100 queries each:
+
+| Slices, µs | Until the loop has read, p99 | Witness writes, median query | Query p50 / p99 |
+|---|--:|--:|--:|
+| Default | 2,853 | 134 | 1,028 / 4,515 |
+| **Short for loops and witnesses** | 1,757 | 181 | 1,076 / 4,231 |
+| And 20 ms for carriers, compaction, C2 and ZGC | 1,592 | 171 | 1,029 / 3,750 |
+
+The gain at the loop is clear. That of the whole query is within the noise, and the median pays, probably because a witness on the same machine preempts its sender.
+The third row deserves repeated runs under overload, where a query could wait for a whole long slice. It is not built.
