@@ -8,6 +8,7 @@ import static dev.lockstep.commit.testing.TestCommits.getTarget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.sequencer.PublicationListener;
 import dev.lockstep.commit.sequencer.SequencerHooks;
 import dev.lockstep.commit.testing.TestCluster;
@@ -20,6 +21,7 @@ import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.FileEntry;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +29,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,13 +43,14 @@ class CommitGroupTest {
   private final Semaphore submissions = new Semaphore(0);
   private final Semaphore seals = new Semaphore(0);
   private volatile CompletableFuture<Boolean> sealGate = CompletableFuture.completedFuture(true);
+  private volatile Thread maintenanceThread;
   private final TestCluster cluster = new TestCluster();
   private final TestCommits commits = new TestCommits(cluster.getStore());
   private final CommitService node =
       cluster.startNode(
           "first",
           SequencerHooks.DEFAULT
-              .withThrottle((_, _) -> submissions.release())
+              .withThrottle((_, changeSet) -> recordSubmission(changeSet))
               .withListener(new GatedListener()));
 
   private final class GatedListener implements PublicationListener {
@@ -114,6 +118,13 @@ class CommitGroupTest {
     assertThat(listVersions(commitTogether(changes)).getLast()).isLessThan(COMMIT_COUNT / 4);
   }
 
+  private void recordSubmission(ChangeSet changeSet) {
+    if (changeSet.isMaintenance()) {
+      maintenanceThread = Thread.currentThread();
+    }
+    submissions.release();
+  }
+
   private static int getTableIndex(int commitIndex) {
     return commitIndex % DATASET_COUNT * TABLES_PER_DATASET;
   }
@@ -146,6 +157,12 @@ class CommitGroupTest {
                         Futures.VIRTUAL_THREADS))
             .toList();
     submissions.acquireUninterruptibly(changes.size());
+    // The throttle runs before a submission is queued.
+    while (maintenanceThread != null
+        && Stream.of(maintenanceThread.getStackTrace())
+            .noneMatch(frame -> frame.getMethodName().equals("waitForResult"))) {
+      SystemScheduler.INSTANCE.sleep(Duration.ofMillis(1));
+    }
     sealGate.complete(true);
     Futures.await(blocker);
     return outcomes.stream().map(outcome -> Futures.await(outcome)).toList();
