@@ -57,6 +57,9 @@ that **no two rows isolate one change**.
 | 5; 6 | The same, 6 processors each | 9.2 / 1,151 | 4,710 / 17,547 | 1; 0 | 20.5 | 0 |
 | 5; 2 | **The same, 12 slots and 14 carriers each, now the default** | 1.0 / 8.9 | 99 / 198 | 0; 0 | 15.1 | 0 |
 
+**The last row is unconfirmed.** Its repetition at `40ae84a3` had no result within its limit of 125 s, and neither had four times the load on six nodes. The host
+withheld 6 to 7 cores from both. The reference load then had queries at 1.2 / 4.9 and commits at 68 / 129, on 4.0 node cores.
+
 Dividing the cores has a price: one large statement on a local cluster of two nodes uses 12 of the 32.
 
 ## Remaining
