@@ -169,6 +169,20 @@ class TenantUsageTest {
   }
 
   @Test
+  void logsNoPartOfALiteralAsTheDataset() {
+    TestClient client = createClient("\"read\": [\"fleet\"]");
+    client.query("SELECT 'mail from first.last'").expectOk();
+    client.query("SELECT 'mail from first.last' FROM \"Fleet\".events").expectOk();
+
+    assertThat(
+            client
+                .query(
+                    "SELECT dataset FROM information_schema.query_log WHERE sql NOT LIKE '%query_log%' ORDER BY 1")
+                .expectRows())
+        .isEqualTo("[[\"fleet\"],[null]]");
+  }
+
+  @Test
   void reportsTheQueriesAndLastCommitOfReadableDatasets() {
     Instant startTime = Instant.now().minusSeconds(1);
     long version =

@@ -1,5 +1,8 @@
 package dev.lockstep.server.query;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
+import dev.lockstep.cluster.routing.DatasetNames;
 import dev.lockstep.query.QueryLogRows;
 import dev.lockstep.query.QueryStats;
 import java.time.Duration;
@@ -12,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An entry of the {@link QueryLog}.
  *
- * @param dataset the first one that the page names; empty if none
+ * @param defaultDataset that of the request, if any
  * @param outcome {@code OK}, {@code CANCELLED} or an error code; a message could quote a value
  * @param admissionNanos the wait for the first slot
  * @param stats null unless the statement succeeded
@@ -21,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 record FinishedStatement(
     String tenantId,
     String tokenId,
-    String dataset,
+    @Nullable String defaultDataset,
     String outcome,
     long elapsedNanos,
     long snapshotNanos,
@@ -30,7 +33,7 @@ record FinishedStatement(
     long rowCount) {
 
   static final FinishedStatement UNREACHABLE_NODE =
-      new FinishedStatement("", "", "", "NODE_UNREACHABLE", 0, 0, 0, null, -1);
+      new FinishedStatement("", "", null, "NODE_UNREACHABLE", 0, 0, 0, null, -1);
 
   /** Returns the values of {@link QueryLogRows#COLUMNS}. */
   List<@Nullable Object> toRow(Instant endTime, String nodeName, String redactedSql) {
@@ -39,7 +42,7 @@ record FinishedStatement(
         nodeName,
         tenantId,
         tokenId,
-        dataset.isEmpty() ? null : dataset,
+        guessDataset(redactedSql),
         outcome,
         stats == null ? null : stats.getExecutor(),
         rowCount < 0 ? null : rowCount,
@@ -52,6 +55,13 @@ record FinishedStatement(
         getStageMillis(QueryStats.Timings::execute),
         getStageMillis(QueryStats.Timings::executeCpu),
         redactedSql);
+  }
+
+  /** The guess that routed the page can be part of a literal. */
+  private @Nullable String guessDataset(String redactedSql) {
+    String dataset =
+        Iterables.getFirst(DatasetNames.guessDatasets(List.of(redactedSql)), defaultDataset);
+    return dataset == null ? null : Ascii.toLowerCase(dataset);
   }
 
   private @Nullable Double getStageMillis(Function<QueryStats.Timings, Duration> stage) {

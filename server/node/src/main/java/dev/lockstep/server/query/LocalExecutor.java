@@ -458,11 +458,12 @@ public final class LocalExecutor {
         recorder.recordStatement(
             caller.principal(),
             request.statements().get(statementIndex).sql(),
+            datasets.isEmpty() ? "" : datasets.getFirst(),
             stats == null ? 0 : getVersion(),
             new FinishedStatement(
                 tenant.getTenantId(),
                 caller.principal().tokenId(),
-                datasets.isEmpty() ? "" : datasets.getFirst(),
+                request.defaultDataset(),
                 outcome,
                 nowNanos - statementStartNanos,
                 statementIndex == 0 ? snapshotTime.toNanos() : 0,

@@ -19,23 +19,21 @@ public record StatementRecorder(
     DatasetMetrics metrics,
     Function<Principal, QueryLogRows> clusterLog) {
 
-  /** Records {@code statement}. Its dataset is a guess from {@code sql}, and may not exist. */
+  /** Records {@code statement}. {@code dataset} is a guess from its page, and may not exist. */
   void recordStatement(
       Principal principal,
       String sql,
+      String dataset,
       long version,
       FinishedStatement statement,
       Predicate<String> isDataset) {
     QueryStats stats = statement.stats();
     queryLog.addStatement(statement, sql);
     if (stats == null) {
-      metrics.recordFailure(statement.dataset());
+      metrics.recordFailure(dataset);
     } else {
       metrics.recordSuccess(
-          statement.dataset(),
-          isDataset,
-          statement.elapsedNanos(),
-          stats.timings().executeCpu().toNanos());
+          dataset, isDataset, statement.elapsedNanos(), stats.timings().executeCpu().toNanos());
       slowQueryLog.recordStatement(
           principal, sql, version, Duration.ofNanos(statement.elapsedNanos()), stats);
     }
