@@ -31,6 +31,14 @@ class CatalogTest extends EndpointTestBase {
         CREATE VIEW days AS SELECT list(day) AS days FROM totals""");
   }
 
+  /** Hibernate reads the keywords before it chooses a dialect. */
+  @Test
+  void listsKeywordsForJdbc() throws SQLException {
+    assertThat(metadata.getSQLKeywords()).contains(",ilike,").doesNotContain(",select,");
+    assertThat(query("SELECT k.catcode FROM pg_get_keywords() AS k WHERE word = 'select'"))
+        .containsExactly("R");
+  }
+
   @Test
   void listsSchemasAndTablesForJdbc() throws SQLException {
     assertThat(readRows(metadata.getCatalogs())).containsExactly("lockstep");

@@ -155,6 +155,10 @@ public final class CatalogRewriter {
         && !isAt(index + 1, ".")
         && Definitions.isDefined(name)) {
       useObject(name);
+      // A view also implements a table function without arguments.
+      if (isAt(index + 1, "(") && isAt(index + 2, ")")) {
+        Arrays.fill(pieces, index + 1, index + 3, "");
+      }
     } else if (isKeyword && name.equals("from")) {
       scope.isInFromClause =
           !isAt(index - 1, "DISTINCT")

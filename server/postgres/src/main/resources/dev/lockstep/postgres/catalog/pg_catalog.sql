@@ -206,6 +206,14 @@ CREATE TEMP VIEW pg_constraint AS
     NULL::SMALLINT[] AS confkey, true AS conislocal, 0 AS coninhcount, true AS connoinherit
   FROM lockstep_keys;
 
+CREATE TEMP VIEW pg_get_keywords AS
+  SELECT keyword_name AS word, catcode, catdesc
+  FROM duckdb_keywords() JOIN (VALUES
+    ('unreserved', 'U', 'unreserved'),
+    ('column_name', 'C', 'unreserved (cannot be function or type name)'),
+    ('type_function', 'T', 'reserved (can be function or type name)'),
+    ('reserved', 'R', 'reserved')) AS categories(keyword_category, catcode, catdesc) USING (keyword_category);
+
 CREATE TEMP VIEW pg_tables AS
   SELECT nsp_name AS schemaname, rel_name AS tablename, 'lockstep' AS tableowner
   FROM lockstep_named_relations WHERE rel_view_sql IS NULL;
