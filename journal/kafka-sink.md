@@ -9,7 +9,7 @@ A task has one way to recover: drop the buffer, read the stream positions, and s
 | Option | Result |
 |---|---|
 | `RetriableException` for backpressure, as most sinks do | Loses records. The worker redelivers the batch after a seek, and the records between the position and that batch then look like a gap. The task pauses partitions instead. |
-| Trust `preCommit`'s offsets at any time | Loses records. Between the request for a seek and the next poll, they are those before the seek. |
+| Trust `preCommit`'s offsets at any time | Can move a position past unread records. Between the request for a seek and the next poll, they are those before the seek. |
 | Refuse gaps in offsets | Compaction, transaction markers and filters all leave gaps. |
 | `auto.offset.reset=none` to detect deleted records | The worker asks for a position before it opens the task, so a new group fails. It also misses a recreated topic that has grown. |
 | **Ask the brokers for the topic id and the log range before each commit** | Chosen. Connect hides its own client settings, so users must repeat them. |
@@ -29,6 +29,23 @@ Connect reads aborted records by default and a plug-in cannot change that, so th
 | Cached definitions | Wrong guess: a node refuses whatever an outdated definition produces. A test showed that a column added to a route's second table stayed NULL. A column replaced by a JSON column has the same problem as the row above. Every commit now first checks its tables, concurrently with the brokers. |
 
 Still open: that check is not atomic with the commit, so DDL that replaces a column or a key in between gets rows that were encoded for the old one. The API has no condition on a definition without a numeric base.
+
+## Speed
+
+`SinkBenchmark`: one task, JSON records of 7 fields into one table, the `s3` profile. Producer, broker, worker, two nodes, store and catalog shared 4 cores with unrelated builds, so differences below about 30% are noise.
+Each row is one run, with three rounds after a warm-up.
+
+| Variant | Backlog, 1,000 records/s | Worker CPU per record, µs | Producer-to-query p99 at 100,000/s, ms |
+|---|---|---|---|
+| No check of definitions | 213, 222, 222 | 4.4, 4.5, 3.6 | 659, 321, 322 |
+| **With it** | 194, 187, 188 | 5.8, 6.0, 6.1 | 608, 375, 367 |
+| Batches twice as large | 183, 211, 226 | 6.3, 6.0, 5.6 | 1,119, 520, 348 |
+| `JsonConverter` instead of bytes | 204, 203, 219 | 5.4, 5.2, 4.8 | 693, 363, 350 |
+
+The nodes took 2.1 to 4.5 µs per record. The first latency round directly follows a backlog of 12 million records, and missed 500 ms in every run; its cause was not profiled.
+
+Wrong guesses: that parsing bytes in the sink beats `JsonConverter`, and that larger batches would double the rate, which equals 50,000 records per commit latency. They were not worth twice the memory.
+The worker's profile is flat: parsing 15%, Connect and its consumer 15%, encoding rows 11%, garbage collection 11%, the request body 9%. None of these was optimized.
 
 ## Client modules
 

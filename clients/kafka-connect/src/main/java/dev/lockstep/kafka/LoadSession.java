@@ -271,7 +271,7 @@ final class LoadSession implements AutoCloseable {
   }
 
   Map<TopicPartition, Long> getStoredOffsets() {
-    return positions.getOffsets();
+    return positions.getStoredPositions();
   }
 
   boolean hasCommitted() {

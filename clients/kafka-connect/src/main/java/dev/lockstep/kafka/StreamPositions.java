@@ -88,6 +88,10 @@ final class StreamPositions {
     return Collections.unmodifiableMap(offsets);
   }
 
+  Map<TopicPartition, Long> getStoredPositions() {
+    return Collections.unmodifiableMap(storedPositions);
+  }
+
   /** Returns the start offsets of the partitions that have no position yet. */
   Map<TopicPartition, Long> getUnstoredOffsets() {
     return Maps.filterKeys(offsets, partition -> !storedPositions.containsKey(partition));
