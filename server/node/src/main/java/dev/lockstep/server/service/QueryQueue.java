@@ -1,4 +1,8 @@
 package dev.lockstep.server.service;
+import org.jspecify.annotations.Nullable;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.ErrorCode;
@@ -54,7 +58,7 @@ public final class QueryQueue implements AutoCloseable {
   private static final class Query {
     final Runnable handler;
     final Consumer<LockstepException> refusalHandler;
-    TenantShare tenant = TenantShare.UNATTRIBUTED;
+    TenantShare tenant = TenantShare.UNATTRIBUTED; Admission.@Nullable Ticket windowTicket;
 
     Query(Runnable handler, Consumer<LockstepException> refusalHandler) {
       this.handler = handler;
@@ -65,8 +69,7 @@ public final class QueryQueue implements AutoCloseable {
   private final Executor threads;
   private final Supplier<SlotBacklog> slotBacklog;
 
-  /** The start permits that the heaviest tenant leaves unused while other tenants are active. */
-  private final int reservedPermitCount;
+  /** Limits the heaviest tenant while other tenants are active. */ private final ConcurrencyWindow window;
 
   /** A query holds one from its admission until its thread runs. */
   private final Semaphore startPermits;
@@ -85,7 +88,7 @@ public final class QueryQueue implements AutoCloseable {
 
   QueryQueue(
       int startingLimit,
-      int coreCount,
+      ConcurrencyWindow window,
       Executor threads,
       Supplier<SlotBacklog> slotBacklog,
       MonotonicClock clock) {
@@ -93,7 +96,7 @@ public final class QueryQueue implements AutoCloseable {
     this.clock = clock;
     this.unsentResponseLimit = 2 * startingLimit;
     this.slotBacklog = slotBacklog;
-    this.reservedPermitCount = startingLimit - coreCount;
+    this.window = window;
     this.startPermits = new Semaphore(startingLimit);
     this.queries = new WaitQueue<>(clock);
   }
@@ -106,8 +109,7 @@ public final class QueryQueue implements AutoCloseable {
     QueryQueue queue =
         new QueryQueue(
             Math.max(MIN_STARTING_LIMIT, scheduler.getCoreCount()),
-            scheduler.getCoreCount(),
-            threads,
+            new ConcurrencyWindow(scheduler.getCoreCount(), requireNonNull(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class))::getProcessCpuTime, MonotonicClock.SYSTEM), threads,
             scheduler::getBacklog,
             MonotonicClock.SYSTEM);
     scheduler.setReleaseListener(queue::dispatchQueries);
@@ -175,7 +177,7 @@ public final class QueryQueue implements AutoCloseable {
     return refusalCount.sum();
   }
 
-  void pollQueries() {
+  void pollQueries() { window.advanceWindow();
     admissionNanos.forEach(
         (query, startNanos) -> {
           if (clock.hasElapsed(startNanos, START_TIMEOUT) && admissionNanos.remove(query) != null) {
@@ -200,7 +202,7 @@ public final class QueryQueue implements AutoCloseable {
         if (next == null || !startPermits.tryAcquire()) {
           break;
         }
-        admitted.add(queries.removeFirst(next.tenant));
+        next.windowTicket = isThrottled(next.tenant) ? window.addQuery() : null; admitted.add(queries.removeFirst(next.tenant));
       }
       queuedCount = queries.size();
     } finally {
@@ -232,12 +234,13 @@ public final class QueryQueue implements AutoCloseable {
         && !slotBacklog.get().isGeneral();
   }
 
-  /** The JVM's run queue is FIFO, so each starting query delays those of other tenants. */
+  
   private boolean canStartQuery(Query query) {
     return !slotBacklog.get().tenants().contains(query.tenant)
-        && (startPermits.availablePermits() > reservedPermitCount
-            || !queries.isHeaviest(query.tenant)
-            || !query.tenant.hasOtherActiveTenant());
+        && (window.hasRoom() || !isThrottled(query.tenant)); }
+
+  private boolean isThrottled(TenantShare tenant) {
+    return queries.isHeaviest(tenant) && tenant.hasOtherActiveTenant();
   }
 
   private void startQuery(Query query) {
@@ -246,9 +249,10 @@ public final class QueryQueue implements AutoCloseable {
         () -> {
           startPermits.release();
           dispatchQueries();
-          if (admissionNanos.remove(query) != null) {
+          try (var _ = query.windowTicket) { if (admissionNanos.remove(query) != null) {
             query.handler.run();
-          }
+          } }
+          if (query.windowTicket != null) { dispatchQueries(); }
         });
   }
 
