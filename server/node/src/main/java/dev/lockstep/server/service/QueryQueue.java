@@ -1,8 +1,4 @@
 package dev.lockstep.server.service;
-import org.jspecify.annotations.Nullable;
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.ErrorCode;
@@ -58,7 +54,7 @@ public final class QueryQueue implements AutoCloseable {
   private static final class Query {
     final Runnable handler;
     final Consumer<LockstepException> refusalHandler;
-    TenantShare tenant = TenantShare.UNATTRIBUTED; Admission.@Nullable Ticket windowTicket;
+    TenantShare tenant = TenantShare.UNATTRIBUTED;
 
     Query(Runnable handler, Consumer<LockstepException> refusalHandler) {
       this.handler = handler;
@@ -69,7 +65,8 @@ public final class QueryQueue implements AutoCloseable {
   private final Executor threads;
   private final Supplier<SlotBacklog> slotBacklog;
 
-  /** Limits the heaviest tenant while other tenants are active. */ private final ConcurrencyWindow window;
+  /** The start permits that the heaviest tenant leaves unused while other tenants are active. */
+  private final int reservedPermitCount;
 
   /** A query holds one from its admission until its thread runs. */
   private final Semaphore startPermits;
@@ -88,7 +85,7 @@ public final class QueryQueue implements AutoCloseable {
 
   QueryQueue(
       int startingLimit,
-      ConcurrencyWindow window,
+      int coreCount,
       Executor threads,
       Supplier<SlotBacklog> slotBacklog,
       MonotonicClock clock) {
@@ -96,7 +93,7 @@ public final class QueryQueue implements AutoCloseable {
     this.clock = clock;
     this.unsentResponseLimit = 2 * startingLimit;
     this.slotBacklog = slotBacklog;
-    this.window = window;
+    this.reservedPermitCount = startingLimit - coreCount;
     this.startPermits = new Semaphore(startingLimit);
     this.queries = new WaitQueue<>(clock);
   }
@@ -109,7 +106,8 @@ public final class QueryQueue implements AutoCloseable {
     QueryQueue queue =
         new QueryQueue(
             Math.max(MIN_STARTING_LIMIT, scheduler.getCoreCount()),
-            new ConcurrencyWindow(scheduler.getCoreCount(), requireNonNull(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class))::getProcessCpuTime, MonotonicClock.SYSTEM), threads,
+            scheduler.getCoreCount(),
+            threads,
             scheduler::getBacklog,
             MonotonicClock.SYSTEM);
     scheduler.setReleaseListener(queue::dispatchQueries);
@@ -177,7 +175,7 @@ public final class QueryQueue implements AutoCloseable {
     return refusalCount.sum();
   }
 
-  void pollQueries() { window.advanceWindow();
+  void pollQueries() {
     admissionNanos.forEach(
         (query, startNanos) -> {
           if (clock.hasElapsed(startNanos, START_TIMEOUT) && admissionNanos.remove(query) != null) {
@@ -202,7 +200,7 @@ public final class QueryQueue implements AutoCloseable {
         if (next == null || !startPermits.tryAcquire()) {
           break;
         }
-        next.windowTicket = isThrottled(next.tenant) ? window.addQuery() : null; admitted.add(queries.removeFirst(next.tenant));
+        admitted.add(queries.removeFirst(next.tenant));
       }
       queuedCount = queries.size();
     } finally {
@@ -234,13 +232,12 @@ public final class QueryQueue implements AutoCloseable {
         && !slotBacklog.get().isGeneral();
   }
 
-  
+  /** The JVM's run queue is FIFO, so each starting query delays those of other tenants. */
   private boolean canStartQuery(Query query) {
     return !slotBacklog.get().tenants().contains(query.tenant)
-        && (window.hasRoom() || !isThrottled(query.tenant)); }
-
-  private boolean isThrottled(TenantShare tenant) {
-    return queries.isHeaviest(tenant) && tenant.hasOtherActiveTenant();
+        && (startPermits.availablePermits() > reservedPermitCount
+            || !queries.isHeaviest(query.tenant)
+            || !query.tenant.hasOtherActiveTenant());
   }
 
   private void startQuery(Query query) {
@@ -249,10 +246,9 @@ public final class QueryQueue implements AutoCloseable {
         () -> {
           startPermits.release();
           dispatchQueries();
-          try (var _ = query.windowTicket) { if (admissionNanos.remove(query) != null) {
+          if (admissionNanos.remove(query) != null) {
             query.handler.run();
-          } }
-          if (query.windowTicket != null) { dispatchQueries(); }
+          }
         });
   }
 

@@ -27,7 +27,7 @@ class QueryQueueTest {
   private final TenantShares shares = new TenantShares(() -> nanos);
   private final TenantShare tenant = shares.getShare("tenant");
   private final QueryQueue queue =
-      new QueryQueue(STARTING_LIMIT, new ConcurrencyWindow(1, () -> nanos, () -> nanos), startedThreads::add, () -> backlog, () -> nanos);
+      new QueryQueue(STARTING_LIMIT, 1, startedThreads::add, () -> backlog, () -> nanos);
 
   @Test
   void refusesAFloodWithoutThreadsAndKeepsAnswering() {
