@@ -72,6 +72,9 @@ public final class SlotScheduler {
   /** Fewer waiting new statements, or fewer than the cores, are no backlog. */
   private static final int MIN_BACKLOG_SIZE = 16;
 
+  /** A tenant that has used this much of each core in the last second pauses after each quantum. */
+  private static final long DOMINANT_NANOS_PER_CORE = 500_000_000;
+
   /** More would starve the event loop, which gets the same share of a core as each. */
   private static final int SPARE_CARRIER_THREADS = 2;
 
@@ -475,8 +478,18 @@ public final class SlotScheduler {
           // A longer time without a checkpoint was probably a wait, which does not demote.
           quantumCount = clock.hasElapsed(grantNanos, OVERRUN_TIME) ? 0 : 1;
         }
-        requeueSlot(this);
+        pauseForOtherTenants(); requeueSlot(this);
         awaitTurn();
+      }
+    }
+
+    /**
+     * A request needs several wake-ups before it asks for a slot, and the kernel delays each until
+     * the running thread's time slice ends.
+     */
+    private void pauseForOtherTenants() {
+      if (tenant.hasOtherActiveTenant() && tenant.getRecentNanos(clock.getNanos()) > coreCount * DOMINANT_NANOS_PER_CORE) {
+        LockSupport.parkNanos(lock, 1);
       }
     }
 
