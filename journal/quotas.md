@@ -19,6 +19,4 @@ The alternatives were reasoned about, not built.
 The last decision has a trap. An entry node reacts to `OVERLOADED` by trying a second replica, pausing the first, and asking for more replicas. Each would raise the tenant's quota,
 and four limited tenants would pause a replica for everyone. `QuotaLimiter.isRefusal` exempts these refusals from all three.
 
-## Remaining
-
-A node forgets a tenant that has sent nothing for five minutes, with its debt and its count of running statements.
+The first version evicted an idle tenant after five minutes, with its debt. A share now stays while it has debt or running statements.

@@ -25,7 +25,9 @@ public final class TenantShare {
   /** Lags by up to {@link TenantShares#ACTIVITY_RESOLUTION}. */
   volatile long lastActiveNanos;
 
-  // Guarded by the lock of the node's MemoryBudget.
+  volatile long retentionEndNanos = Long.MIN_VALUE;
+
+// Guarded by the lock of the node's MemoryBudget.
   long smallLeaseBytes;
   long largeLeaseBytes;
 
@@ -65,6 +67,9 @@ public final class TenantShare {
     sample = new Sample(nowNanos, totalNanos, recentNanos);
     return recentNanos;
   }
+
+  /** Prevents the eviction of this share before {@code endNanos}, however idle its tenant is. */
+  public void retainUntil(long endNanos) { retentionEndNanos = endNanos; }
 
   /** Returns whether another tenant has recently used this node. */
   public boolean hasOtherActiveTenant() {

@@ -1,4 +1,5 @@
 package dev.lockstep.postgres;
+import dev.lockstep.server.auth.Quota;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -176,6 +177,17 @@ class SecurityTest extends EndpointTestBase {
 
     assertThatThrownBy(copy::endCopy).isInstanceOf(SQLException.class);
     assertThat(query("SELECT * FROM t")).isEmpty();
+  }
+
+  @Test
+  void logsAndLimitsTheQueriesOfAToken() throws SQLException {
+    String tenantId = "token:" + token.info().id();
+    endpoint.node().getServices().tokens().getQuotas().setQuota(ADMIN, new Quota(tenantId, 0.001, null));
+
+    execute(limited, "SELECT sum(hash(range)) FROM range(30000000)");
+
+    assertSqlState("53000", () -> execute(limited, "SELECT * FROM t"));
+    assertThat(query("SELECT DISTINCT outcome FROM information_schema.query_log WHERE tenant = '" + tenantId + "'")).containsExactlyInAnyOrder("OK", "OVERLOADED");
   }
 
   @Test

@@ -46,7 +46,7 @@ public final class QuotaLimiter {
     }
     Account account = accounts.get(tenant, _ -> new Account());
     account.startPage(quota, tenant);
-    return account::finishPage;
+    return () -> account.finishPage(tenant);
   }
 
   /** A token bucket of CPU time, which can go into debt, and the running pages. */
@@ -72,13 +72,20 @@ public final class QuotaLimiter {
         if (quota.concurrentStatements() != null && runningCount >= quota.concurrentStatements()) {
           throw createRefusal("concurrent_statements=" + quota.concurrentStatements());
         }
-        runningCount++;
+        runningCount++; tenant.retainUntil(Long.MAX_VALUE);
       }
     }
 
-    void finishPage() {
+    /** Retains {@code tenant}, and so this account, until its debt is paid. */ void finishPage(TenantShare tenant) {
       try (var _ = lock.acquireLock()) {
-        runningCount--;
+        if (--runningCount > 0) { return; }
+        long debtNanos = 0;
+        Double cores = lastQuota == null ? null : lastQuota.cores();
+        if (cores != null) {
+          updateBalance(cores, tenant.getUsedNanos(), /* isNewQuota= */ false);
+          debtNanos = (long) (-balanceNanos / cores);
+        }
+        tenant.retainUntil(clock.getNanos() + debtNanos);
       }
     }
 

@@ -1,4 +1,5 @@
 package dev.lockstep.server.service;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,23 @@ import org.junit.jupiter.api.Test;
 
 class QuotaLimiterTest {
   private long nanos;
+
+  @Test
+  void keepsTheDebtOfAnIdleTenant() {
+    Quota quota = new Quota("tenant:7", 0.01, null);
+    QuotaLimiter limiter = new QuotaLimiter(_ -> quota, () -> nanos);
+    TenantShares shares = new TenantShares(() -> nanos);
+    try (var _ = limiter.admitPage(shares.getShare(quota.subject()))) {
+      shares.getShare(quota.subject()).addUsedNanos(Duration.ofMinutes(1).toNanos());
+    }
+
+    nanos += Duration.ofHours(1).toNanos();
+    shares.getShare("first");
+    assertThatThrownBy(() -> limiter.admitPage(shares.getShare(quota.subject()))).hasMessageContaining("cores=0.01");
+    nanos += Duration.ofHours(1).toNanos();
+    shares.getShare("second");
+    assertThat(shares.getTenantCount()).isOne();
+  }
 
   @Test
   void admitsOneBurstAndThenTheRateOfTheQuota() {
