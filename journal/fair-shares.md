@@ -20,3 +20,35 @@ A `TenantShare` holds a tenant's CPU time on one node. It is evicted after five 
 
 A wrong guess: a tenant's predicted delay at first included the wait of the queue's head. Endless DuckDB statements report no CPU time, so their tenant did not look heavy, and its blocked head got the others refused.
 `TenantUsageTest` found that. The first eight tenants can now always queue one query.
+
+## Measurements
+
+`bin/measure-tenants` runs a one-core query node with a separate ingest node. Eight tenants send 200 light queries a second, and 10 light ones that need DuckDB. Another floods, over HTTP.
+Each value is one phase of 6 s, in ms. The machine had a load average of 40 to 200, and the DuckDB p99 is the worst of about 60 queries. Both rounds of a version ran in one JVM.
+
+| Flood | Version | Others refused | Light p50 / p99 | DuckDB p50 / p99 | Flood's answers/s |
+|---|---|--:|---|---|--:|
+| None | Before | 0 | 0.6 / 3.5, 0.6 / 8.4 | 5 / 18, 5 / 16 | |
+| | After | 0 | 0.8 / 5.3, 0.6 / 4.3 | 6 / 15, 4 / 8 | |
+| 8,000 light/s | Before | 15%, 16% | 34 / 154, 14 / 160 | 69 / 217, 38 / 319 | 6,800, 6,800 |
+| | After | 0 | 8.3 / 140, 2.8 / 88 | 46 / 189, 36 / 285 | 6,200, 7,600 |
+| 500 heavy/s | Before | 4%, 3% | 3.3 / 25, 3.0 / 17 | Mostly refusals | 148, 164 |
+| | After | 0 | 3.5 / 15, 2.9 / 14 | 29 / 337, 20 / 415 | 107, 150 |
+| 100 DuckDB/s | Before | 3%, 2% | 16 / 126, 15 / 99 | 3,426 / 5,172, 4,786 / 5,357 | 27, 29 |
+| | After | 0 | 0.8 / 8.5, 0.6 / 4.5 | 7 / 39, 5 / 15 | 24, 24 |
+
+**The target of three times the idle p99 is met only beside the DuckDB flood.** In one later run at 12,000 light queries a second, on a core so contended that the idle p99 was 86 ms, 3 of 3,772 other queries were refused.
+
+Two further changes were switched on and off in one JVM, in three alternating phases of 4 s each. That build had later changes to the serving path, and was slower beside the heavy flood.
+
+| Change | Flood | Light p50 / p99 without | With | Verdict |
+|---|---|---|---|---|
+| The heaviest tenant has a window of queries in progress, sized by CPU use | 10,000 light/s | 31 / 91, 25 / 93, 42 / 116 | 24 / 104, 37 / 97, 50 / 118 | Removed; see the commit "Prototype a concurrency window for the heaviest tenant" |
+| A tenant that uses half of the cores parks after each quantum | 500 heavy/s | 6.1 / 51, 6.7 / 34, 6.8 / 45 | 4.2 / 37, 3.8 / 24, 3.6 / 16 | Kept. The flood got 174 to 178 answers a second, against 143 to 194. |
+
+## Remaining
+
+- The window assumed that other tenants wait in the JVM's run queue behind the flood's version checks. The query log showed otherwise: of a median of 38 ms, they spent 0.4 ms in the executor.
+  The event loop had 18% of the core beside five carrier threads, so they probably wait in their sockets, where no tenant is known. More CPU time for the loop is the next thing to try.
+- Beside the heavy flood, a 4 ms statement spent 45 ms in DuckDB, whose process has a lower priority than the carrier threads.
+- Floods on the PostgreSQL port and through forwarding use the same queues, but their latency is not measured.

@@ -27,7 +27,7 @@ public final class TenantShare {
 
   volatile long retentionEndNanos = Long.MIN_VALUE;
 
-// Guarded by the lock of the node's MemoryBudget.
+  // Guarded by the lock of the node's MemoryBudget.
   long smallLeaseBytes;
   long largeLeaseBytes;
 
@@ -69,7 +69,9 @@ public final class TenantShare {
   }
 
   /** Prevents the eviction of this share before {@code endNanos}, however idle its tenant is. */
-  public void retainUntil(long endNanos) { retentionEndNanos = endNanos; }
+  public void retainUntil(long endNanos) {
+    retentionEndNanos = endNanos;
+  }
 
   /** Returns whether another tenant has recently used this node. */
   public boolean hasOtherActiveTenant() {

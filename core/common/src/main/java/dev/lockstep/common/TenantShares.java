@@ -67,7 +67,12 @@ public final class TenantShares {
     long lastNanos = lastEvictionNanos.get();
     if (clock.hasElapsed(lastNanos, ACTIVITY_TIMEOUT)
         && lastEvictionNanos.compareAndSet(lastNanos, nowNanos)) {
-      sharesById.values().removeIf(share -> clock.hasElapsed(share.lastActiveNanos, EVICTION_AGE) && nowNanos >= share.retentionEndNanos);
+      sharesById
+          .values()
+          .removeIf(
+              share ->
+                  clock.hasElapsed(share.lastActiveNanos, EVICTION_AGE)
+                      && nowNanos >= share.retentionEndNanos);
     }
   }
 }

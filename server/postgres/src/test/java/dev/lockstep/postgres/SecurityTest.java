@@ -1,5 +1,4 @@
 package dev.lockstep.postgres;
-import dev.lockstep.server.auth.Quota;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.common.TlsFiles;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.auth.Quota;
 import dev.lockstep.server.auth.TokenStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -182,12 +182,22 @@ class SecurityTest extends EndpointTestBase {
   @Test
   void logsAndLimitsTheQueriesOfAToken() throws SQLException {
     String tenantId = "token:" + token.info().id();
-    endpoint.node().getServices().tokens().getQuotas().setQuota(ADMIN, new Quota(tenantId, 0.001, null));
+    endpoint
+        .node()
+        .getServices()
+        .tokens()
+        .getQuotas()
+        .setQuota(ADMIN, new Quota(tenantId, 0.001, null));
 
     execute(limited, "SELECT sum(hash(range)) FROM range(30000000)");
 
     assertSqlState("53000", () -> execute(limited, "SELECT * FROM t"));
-    assertThat(query("SELECT DISTINCT outcome FROM information_schema.query_log WHERE tenant = '" + tenantId + "'")).containsExactlyInAnyOrder("OK", "OVERLOADED");
+    assertThat(
+            query(
+                "SELECT DISTINCT outcome FROM information_schema.query_log WHERE tenant = '"
+                    + tenantId
+                    + "'"))
+        .containsExactlyInAnyOrder("OK", "OVERLOADED");
   }
 
   @Test

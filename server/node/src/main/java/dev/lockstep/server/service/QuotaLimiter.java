@@ -72,13 +72,17 @@ public final class QuotaLimiter {
         if (quota.concurrentStatements() != null && runningCount >= quota.concurrentStatements()) {
           throw createRefusal("concurrent_statements=" + quota.concurrentStatements());
         }
-        runningCount++; tenant.retainUntil(Long.MAX_VALUE);
+        runningCount++;
+        tenant.retainUntil(Long.MAX_VALUE);
       }
     }
 
-    /** Retains {@code tenant}, and so this account, until its debt is paid. */ void finishPage(TenantShare tenant) {
+    /** Retains {@code tenant}, and so this account, until its debt is paid. */
+    void finishPage(TenantShare tenant) {
       try (var _ = lock.acquireLock()) {
-        if (--runningCount > 0) { return; }
+        if (--runningCount > 0) {
+          return;
+        }
         long debtNanos = 0;
         Double cores = lastQuota == null ? null : lastQuota.cores();
         if (cores != null) {

@@ -16,7 +16,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -258,26 +257,12 @@ public final class SlotScheduler {
         slot.unparkThread();
       }
       isContended = computeContention();
-      backlog = computeBacklog();
+      backlog = backlog.computeNext(newStatements.queue, Math.max(MIN_BACKLOG_SIZE, coreCount));
       Slot current = poller;
       if (current == null || current.isGranted) {
         electPoller();
       }
     }
-  }
-
-  private SlotBacklog computeBacklog() {
-    int limit = Math.max(MIN_BACKLOG_SIZE, coreCount);
-    WaitQueue<Slot> queue = newStatements.queue;
-    if (queue.size() < limit) {
-      return SlotBacklog.NONE;
-    }
-    if (queue.getTenants().size() >= limit) {
-      return SlotBacklog.GENERAL;
-    }
-    return queue.getTenants().equals(backlog.tenants())
-        ? backlog
-        : new SlotBacklog(/* isGeneral= */ false, Set.copyOf(queue.getTenants()));
   }
 
   private boolean computeContention() {
@@ -478,7 +463,8 @@ public final class SlotScheduler {
           // A longer time without a checkpoint was probably a wait, which does not demote.
           quantumCount = clock.hasElapsed(grantNanos, OVERRUN_TIME) ? 0 : 1;
         }
-        pauseForOtherTenants(); requeueSlot(this);
+        pauseForOtherTenants();
+        requeueSlot(this);
         awaitTurn();
       }
     }
@@ -488,7 +474,8 @@ public final class SlotScheduler {
      * the running thread's time slice ends.
      */
     private void pauseForOtherTenants() {
-      if (tenant.hasOtherActiveTenant() && tenant.getRecentNanos(clock.getNanos()) > coreCount * DOMINANT_NANOS_PER_CORE) {
+      if (tenant.hasOtherActiveTenant()
+          && tenant.getRecentNanos(clock.getNanos()) > coreCount * DOMINANT_NANOS_PER_CORE) {
         LockSupport.parkNanos(lock, 1);
       }
     }

@@ -1,7 +1,7 @@
 package dev.lockstep.server.service;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.TenantShare;
@@ -24,7 +24,8 @@ class QuotaLimiterTest {
 
     nanos += Duration.ofHours(1).toNanos();
     shares.getShare("first");
-    assertThatThrownBy(() -> limiter.admitPage(shares.getShare(quota.subject()))).hasMessageContaining("cores=0.01");
+    assertThatThrownBy(() -> limiter.admitPage(shares.getShare(quota.subject())))
+        .hasMessageContaining("cores=0.01");
     nanos += Duration.ofHours(1).toNanos();
     shares.getShare("second");
     assertThat(shares.getTenantCount()).isOne();
