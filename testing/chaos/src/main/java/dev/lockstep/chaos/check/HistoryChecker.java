@@ -54,11 +54,14 @@ public final class HistoryChecker {
         CompletenessCheck.checkRecorder(timeline, violations);
       }
       for (Audit audit : timeline.listEvents(Audit.class)) {
-        violations.checkPromise(
-            audit.name().equals(Audit.ROW_EXPIRY) ? Promise.ROW_EXPIRY : Promise.CLUSTER_HEALTH,
-            audit.passed(),
-            "%s",
-            audit);
+        Promise promise =
+            switch (audit.name()) {
+              case Audit.ROW_EXPIRY -> Promise.ROW_EXPIRY;
+              case Audit.STREAM_POSITION -> Promise.STREAM_POSITION;
+              case Audit.CLONE_CONTENTS -> Promise.CLONE_CONTENTS;
+              default -> Promise.CLUSTER_HEALTH;
+            };
+        violations.checkPromise(promise, audit.passed(), "%s", audit);
       }
       for (Fault fault : timeline.listEvents(Fault.class)) {
         violations.checkPromise(Promise.FAULT_CONTAINMENT, fault.failure() == null, "%s", fault);

@@ -12,6 +12,10 @@ public enum Promise {
   ROW_POLICY,
   /** A TTL removes exactly the overdue rows, for good, from a table and its view. */
   ROW_EXPIRY,
+  /** Racing consumers load each record once, and the position matches the rows. */
+  STREAM_POSITION,
+  /** A clone keeps the rows that its source had at the cloned version. */
+  CLONE_CONTENTS,
   /** P3: an exact version, pin or tag reads the version that it names. */
   SELECTED_VERSION,
   /** P4: a timestamp selects the same version in every request. */

@@ -71,5 +71,7 @@ public sealed interface Event {
   /** An observation by whoever runs the cluster, such as the result of {@code verify}. */
   record Audit(String name, boolean passed, String detail) implements Event {
     public static final String ROW_EXPIRY = "row expiry";
+    public static final String STREAM_POSITION = "stream position";
+    public static final String CLONE_CONTENTS = "clone contents";
   }
 }

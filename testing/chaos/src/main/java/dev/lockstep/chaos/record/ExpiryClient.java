@@ -1,6 +1,5 @@
 package dev.lockstep.chaos.record;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.chaos.history.Event.Audit;
 import dev.lockstep.chaos.history.Selector;
 import dev.lockstep.format.schema.Identifiers;
@@ -135,15 +134,7 @@ final class ExpiryClient {
   }
 
   private Response commitSql(RandomGenerator random, String... statements) {
-    String key = session.generateName();
-    ObjectNode body = Requests.createObject();
-    for (String sql : statements) {
-      body.withArrayProperty("operations").addObject().put("op", "sql").put("sql", sql);
-    }
-    return session.retryUntil(
-        random,
-        () -> session.sendRequest(random, "POST", "/v1/commits", key, body),
-        response -> !response.call().isRetryable());
+    return session.commitWithRetries(random, Requests.encodeSqlCommit(statements));
   }
 
   private void recordAudit(boolean passed, String expectation, Response response) {

@@ -50,6 +50,8 @@ public final class Recorder implements AutoCloseable {
   private static final int FINAL_LOOKUP_CONCURRENCY = 32;
   private static final double HOLDS_PER_SECOND = 1;
   private static final double EXPIRY_WRITES_PER_SECOND = 2;
+  private static final double STREAM_WRITES_PER_SECOND = 3;
+  private static final double CLONES_PER_SECOND = 0.1;
 
   private final RecorderConfig config;
   private final Session session;
@@ -61,6 +63,7 @@ public final class Recorder implements AutoCloseable {
   private final @Nullable ImportFiles importFiles;
   private final PageReader reader;
   private final ExpiryClient expiryClient;
+  private final StreamClient streamClient;
   private final List<Tenant> tenants = new ArrayList<>();
   private final SplittableRandom rootRandom;
   private final CountDownLatch stopped = new CountDownLatch(1);
@@ -78,6 +81,7 @@ public final class Recorder implements AutoCloseable {
         config.importStore() == null ? null : new ImportFiles(session, config.importStore());
     this.reader = new PageReader(session, workload, javaClient, postgresClient, pythonClient);
     this.expiryClient = new ExpiryClient(session);
+    this.streamClient = new StreamClient(session);
     this.rootRandom = new SplittableRandom(config.seed() * 31 + config.recorderName().hashCode());
   }
 
@@ -127,6 +131,9 @@ public final class Recorder implements AutoCloseable {
     }
     expiryClient.createTable(rootRandom);
     startStream(EXPIRY_WRITES_PER_SECOND, expiryClient::writeAndRead);
+    streamClient.createTables(rootRandom);
+    startStream(STREAM_WRITES_PER_SECOND, streamClient::consumeAndRead);
+    startStream(CLONES_PER_SECOND, streamClient::cloneTable);
     VersionHolder holder = new VersionHolder(session, reader, stopped);
     startStream(config.commitsPerSecond(), this::runWriter);
     startStream(config.readsPerSecond(), reader::readRandomPage);
@@ -145,6 +152,7 @@ public final class Recorder implements AutoCloseable {
     streams.close();
     reader.auditPartialAggregates(rootRandom);
     expiryClient.auditReads(rootRandom);
+    streamClient.auditReads(rootRandom);
   }
 
   /**

@@ -60,6 +60,14 @@ final class Requests {
     return body;
   }
 
+  static ObjectNode encodeSqlCommit(String... statements) {
+    ObjectNode body = createObject();
+    for (String sql : statements) {
+      body.withArrayProperty("operations").addObject().put("op", "sql").put("sql", sql);
+    }
+    return body;
+  }
+
   static ObjectNode encodeCommit(Commit commit) {
     ObjectNode body =
         switch (commit.base()) {

@@ -145,6 +145,24 @@ final class Session implements AutoCloseable {
     return api.sendRequest(pickNode(random), method, path, key, body);
   }
 
+  /** Sends a request to random nodes until its response is not retryable. */
+  Response sendWithRetries(
+      RandomGenerator random,
+      String method,
+      String path,
+      @Nullable String key,
+      @Nullable JsonNode body) {
+    return retryUntil(
+        random,
+        () -> sendRequest(random, method, path, key, body),
+        response -> !response.call().isRetryable());
+  }
+
+  /** Commits {@code body} under a new key, which the history does not record. */
+  Response commitWithRetries(RandomGenerator random, JsonNode body) {
+    return sendWithRetries(random, "POST", "/v1/commits", generateName(), body);
+  }
+
   /** Repeats {@code action} with backoff until its result is final, and returns the last result. */
   @CanIgnoreReturnValue
   <T> T retryUntil(RandomGenerator random, Supplier<T> action, Predicate<T> isFinal) {

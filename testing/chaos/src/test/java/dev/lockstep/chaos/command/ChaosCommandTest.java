@@ -32,7 +32,9 @@ final class ChaosCommandTest {
         .contains("injecting every-role-kill", "keys committed")
         .containsPattern("VIEW_CONTENTS +ok")
         .containsPattern("ROW_POLICY +ok")
-        .containsPattern("ROW_EXPIRY +ok");
+        .containsPattern("ROW_EXPIRY +ok")
+        .containsPattern("STREAM_POSITION +ok")
+        .containsPattern("CLONE_CONTENTS +ok");
 
     // The same history fails once the cluster appears to have forgotten its outcomes.
     Path doctored = directory.resolve("doctored.jsonl");
