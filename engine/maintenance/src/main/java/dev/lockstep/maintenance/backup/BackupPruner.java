@@ -13,6 +13,7 @@ import dev.lockstep.maintenance.proto.IndexedBackup;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -47,7 +48,10 @@ final class BackupPruner {
     this.repository = repository;
   }
 
-  /** Keeps the backups of the last {@code keepDuration}, and always the newest. Call it once. */
+  /**
+   * Keeps the backups of the last {@code keepDuration}, and always that of the highest version.
+   * Call it once.
+   */
   PruneReport pruneBackups(List<IndexedBackup> backups, Duration keepDuration) {
     if (backups.isEmpty()) {
       return new PruneReport(0, 0);
@@ -55,12 +59,12 @@ final class BackupPruner {
     long cutoffMillis =
         Warehouse.chooseEarlierTime(repository.getStore(), context.scheduler()).toEpochMilli()
             - keepDuration.toMillis();
+    long newestId = Collections.max(backups, BackupRepository.VERSION_ORDER).getId();
     long minId =
         backups.stream()
             .filter(backup -> backup.getCreatedAtMillis() >= cutoffMillis)
-            .findFirst()
-            .orElse(backups.getLast())
-            .getId();
+            .mapToLong(IndexedBackup::getId)
+            .reduce(newestId, Math::min);
     markNeededKeys(backups, minId);
     List<String> candidates = listCandidates();
 

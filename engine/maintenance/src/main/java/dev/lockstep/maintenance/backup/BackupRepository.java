@@ -11,6 +11,7 @@ import dev.lockstep.maintenance.proto.BackupManifest;
 import dev.lockstep.maintenance.proto.IndexedBackup;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.StoreLocation;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
@@ -26,6 +27,10 @@ public final class BackupRepository implements AutoCloseable {
    * on.
    */
   static final String ATTACHMENT_PREFIX = "attachments/";
+
+  /** Ids alone give the order of completion, in which a slow backup follows a newer one. */
+  static final Comparator<IndexedBackup> VERSION_ORDER =
+      Comparator.comparingLong(IndexedBackup::getVersion).thenComparingLong(IndexedBackup::getId);
 
   private final ObjectStore store;
   private final ObjectStore objects;

@@ -27,7 +27,6 @@ import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.RestoredImports;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -126,9 +125,7 @@ public final class BackupRestore {
   private IndexedBackup selectBackup(List<IndexedBackup> backups, @Nullable Long version) {
     return backups.stream()
         .filter(backup -> version == null || backup.getVersion() == version)
-        .max(
-            Comparator.comparingLong(IndexedBackup::getVersion)
-                .thenComparingLong(IndexedBackup::getId))
+        .max(BackupRepository.VERSION_ORDER)
         .orElseThrow(
             () ->
                 new LockstepException(

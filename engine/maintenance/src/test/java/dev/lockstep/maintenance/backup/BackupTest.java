@@ -186,6 +186,28 @@ class BackupTest {
   }
 
   @Test
+  void keepsTheHighestVersionWhenAnEarlierBackupFinishesLast() {
+    writeRow(0);
+    createBackup();
+    writeRow(1);
+    putListener =
+        key -> {
+          if (key.startsWith("backup-index/")) {
+            putListener = _ -> {};
+            writeRow(2);
+            createBackup();
+          }
+        };
+    createBackup();
+    warehouse.passTime(RETENTION);
+
+    PruneReport report = backups.pruneBackups(LOCATION, Duration.ZERO);
+
+    assertRestoredRowCount(3);
+    assertThat(report.removedBackupCount()).isOne();
+  }
+
+  @Test
   void reportsEachMissingObject() {
     writeRow(0);
     warehouse.compactFully();
