@@ -11,6 +11,7 @@ import dev.lockstep.cli.cluster.ClusterFile.ProcessInfo;
 import dev.lockstep.cli.cluster.Role;
 import dev.lockstep.client.ClientConfig;
 import dev.lockstep.client.LockstepClient;
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.S3Credentials;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -103,6 +105,24 @@ final class ClusterAdmin implements AutoCloseable {
   /** Returns the response of {@code POST /v1/query}, which may be an error. */
   JsonNode sendQuery(URI node, String sql) throws IOException, InterruptedException {
     return sendQuery(node, sql, QUERY_TIMEOUT);
+  }
+
+  /** Returns the first response other than {@code OVERLOADED}. */
+  JsonNode sendUntilAdmitted(URI node, String sql, Duration timeout)
+      throws IOException, InterruptedException {
+    List<JsonNode> responses = new ArrayList<>();
+    Polling.waitUntil(
+        node + " admits the statement",
+        Polling.ADMISSION_TIMEOUT,
+        () -> {
+          responses.add(sendQuery(node, sql, timeout));
+          return !responses
+              .getLast()
+              .at("/error/code")
+              .asText()
+              .equals(ErrorCode.OVERLOADED.name());
+        });
+    return responses.getLast();
   }
 
   JsonNode sendQuery(URI node, String sql, Duration timeout)

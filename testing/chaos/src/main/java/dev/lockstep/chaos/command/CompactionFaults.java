@@ -2,6 +2,7 @@ package dev.lockstep.chaos.command;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Query;
 import dev.lockstep.client.Transaction;
@@ -212,10 +213,10 @@ final class CompactionFaults implements AutoCloseable {
 
   private long countFiles(String name) throws IOException, InterruptedException {
     URI node = admin.getCluster().getNodeUrls().getFirst();
-    return admin
-        .sendQuery(node, "SELECT count(DISTINCT ts) FROM " + name)
-        .requiredAt("/results/0/stats/file_count")
-        .asLong();
+    String sql = "SELECT count(DISTINCT ts) FROM " + name;
+    JsonNode response = admin.sendUntilAdmitted(node, sql, ClusterAdmin.QUERY_TIMEOUT);
+    checkState(!response.has("error"), "%s failed: %s", sql, response);
+    return response.requiredAt("/results/0/stats/file_count").asLong();
   }
 
   @Override

@@ -11,7 +11,6 @@ import dev.lockstep.common.MonotonicClock;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -91,7 +90,7 @@ final class StatementFaults {
         WITH t AS MATERIALIZED (SELECT hash(i) AS h FROM range(1000000000000) r(i))
         SELECT count(*) FROM t WHERE h < (SELECT max(h) FROM t)
         """;
-    JsonNode error = sendUntilAdmitted(admin, node, sql, SPILL_TIMEOUT);
+    JsonNode error = admin.sendUntilAdmitted(node, sql, SPILL_TIMEOUT).path("error");
     String message = error.path("message").asText();
     checkState(
         error.path("code").asText().equals(ErrorCode.LIMIT_EXCEEDED.name())
@@ -99,21 +98,6 @@ final class StatementFaults {
         "a query beyond the spill limit got error=%s",
         error);
     return node + ": " + message;
-  }
-
-  /** Returns the first error other than {@code OVERLOADED}, or a missing node for a result. */
-  private static JsonNode sendUntilAdmitted(
-      ClusterAdmin admin, URI node, String sql, Duration timeout)
-      throws IOException, InterruptedException {
-    List<JsonNode> errors = new ArrayList<>();
-    Polling.waitUntil(
-        node + " admits the statement",
-        Polling.ADMISSION_TIMEOUT,
-        () -> {
-          errors.add(admin.sendQuery(node, sql, timeout).path("error"));
-          return !errors.getLast().path("code").asText().equals(ErrorCode.OVERLOADED.name());
-        });
-    return errors.getLast();
   }
 
   /** Repeats {@code statements} on {@code node} for {@code duration}. Returns a description. */
@@ -125,7 +109,9 @@ final class StatementFaults {
     do {
       for (FailingStatement statement : statements) {
         JsonNode error =
-            sendUntilAdmitted(admin, node, statement.sql(), ClusterAdmin.QUERY_TIMEOUT);
+            admin
+                .sendUntilAdmitted(node, statement.sql(), ClusterAdmin.QUERY_TIMEOUT)
+                .path("error");
         checkState(
             error.path("code").asText().equals(statement.expectedCode().name()),
             "%s got error=%s",
