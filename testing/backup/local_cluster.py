@@ -1,0 +1,57 @@
+"""Controls a cluster of ``lockstep cluster up`` through the CLI, the HTTP API and signals."""
+
+import csv
+import json
+import os
+import signal
+import subprocess
+import urllib.request
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import lockstep
+
+REQUEST_TIMEOUT_S = 15
+
+
+@dataclass(frozen=True)
+class LocalCluster:
+    launcher: Path
+    directory: Path
+
+    def build_command(self, *arguments: str) -> list[str]:
+        return [str(self.launcher), *arguments, f"--dir={self.directory}"]
+
+    def run_command(self, *arguments: str) -> str:
+        return subprocess.check_output(self.build_command(*arguments), text=True)
+
+    def read_records(self, *arguments: str) -> list[dict[str, str]]:
+        return list(csv.DictReader(self.run_command(*arguments, "--format=csv").splitlines()))
+
+    def stop_processes(self) -> None:
+        if (self.directory / "cluster.json").exists():
+            self.run_command("cluster", "down")
+
+    def read_description(self) -> Any:
+        return json.loads((self.directory / "cluster.json").read_text())
+
+    def list_processes(self, role: str) -> list[Any]:
+        return [item for item in self.read_description()["processes"] if item["role"] == role]
+
+    def kill_processes(self) -> None:
+        for process in self.read_description()["processes"]:
+            os.kill(process["pid"], signal.SIGKILL)
+
+    def create_client(self, token: str | None = None) -> lockstep.Client:
+        return lockstep.Client(
+            [node["url"] for node in self.list_processes("node")],
+            token or self.read_description()["token"],
+            request_timeout_s=REQUEST_TIMEOUT_S,
+        )
+
+    def fetch_text(self, process: Any, path: str) -> str:
+        headers = {"Authorization": f"Bearer {self.read_description()['token']}"}
+        request = urllib.request.Request(process["url"] + path, headers=headers)
+        with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_S) as response:
+            return str(response.read(), "utf-8")
