@@ -50,14 +50,16 @@ final class ExpiryClient {
 
   void writeAndRead(RandomGenerator random) {
     long batch = nextBatch.incrementAndGet();
-    Response response =
-        commitSql(
-            random,
+    session.submitCommit(
+        random,
+        Requests.encodeSqlCommit(
             "INSERT INTO %1$s.readings VALUES (%2$d, 0, now() - INTERVAL 1 YEAR), (%2$d, 1, now()), (%2$d, 2, NULL)"
-                .formatted(dataset, batch));
-    if (response.call().isSuccess()) {
-      batchesByVersion.put(response.getVersion(), batch);
-    }
+                .formatted(dataset, batch)),
+        (response, _) -> {
+          if (response.call().isSuccess()) {
+            batchesByVersion.put(response.getVersion(), batch);
+          }
+        });
     if (random.nextInt(4) == 0) {
       changeTtl(random);
     }

@@ -150,6 +150,7 @@ public final class Recorder implements AutoCloseable {
     stopped.countDown();
     session.selectLiveNodes(getSetupKey());
     streams.close();
+    session.resolveCommits(rootRandom);
     reader.auditPartialAggregates(rootRandom);
     expiryClient.auditReads(rootRandom);
     streamClient.auditReads(rootRandom);

@@ -17,13 +17,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -41,6 +46,7 @@ final class Session implements AutoCloseable {
   private final ApiClient api;
   private final AtomicLong nameCounter = new AtomicLong();
   private final Set<String> keys = ConcurrentHashMap.newKeySet();
+  private final Queue<Consumer<RandomGenerator>> unresolvedCommits = new ConcurrentLinkedQueue<>();
 
   /** Each version that was the highest so far, by the time at which it was received. */
   private final NavigableMap<Long, Long> versionByTime = new TreeMap<>();
@@ -161,6 +167,28 @@ final class Session implements AutoCloseable {
   /** Commits {@code body} under a new key, which the history does not record. */
   Response commitWithRetries(RandomGenerator random, JsonNode body) {
     return sendWithRetries(random, "POST", "/v1/commits", generateName(), body);
+  }
+
+  /**
+   * As {@link #commitWithRetries}, but if the retries time out, {@code listener} gets the outcome
+   * from {@link #resolveCommits}.
+   */
+  void submitCommit(
+      RandomGenerator random, JsonNode body, BiConsumer<Response, RandomGenerator> listener) {
+    String key = generateName();
+    Function<RandomGenerator, Response> sender =
+        source -> sendWithRetries(source, "POST", "/v1/commits", key, body);
+    Response response = sender.apply(random);
+    if (response.call().isRetryable()) {
+      unresolvedCommits.add(source -> listener.accept(sender.apply(source), source));
+    } else {
+      listener.accept(response, random);
+    }
+  }
+
+  /** Resends the submitted commits whose outcome is unknown. Call it after the load. */
+  void resolveCommits(RandomGenerator random) {
+    unresolvedCommits.forEach(commit -> commit.accept(random));
   }
 
   /** Repeats {@code action} with backoff until its result is final, and returns the last result. */

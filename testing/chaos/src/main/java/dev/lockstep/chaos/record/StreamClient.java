@@ -62,7 +62,12 @@ final class StreamClient {
             "INSERT INTO %s.records VALUES (%d)".formatted(dataset, position),
             "DELETE FROM %s.records WHERE id = %d".formatted(dataset, position - WINDOW_SIZE));
     addAdvance(body).put("expected", position).put("next", position + 1);
-    Response response = session.commitWithRetries(random, body);
+    session.submitCommit(
+        random, body, (response, source) -> recordAdvance(position, response, source));
+    readTables(random);
+  }
+
+  private void recordAdvance(long position, Response response, RandomGenerator random) {
     if (response.call().isSuccess()) {
       positionsByVersion.put(response.getVersion(), position + 1);
     } else {
@@ -72,7 +77,6 @@ final class StreamClient {
           "expected=%d is refused only if the stream has advanced".formatted(position),
           response);
     }
-    readTables(random);
   }
 
   /**
@@ -85,11 +89,19 @@ final class StreamClient {
     String sql =
         "CREATE OR REPLACE TABLE %1$s.cloned CLONE %1$s.records AT VERSION %2$d"
             .formatted(dataset, version);
-    Response response = session.commitWithRetries(random, Requests.encodeSqlCommit(sql));
+    session.submitCommit(
+        random, Requests.encodeSqlCommit(sql), (response, _) -> recordClone(version, response));
+  }
+
+  private void recordClone(long version, Response response) {
     if (response.call().isSuccess()) {
       cloneSourcesByVersion.put(response.getVersion(), version);
     } else if (!response.call().hasError("VERSION_EXPIRED")) {
-      recordAudit(Audit.CLONE_CONTENTS, false, sql + " commits or has expired", response);
+      recordAudit(
+          Audit.CLONE_CONTENTS,
+          false,
+          "version=%d is cloned or has expired".formatted(version),
+          response);
     }
   }
 
