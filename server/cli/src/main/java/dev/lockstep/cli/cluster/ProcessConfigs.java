@@ -100,7 +100,7 @@ record ProcessConfigs(
    * would queue in the kernel, which favors no short one. See journal/cold-start-capacity.md.
    */
   static int computeCoreShare(int coreCount, int nodeCount) {
-    return nodeCount == 1
+    return nodeCount <= 1
         ? coreCount
         : Math.max(coreCount * 3 / 4 / nodeCount, Math.min(coreCount, MIN_CORE_SHARE));
   }
