@@ -47,6 +47,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [row-scanner](row-scanner.md): Parsing JSON rows, and loading every format by column
 - [bulk-transfer](bulk-transfer.md): Large loads and results
 - [imports](imports.md): Validating and converting imported Parquet files
+- [nested-input](nested-input.md): Loading structs, lists, maps and unknown columns
 - [ambiguous-input](ambiguous-input.md): Refusing ambiguous CSV files, frames and reruns
 - [assignment-casts](assignment-casts.md): Assignments that would lose digits
 - [iceberg-export](iceberg-export.md): Exporting one version to Iceberg readers

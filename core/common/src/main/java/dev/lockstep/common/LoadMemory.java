@@ -16,6 +16,8 @@ public final class LoadMemory {
     FOOTER,
     /** Pages, batches or records, as the input format has them. */
     INPUT,
+    /** The decoded structs, lists and maps of one row. */
+    NESTED_VALUES,
     /** Converted values and their encoded forms. */
     ROW_GROUPS
   }

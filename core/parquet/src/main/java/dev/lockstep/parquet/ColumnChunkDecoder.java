@@ -28,9 +28,17 @@ final class ColumnChunkDecoder {
   private @Nullable HybridDecoder definitionLevels;
   private @Nullable Supplier<Object> values;
 
+  // The state of a leaf of a nested file, whose levels are read one entry ahead.
+  private @Nullable HybridDecoder repetitionLevels;
+  private long remainingEntryCount;
+  private boolean hasPeekedLevels;
+  private int repetitionLevel;
+  private int definitionLevel;
+
   ColumnChunkDecoder(ByteSource source, RowGroup rowGroup, ParquetColumn column) {
     this.pages = new PageReader(source, rowGroup, column);
     this.column = column;
+    this.remainingEntryCount = column.getChunk(rowGroup).getNum_values();
   }
 
   /** Returns the heap that a dictionary entry of {@code column} takes beyond its page. */
@@ -39,13 +47,68 @@ final class ColumnChunkDecoder {
   }
 
   @Nullable Object readValue() throws IOException {
+    advanceEntry();
+    return definitionLevels != null && definitionLevels.readInt() == 0 ? null : readPresentValue();
+  }
+
+  boolean hasEntry() {
+    return remainingEntryCount > 0;
+  }
+
+  /**
+   * Returns whether {@link #consumeLevels} has consumed all entries of the chunk and its last page.
+   */
+  boolean isExhausted() {
+    return remainingEntryCount == 0 && remainingPageValueCount == 0;
+  }
+
+  int peekRepetitionLevel() throws IOException {
+    peekLevels();
+    return repetitionLevel;
+  }
+
+  int peekDefinitionLevel() throws IOException {
+    peekLevels();
+    return definitionLevel;
+  }
+
+  void consumeLevels(int expectedRepetitionLevel, int expectedDefinitionLevel) throws IOException {
+    peekLevels();
+    checkState(
+        repetitionLevel == expectedRepetitionLevel && definitionLevel == expectedDefinitionLevel,
+        "its repetition or definition levels are inconsistent");
+    hasPeekedLevels = false;
+    remainingEntryCount--;
+  }
+
+  /** Reads the next entry, which must be present and have {@code expectedRepetitionLevel}. */
+  Object readElement(int expectedRepetitionLevel) throws IOException {
+    consumeLevels(expectedRepetitionLevel, column.getMaxDefinitionLevel());
+    Object value = readPresentValue();
+    return column.getAnnotation() == Annotation.Simple.JSON
+        ? new NestedValue.Json((String) value)
+        : value;
+  }
+
+  private Object readPresentValue() {
+    return requireNonNull(values, "a page has no values, but not only NULLs").get();
+  }
+
+  private void peekLevels() throws IOException {
+    if (!hasPeekedLevels) {
+      checkState(hasEntry(), "it has fewer rows than its row group");
+      advanceEntry();
+      repetitionLevel = repetitionLevels == null ? 0 : repetitionLevels.readInt();
+      definitionLevel = definitionLevels == null ? 0 : definitionLevels.readInt();
+      hasPeekedLevels = true;
+    }
+  }
+
+  private void advanceEntry() throws IOException {
     while (remainingPageValueCount <= 0) {
       readPage();
     }
     remainingPageValueCount--;
-    return definitionLevels != null && definitionLevels.readInt() == 0
-        ? null
-        : requireNonNull(values, "a page has no values, but not only NULLs").get();
   }
 
   /** Reads the first page, and returns its entries if it is a dictionary page. */
@@ -61,6 +124,7 @@ final class ColumnChunkDecoder {
       dictionarySize = page.valueCount();
     } else {
       remainingPageValueCount = page.valueCount();
+      repetitionLevels = page.repetitionLevels();
       definitionLevels = page.definitionLevels();
       values = page.values().hasRemaining() ? openValues(page) : null;
     }

@@ -34,13 +34,24 @@ final class PageReader {
    *
    * @param valueCount includes NULLs
    * @param definitionLevels null if the page cannot hold a NULL
+   * @param repetitionLevels null unless the column is in a list or map
    */
   record Page(
       boolean isDictionary,
       int valueCount,
       @Nullable HybridDecoder definitionLevels,
       Encoding encoding,
-      ByteBuffer values) {
+      ByteBuffer values,
+      @Nullable HybridDecoder repetitionLevels) {
+    Page(
+        boolean isDictionary,
+        int valueCount,
+        @Nullable HybridDecoder definitionLevels,
+        Encoding encoding,
+        ByteBuffer values) {
+      this(isDictionary, valueCount, definitionLevels, encoding, values, null);
+    }
+
     boolean hasDictionaryIndexes() {
       return encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY;
     }
@@ -253,29 +264,53 @@ final class PageReader {
   }
 
   private Page openDataPage(DataPageHeader header, ByteBuffer page) {
+    HybridDecoder repetitionLevels = null;
+    if (column.getMaxRepetitionLevel() > 0) {
+      checkState(
+          header.getRepetition_level_encoding() == Encoding.RLE,
+          "repetition levels are not RLE-encoded");
+      repetitionLevels =
+          openLevels(PageBytes.readSlice(page, page.getInt()), column.getMaxRepetitionLevel());
+    }
     HybridDecoder levels = null;
     if (!column.isRequired()) {
       checkState(
           header.getDefinition_level_encoding() == Encoding.RLE,
           "definition levels are not RLE-encoded");
-      levels = new HybridDecoder(PageBytes.readSlice(page, page.getInt()), 1);
+      levels = openLevels(PageBytes.readSlice(page, page.getInt()), column.getMaxDefinitionLevel());
     }
     return new Page(
-        /* isDictionary= */ false, header.getNum_values(), levels, header.getEncoding(), page);
+        /* isDictionary= */ false,
+        header.getNum_values(),
+        levels,
+        header.getEncoding(),
+        page,
+        repetitionLevels);
+  }
+
+  private static @Nullable HybridDecoder openLevels(ByteBuffer levels, int maxLevel) {
+    return maxLevel == 0
+        ? null
+        : new HybridDecoder(levels, Integer.SIZE - Integer.numberOfLeadingZeros(maxLevel));
   }
 
   private Page openDataPageV2(DataPageHeaderV2 header, ByteBuffer content, int size)
       throws IOException {
+    HybridDecoder repetitionLevels =
+        openLevels(
+            PageBytes.readSlice(content, header.getRepetition_levels_byte_length()),
+            column.getMaxRepetitionLevel());
     ByteBuffer page = content.position(header.getRepetition_levels_byte_length());
     ByteBuffer levels = PageBytes.readSlice(page, header.getDefinition_levels_byte_length());
     return new Page(
         /* isDictionary= */ false,
         header.getNum_values(),
-        column.isRequired() ? null : new HybridDecoder(levels, 1),
+        openLevels(levels, column.getMaxDefinitionLevel()),
         header.getEncoding(),
         header.isIs_compressed()
             ? decompress(page, size - page.position())
-            : PageBytes.readSlice(page, page.remaining()));
+            : PageBytes.readSlice(page, page.remaining()),
+        repetitionLevels);
   }
 
   private ByteBuffer decompress(ByteBuffer content, int size) throws IOException {

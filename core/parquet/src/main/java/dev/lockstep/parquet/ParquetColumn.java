@@ -24,7 +24,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
@@ -50,15 +49,15 @@ public final class ParquetColumn {
   private final SchemaElement element;
   private final Annotation annotation;
   private final @Nullable LegacyCalendar legacyCalendar;
+  private final int maxDefinitionLevel;
+  private final int maxRepetitionLevel;
 
-  ParquetColumn(int index, SchemaElement element, Map<String, String> fileProperties) {
-    if (!element.isSetType()
-        || element.getNum_children() > 0
-        || element.getRepetition_type() == FieldRepetitionType.REPEATED) {
-      throw new InvalidInputException(
-          "column '%s' is nested; flatten it or convert it to JSON text"
-              .formatted(element.getName()));
-    }
+  ParquetColumn(
+      int index,
+      SchemaElement element,
+      Map<String, String> fileProperties,
+      int maxDefinitionLevel,
+      int maxRepetitionLevel) {
     Annotation found = Annotation.find(element);
     if (found == null) {
       throw new InvalidInputException(
@@ -66,6 +65,8 @@ public final class ParquetColumn {
               .formatted(element.getName(), describeLogicalType(element), element.getType()));
     }
     this.index = index;
+    this.maxDefinitionLevel = maxDefinitionLevel;
+    this.maxRepetitionLevel = maxRepetitionLevel;
     this.element = element;
     this.annotation = found;
     this.legacyCalendar = LegacyCalendar.find(fileProperties, found);
@@ -166,7 +167,15 @@ public final class ParquetColumn {
   }
 
   public boolean isRequired() {
-    return element.getRepetition_type() == FieldRepetitionType.REQUIRED;
+    return maxDefinitionLevel == 0;
+  }
+
+  int getMaxDefinitionLevel() {
+    return maxDefinitionLevel;
+  }
+
+  int getMaxRepetitionLevel() {
+    return maxRepetitionLevel;
   }
 
   /**
@@ -240,6 +249,8 @@ public final class ParquetColumn {
   public boolean equals(@Nullable Object other) {
     return other instanceof ParquetColumn that
         && index == that.index
+        && maxDefinitionLevel == that.maxDefinitionLevel
+        && maxRepetitionLevel == that.maxRepetitionLevel
         && element.equals(that.element)
         && Objects.equals(legacyCalendar, that.legacyCalendar);
   }

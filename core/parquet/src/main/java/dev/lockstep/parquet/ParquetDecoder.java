@@ -1,5 +1,8 @@
 package dev.lockstep.parquet;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.lockstep.common.LockstepException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.Iterator;
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class ParquetDecoder {
   private final ByteSource source;
   private final List<ParquetColumn> columns;
+  private final List<ParquetField> fields;
   private final Iterator<RowGroup> rowGroups;
   private List<ColumnChunkDecoder> chunks = List.of();
   private long remainingRowCount;
@@ -34,6 +38,10 @@ public final class ParquetDecoder {
   private ParquetDecoder(ByteSource source, ParquetFooter footer, List<ParquetColumn> columns) {
     this.source = source;
     this.columns = List.copyOf(columns);
+    this.fields = footer.getFields();
+    checkState(
+        fields.isEmpty() || columns.equals(footer.getColumns()),
+        "columns must be all leaves of a nested file");
     this.rowGroups = footer.getRowGroups().iterator();
   }
 
@@ -61,17 +69,38 @@ public final class ParquetDecoder {
           columns.stream().map(column -> new ColumnChunkDecoder(source, rowGroup, column)).toList();
     }
     remainingRowCount--;
-    @Nullable Object[] row = new Object[columns.size()];
+    FieldAssembler assembler = fields.isEmpty() ? null : new FieldAssembler(chunks);
+    @Nullable Object[] row = new Object[assembler == null ? columns.size() : fields.size()];
     for (int i = 0; i < row.length; i++) {
       try {
-        row[i] = chunks.get(i).readValue();
+        row[i] =
+            assembler == null ? chunks.get(i).readValue() : readField(assembler, fields.get(i));
       } catch (InvalidInputException e) {
-        throw e.withPosition("column " + columns.get(i));
+        throw e.withPosition(describeColumn(i));
+      } catch (LockstepException e) {
+        throw e; // The load was cancelled, or must wait for memory.
       } catch (RuntimeException e) {
         // The decoders leave bounds checks to ByteBuffer and to the decompressors.
-        throw new IOException("column %s is damaged: %s".formatted(columns.get(i), e), e);
+        throw new IOException("%s is damaged: %s".formatted(describeColumn(i), e), e);
       }
     }
     return row;
+  }
+
+  private @Nullable Object readField(FieldAssembler assembler, ParquetField field)
+      throws IOException {
+    Object value = assembler.readField(field, /* repetitionLevel= */ 0);
+    checkState(
+        remainingRowCount > 0
+            || chunks.subList(field.firstColumnIndex(), field.endColumnIndex()).stream()
+                .allMatch(ColumnChunkDecoder::isExhausted),
+        "it has values after the last row of its row group");
+    return value instanceof NestedValue.Json json ? json.text() : value;
+  }
+
+  private String describeColumn(int index) {
+    return fields.isEmpty()
+        ? "column " + columns.get(index)
+        : "column '%s'".formatted(fields.get(index).getName());
   }
 }

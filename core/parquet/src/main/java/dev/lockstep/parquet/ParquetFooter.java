@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +29,10 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 
-/** The validated footer of a flat Parquet file from any writer. */
+/**
+ * The validated footer of a Parquet file from any writer. Only {@link #readNested} accepts nested
+ * columns.
+ */
 @SuppressWarnings("NullAway") // Thrift marks every getter nullable, even for a required field.
 public final class ParquetFooter {
   private static final int MAX_FOOTER_BYTES = 64 << 20;
@@ -45,23 +49,24 @@ public final class ParquetFooter {
   private final List<ParquetColumn> columns = new ArrayList<>();
   private final Map<String, String> properties = new HashMap<>();
 
-  private ParquetFooter(FileMetaData metadata, long bodyLength) {
+  /** The top-level fields, or none if the file is flat. */
+  private final List<ParquetField> fields;
+
+  private ParquetFooter(FileMetaData metadata, long bodyLength, boolean acceptsNesting) {
     this.metadata = metadata;
     if (metadata.isSetKey_value_metadata()) {
       metadata
           .getKey_value_metadata()
           .forEach(entry -> properties.put(entry.getKey(), Strings.nullToEmpty(entry.getValue())));
     }
-    for (SchemaElement element : Iterables.skip(metadata.getSchema(), 1)) {
-      columns.add(new ParquetColumn(columns.size(), element, properties));
-    }
+    this.fields = parseSchema(acceptsNesting);
     checkFooter(!columns.isEmpty(), "it has no columns");
     long rowCount = 0;
     for (RowGroup rowGroup : metadata.getRow_groups()) {
       checkFooter(rowGroup.getColumnsSize() == columns.size(), "a row group lacks columns");
       checkFooter(rowGroup.getNum_rows() >= 0, "a row count is negative");
       if (rowGroup.getNum_rows() > 0) {
-        rowGroup.getColumns().forEach(chunk -> checkChunk(chunk, rowGroup, bodyLength));
+        columns.forEach(column -> checkChunk(column, rowGroup, bodyLength));
       }
       rowCount += rowGroup.getNum_rows();
     }
@@ -69,6 +74,24 @@ public final class ParquetFooter {
     if (omitsDictionaryHeaderSizes()) {
       getRowGroups().forEach(rowGroup -> extendChunks(rowGroup, bodyLength));
     }
+  }
+
+  private List<ParquetField> parseSchema(boolean acceptsNesting) {
+    Iterator<SchemaElement> elements = Iterables.skip(metadata.getSchema(), 1).iterator();
+    ParquetField.Parser parser = new ParquetField.Parser(elements, properties, columns);
+    List<ParquetField> parsedFields = new ArrayList<>();
+    boolean isNested = false;
+    while (elements.hasNext()) {
+      ParquetField field = parser.parseField("", /* depth= */ 1, 0, 0);
+      parsedFields.add(field);
+      isNested |= field.isRepeated() || !field.children().isEmpty();
+      if (isNested && !acceptsNesting) {
+        throw new InvalidInputException(
+            "column '%s' is nested; flatten it or convert it to JSON text"
+                .formatted(field.getName()));
+      }
+    }
+    return isNested ? parsedFields : List.of();
   }
 
   /** parquet-mr before 1.2.9 left the header of a dictionary page out of its chunk's size. */
@@ -87,11 +110,14 @@ public final class ParquetFooter {
     }
   }
 
-  private static void checkChunk(ColumnChunk chunk, RowGroup rowGroup, long bodyLength) {
+  private static void checkChunk(ParquetColumn column, RowGroup rowGroup, long bodyLength) {
+    ColumnChunk chunk = rowGroup.getColumns().get(column.getIndex());
     checkFooter(chunk.isSetMeta_data() && !chunk.isSetCrypto_metadata(), "a column is encrypted");
     checkFooter(Strings.isNullOrEmpty(chunk.getFile_path()), "a column is stored in another file");
     ColumnMetaData metadata = chunk.getMeta_data();
-    checkFooter(metadata.getNum_values() == rowGroup.getNum_rows(), "its row counts disagree");
+    checkFooter(
+        column.getMaxRepetitionLevel() > 0 || metadata.getNum_values() == rowGroup.getNum_rows(),
+        "its row counts disagree");
     long offset = getChunkOffset(metadata);
     long length = metadata.getTotal_compressed_size();
     checkFooter(
@@ -113,18 +139,29 @@ public final class ParquetFooter {
    *     hold
    */
   public static ParquetFooter read(FileChannel file) throws IOException {
-    long fileSize = file.size();
-    byte[] suffix = readSuffix(file, (int) Math.min(fileSize, ParquetTail.FOOTER_SUFFIX_BYTES));
-    int tailLength = getTailLength(suffix, fileSize);
-    LoadMemory.getCurrent()
-        .reserveBytes(LoadMemory.Purpose.FOOTER, HEAP_BYTES_PER_FOOTER_BYTE * tailLength);
-    return parse(readSuffix(file, tailLength), fileSize);
+    return readFooter(file, /* acceptsNesting= */ false);
   }
 
   /** Reads the footer of a file that is in memory. */
   public static ParquetFooter read(byte[] content) {
     int tailOffset = content.length - getTailLength(content, content.length);
-    return parse(ByteBuffer.wrap(content).position(tailOffset), content.length);
+    return parse(
+        ByteBuffer.wrap(content).position(tailOffset), content.length, /* acceptsNesting= */ false);
+  }
+
+  /** Also accepts nested columns, which only a {@link ParquetDecoder} of all columns can read. */
+  public static ParquetFooter readNested(FileChannel file) throws IOException {
+    return readFooter(file, /* acceptsNesting= */ true);
+  }
+
+  private static ParquetFooter readFooter(FileChannel file, boolean acceptsNesting)
+      throws IOException {
+    long fileSize = file.size();
+    byte[] suffix = readSuffix(file, (int) Math.min(fileSize, ParquetTail.FOOTER_SUFFIX_BYTES));
+    int tailLength = getTailLength(suffix, fileSize);
+    LoadMemory.getCurrent()
+        .reserveBytes(LoadMemory.Purpose.FOOTER, HEAP_BYTES_PER_FOOTER_BYTE * tailLength);
+    return parse(ByteBuffer.wrap(readSuffix(file, tailLength)), fileSize, acceptsNesting);
   }
 
   private static byte[] readSuffix(FileChannel file, int length) throws IOException {
@@ -150,10 +187,10 @@ public final class ParquetFooter {
 
   /** Parses {@code tail}, the last {@link #getTailLength} bytes of a file. */
   public static ParquetFooter parse(byte[] tail, long fileSize) {
-    return parse(ByteBuffer.wrap(tail), fileSize);
+    return parse(ByteBuffer.wrap(tail), fileSize, /* acceptsNesting= */ false);
   }
 
-  private static ParquetFooter parse(ByteBuffer tail, long fileSize) {
+  private static ParquetFooter parse(ByteBuffer tail, long fileSize, boolean acceptsNesting) {
     long bodyLength = fileSize - tail.remaining();
     FileMetaData metadata;
     try {
@@ -172,10 +209,10 @@ public final class ParquetFooter {
       }
       throw new InvalidInputException("not a valid Parquet file: its footer is malformed", e);
     }
-    return new ParquetFooter(metadata, bodyLength);
+    return new ParquetFooter(metadata, bodyLength, acceptsNesting);
   }
 
-  private static void checkFooter(boolean condition, String problem) {
+  static void checkFooter(boolean condition, String problem) {
     if (!condition) {
       throw new InvalidInputException("not a valid Parquet file: " + problem);
     }
@@ -204,8 +241,23 @@ public final class ParquetFooter {
     return Collections.unmodifiableList(columns);
   }
 
+  public int getSchemaElementCount() {
+    return metadata.getSchemaSize();
+  }
+
+  public boolean hasNestedColumns() {
+    return !fields.isEmpty();
+  }
+
+  List<ParquetField> getFields() {
+    return fields;
+  }
+
+  /** Returns the names of the top-level columns. */
   public List<String> getColumnNames() {
-    return columns.stream().map(ParquetColumn::getName).toList();
+    return fields.isEmpty()
+        ? columns.stream().map(ParquetColumn::getName).toList()
+        : fields.stream().map(ParquetField::getName).toList();
   }
 
   /** Returns the bounds of each table column, given the file column that holds it. */

@@ -5,8 +5,8 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.arrow.ArrowColumnReader;
 import dev.lockstep.input.arrow.ArrowCursor;
 import dev.lockstep.input.arrow.ArrowFingerprints;
+import dev.lockstep.input.reader.FlatteningReader;
 import dev.lockstep.input.reader.NamedRow;
-import dev.lockstep.input.reader.NamedRowReader;
 import dev.lockstep.input.reader.RowFingerprint;
 import dev.lockstep.parquet.ColumnReader;
 import dev.lockstep.staging.ColumnBatch;
@@ -42,11 +42,11 @@ public final class ArrowBatch implements RowSource {
 
   @Override
   public RowReader openReader(TableSchema schema) {
-    return new NamedRowReader(schema, InputOptions.DEFAULT) {
+    return new FlatteningReader(schema, InputOptions.DEFAULT) {
       private final ArrowCursor cursor = new ArrowCursor(batch, dictionaries);
 
       @Override
-      protected @Nullable NamedRow readNamedRow() {
+      protected @Nullable NamedRow readNestedRow() {
         return cursor.readRow();
       }
 
@@ -60,7 +60,7 @@ public final class ArrowBatch implements RowSource {
   @Override
   public Optional<ColumnReader> openColumnReader(TableSchema schema) {
     ArrowCursor cursor = new ArrowCursor(batch, dictionaries);
-    return cursor.getRowCount() < MIN_BULK_ROW_COUNT
+    return cursor.getRowCount() < MIN_BULK_ROW_COUNT || cursor.hasNestedColumns()
         ? Optional.empty()
         : Optional.of(new ArrowColumnReader(cursor, () -> null, schema, InputOptions.DEFAULT));
   }
@@ -73,7 +73,7 @@ public final class ArrowBatch implements RowSource {
 
   @Override
   public boolean mayIgnoreColumns() {
-    return false;
+    return batch.getSchema().getFields().stream().anyMatch(field -> !field.getChildren().isEmpty());
   }
 
   @Override

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns the column names of a CSV file that has no header
  * @param emptyRows the meaning of a CSV row without any value
  * @param skipLines the number of lines at the start of a CSV file that are not read
+ * @param ignoresUnknownColumns whether columns and struct fields that the table lacks are skipped
  */
 public record InputOptions(
     @Nullable Character delimiter,
@@ -34,9 +35,10 @@ public record InputOptions(
     @Nullable Character escape,
     @Nullable List<String> columns,
     @Nullable EmptyRows emptyRows,
-    int skipLines) {
+    int skipLines,
+    boolean ignoresUnknownColumns) {
   public static final InputOptions DEFAULT =
-      new InputOptions(null, null, null, null, UTF_8, null, null, null, 0);
+      new InputOptions(null, null, null, null, UTF_8, null, null, null, 0, false);
 
   private static final List<String> NAMES =
       List.of(
@@ -48,7 +50,8 @@ public record InputOptions(
           "escape",
           "columns",
           "empty_rows",
-          "skip_lines");
+          "skip_lines",
+          "unknown_columns");
 
   /** The order of day and month in a date that ends with the year. */
   public enum DateOrder {
@@ -87,7 +90,8 @@ public record InputOptions(
           parseCharacter(options, "escape"),
           parseNames(options.get("columns")),
           parseEmptyRows(options.get("empty_rows")),
-          parseSkipLines(options.getOrDefault("skip_lines", "0")));
+          parseSkipLines(options.getOrDefault("skip_lines", "0")),
+          parseUnknownColumns(options.getOrDefault("unknown_columns", "error")));
     } catch (IllegalArgumentException e) {
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST,
@@ -121,6 +125,11 @@ public record InputOptions(
     return EmptyRows.valueOf(Ascii.toUpperCase(text));
   }
 
+  private static boolean parseUnknownColumns(String text) {
+    checkArgument(text.matches("(?i)error|ignore"), "unknown_columns must be error or ignore");
+    return Ascii.equalsIgnoreCase(text, "ignore");
+  }
+
   private static int parseSkipLines(String text) {
     checkArgument(text.matches("[0-9]{1,9}"), "skip_lines must be a number of lines");
     return Integer.parseInt(text);
@@ -145,7 +154,8 @@ public record InputOptions(
         escape,
         columns,
         emptyRows,
-        skipLines);
+        skipLines,
+        ignoresUnknownColumns);
   }
 
   /**
@@ -160,6 +170,7 @@ public record InputOptions(
         + (escape == null ? "" : "escape=" + escape)
         + (columns == null ? "" : "columns=" + columns)
         + (emptyRows == null ? "" : "emptyRows=" + emptyRows)
-        + (skipLines == 0 ? "" : "skipLines=" + skipLines);
+        + (skipLines == 0 ? "" : "skipLines=" + skipLines)
+        + (ignoresUnknownColumns ? "unknownColumns=IGNORE" : "");
   }
 }

@@ -3,7 +3,6 @@ package dev.lockstep.staging;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Ints;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableSchema;
@@ -45,6 +44,17 @@ public final class ColumnMatcher {
     return findIndex(name) != null;
   }
 
+  /** Returns whether a column's name starts with {@code structName} and a field separator. */
+  public boolean hasFieldColumns(String structName) {
+    int length = structName.length();
+    return schema.columns().stream()
+        .map(Column::name)
+        .anyMatch(
+            name ->
+                (name.startsWith("_", length) || name.startsWith(".", length))
+                    && name.regionMatches(true, 0, structName, 0, length));
+  }
+
   /**
    * Returns the index in the schema of each of {@code names}, or {@link #IGNORED} for the unnamed
    * index of a pandas DataFrame.
@@ -52,6 +62,12 @@ public final class ColumnMatcher {
    * @throws InvalidInputException if a name is unknown or repeated
    */
   public int[] matchColumns(List<String> names) {
+    return matchColumns(names, /* ignoresUnknown= */ false);
+  }
+
+  /** With {@code ignoresUnknown}, an unknown name is {@link #IGNORED} too. */
+  public int[] matchColumns(List<String> names, boolean ignoresUnknown) {
+    boolean hasUnnamedIndex = false;
     int[] indexes = new int[names.size()];
     BitSet matched = new BitSet();
     for (int i = 0; i < indexes.length; i++) {
@@ -60,7 +76,8 @@ public final class ColumnMatcher {
           i < schema.columns().size() && getColumn(i).name().equals(name)
               ? Integer.valueOf(i)
               : findIndex(name);
-      if (index == null && name.equals(UNNAMED_INDEX)) {
+      if (index == null && (ignoresUnknown || name.equals(UNNAMED_INDEX))) {
+        hasUnnamedIndex |= name.equals(UNNAMED_INDEX);
         indexes[i] = IGNORED;
         continue;
       }
@@ -78,7 +95,7 @@ public final class ColumnMatcher {
       indexes[i] = index;
     }
     int omittedIndex = matched.nextClearBit(0);
-    if (omittedIndex < schema.columns().size() && Ints.contains(indexes, IGNORED)) {
+    if (omittedIndex < schema.columns().size() && hasUnnamedIndex) {
       throw new InvalidInputException(
           "the file has an unnamed column, such as a pandas index, which may hold the values of the omitted column '%s'; name it, or write the file with index=False"
               .formatted(schema.columns().get(omittedIndex).name()));

@@ -30,7 +30,8 @@ public interface RowSource {
 
   /**
    * Returns false only if a column that the schema lacks is an error. Partition directories and
-   * pandas indexes are ignored instead, so they must not be matched against an outdated schema.
+   * pandas indexes are ignored instead, and structs are flattened, so they must not be matched
+   * against an outdated schema.
    */
   default boolean mayIgnoreColumns() {
     return true;

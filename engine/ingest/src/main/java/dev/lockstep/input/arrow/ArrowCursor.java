@@ -6,6 +6,7 @@ import dev.lockstep.input.reader.NamedRow;
 import dev.lockstep.input.value.ArrowUuid;
 import dev.lockstep.input.value.ExtensionNumber;
 import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.parquet.NestedBudget;
 import dev.lockstep.parquet.Utf8;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -13,6 +14,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.arrow.vector.BaseIntVector;
@@ -42,13 +44,17 @@ public final class ArrowCursor {
 
   /** Decodes a value of one vector. Choosing it once spares each value a switch on the type. */
   @FunctionalInterface
-  private interface Decoder {
+  interface Decoder {
     @Nullable Object decodeValue(int index);
   }
 
   private final List<String> names;
   private final List<FieldVector> vectors;
   private final List<Decoder> decoders;
+
+  /** Null for a scalar column. */
+  private final NestedVectors.@Nullable Decoder[] nestedDecoders;
+
   private final int rowCount;
   private int rowNumber;
 
@@ -56,6 +62,10 @@ public final class ArrowCursor {
     this.vectors = batch.getFieldVectors();
     this.names = vectors.stream().map(FieldVector::getName).map(Strings::nullToEmpty).toList();
     this.decoders = vectors.stream().map(vector -> createDecoder(vector, dictionaries)).toList();
+    this.nestedDecoders = new NestedVectors.Decoder[vectors.size()];
+    for (int index = 0; index < nestedDecoders.length; index++) {
+      nestedDecoders[index] = NestedVectors.findDecoder(vectors.get(index), dictionaries);
+    }
     this.rowCount = batch.getRowCount();
     // Rows without columns take no space, so their number is not limited by the input's size.
     if (vectors.isEmpty() && rowCount != 0) {
@@ -69,6 +79,7 @@ public final class ArrowCursor {
     this.names = source.names;
     this.vectors = source.vectors;
     this.decoders = source.decoders;
+    this.nestedDecoders = source.nestedDecoders;
     this.rowCount = source.rowCount;
     this.rowNumber = rowNumber;
   }
@@ -84,6 +95,10 @@ public final class ArrowCursor {
 
   List<String> getNames() {
     return names;
+  }
+
+  public boolean hasNestedColumns() {
+    return Arrays.stream(nestedDecoders).anyMatch(decoder -> decoder != null);
   }
 
   public int getRowCount() {
@@ -104,9 +119,10 @@ public final class ArrowCursor {
       return null;
     }
     int index = rowNumber++;
+    NestedBudget budget = new NestedBudget();
     @Nullable Object[] values = new Object[vectors.size()];
     for (int i = 0; i < values.length; i++) {
-      values[i] = decodeNamedValue(i, index);
+      values[i] = decodeNamedValue(i, index, budget);
     }
     return new NamedRow(names, values);
   }
@@ -115,10 +131,17 @@ public final class ArrowCursor {
     return decoders.get(columnIndex).decodeValue(rowIndex);
   }
 
-  /** Like {@link #decodeValue}, but an error names the column. */
+  /** Like {@link #decodeValue}, but also decodes a nested value, and an error names the column. */
   @Nullable Object decodeNamedValue(int columnIndex, int rowIndex) {
+    return decodeNamedValue(columnIndex, rowIndex, new NestedBudget());
+  }
+
+  private @Nullable Object decodeNamedValue(int columnIndex, int rowIndex, NestedBudget budget) {
+    NestedVectors.Decoder nested = nestedDecoders[columnIndex];
     try {
-      return decodeValue(columnIndex, rowIndex);
+      return nested == null
+          ? decodeValue(columnIndex, rowIndex)
+          : nested.decodeValue(rowIndex, budget);
     } catch (InvalidInputException e) {
       throw e.withPosition("column '%s'".formatted(names.get(columnIndex)));
     }
@@ -133,7 +156,7 @@ public final class ArrowCursor {
     return vector.getField().getMetadata().get(ArrowType.ExtensionType.EXTENSION_METADATA_KEY_NAME);
   }
 
-  private static Decoder createDecoder(ValueVector vector, DictionaryProvider dictionaries) {
+  static Decoder createDecoder(ValueVector vector, DictionaryProvider dictionaries) {
     Decoder storage = createStorageDecoder(vector, dictionaries);
     String extensionName = findExtensionName(vector);
     if (extensionName == null) {

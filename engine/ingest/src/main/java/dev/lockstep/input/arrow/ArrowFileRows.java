@@ -5,10 +5,10 @@ import com.google.common.hash.Hasher;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.reader.FlatteningReader;
 import dev.lockstep.input.reader.ImpliedColumn;
 import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.input.reader.NamedRow;
-import dev.lockstep.input.reader.NamedRowReader;
 import dev.lockstep.input.reader.PandasIndex;
 import dev.lockstep.input.reader.RowFingerprint;
 import dev.lockstep.input.value.InputFailures;
@@ -45,7 +45,7 @@ public final class ArrowFileRows implements RowSource {
     return new FileReader(schema);
   }
 
-  private final class FileReader extends NamedRowReader {
+  private final class FileReader extends FlatteningReader {
     private final ArrowStream stream = register(new ArrowStream(file));
     private boolean isStarted;
 
@@ -54,7 +54,7 @@ public final class ArrowFileRows implements RowSource {
     }
 
     @Override
-    protected @Nullable NamedRow readNamedRow() throws IOException {
+    protected @Nullable NamedRow readNestedRow() throws IOException {
       NamedRow row = stream.readRow();
       if (!isStarted) {
         isStarted = true;
@@ -96,7 +96,7 @@ public final class ArrowFileRows implements RowSource {
     ColumnReader reader = null;
     try {
       ArrowCursor firstBatch = stream.readBatch();
-      if (firstBatch != null && hasAllColumns(stream, firstBatch, schema)) {
+      if (firstBatch != null && canReadByColumn(stream, firstBatch, schema)) {
         stream.startReadingByColumn();
         reader = new ArrowColumnReader(firstBatch, stream, schema, options);
       }
@@ -123,13 +123,16 @@ public final class ArrowFileRows implements RowSource {
   private boolean mayIgnoreColumns(ArrowStream stream) throws IOException {
     List<String> names = stream.getColumnNames();
     return names.isEmpty()
+        || options.ignoresUnknownColumns()
+        || stream.hasNestedColumns()
         || names.contains(ColumnMatcher.UNNAMED_INDEX)
         || !listImpliedColumns(stream).isEmpty();
   }
 
-  private boolean hasAllColumns(ArrowStream stream, ArrowCursor batch, TableSchema schema)
+  private boolean canReadByColumn(ArrowStream stream, ArrowCursor batch, TableSchema schema)
       throws IOException {
     return !batch.getNames().isEmpty()
+        && !batch.hasNestedColumns()
         && ImpliedColumn.selectOmitted(
                 listImpliedColumns(stream), batch.getNames(), new ColumnMatcher(schema))
             .isEmpty();
@@ -142,7 +145,7 @@ public final class ArrowFileRows implements RowSource {
     }
     try (ArrowStream stream = new ArrowStream(file)) {
       ArrowCursor batch = stream.readBatch();
-      if (batch == null || !hasAllColumns(stream, batch, schema)) {
+      if (batch == null || !canReadByColumn(stream, batch, schema)) {
         return Optional.empty();
       }
       Optional<ColumnBatch> columns = ArrowColumnReader.copySmallBatch(batch, schema, options);

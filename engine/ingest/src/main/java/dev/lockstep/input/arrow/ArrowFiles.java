@@ -42,7 +42,7 @@ final class ArrowFiles {
       return file.openStream();
     }
     Footer footer = readFooter(content);
-    ArrowMessageReader.checkFlat(footer.schema());
+    ArrowSchemaValidator.checkSchema(footer.schema());
     ByteArrayOutputStream schema = new ByteArrayOutputStream();
     MessageSerializer.serialize(
         new WriteChannel(Channels.newChannel(schema)), Schema.convertSchema(footer.schema()));

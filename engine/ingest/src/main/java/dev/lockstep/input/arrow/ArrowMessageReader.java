@@ -13,11 +13,9 @@ import java.util.Arrays;
 import org.apache.arrow.flatbuf.BodyCompression;
 import org.apache.arrow.flatbuf.Buffer;
 import org.apache.arrow.flatbuf.DictionaryBatch;
-import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.RecordBatch;
 import org.apache.arrow.flatbuf.Schema;
-import org.apache.arrow.flatbuf.Type;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.ipc.ReadChannel;
 import org.apache.arrow.vector.ipc.message.MessageChannelReader;
@@ -105,7 +103,8 @@ final class ArrowMessageReader extends MessageChannelReader {
 
   private static void checkMessage(MessageResult result) {
     switch (result.getMessage().headerType()) {
-      case MessageHeader.Schema -> checkFlat((Schema) result.getMessage().header(new Schema()));
+      case MessageHeader.Schema ->
+          ArrowSchemaValidator.checkSchema((Schema) result.getMessage().header(new Schema()));
       case MessageHeader.RecordBatch ->
           checkBuffers((RecordBatch) result.getMessage().header(new RecordBatch()), result);
       case MessageHeader.DictionaryBatch ->
@@ -114,16 +113,6 @@ final class ArrowMessageReader extends MessageChannelReader {
       default ->
           throw new InvalidInputException(
               "the Arrow stream has a message that is not part of a table");
-    }
-  }
-
-  static void checkFlat(Schema schema) {
-    for (int i = 0; i < schema.fieldsLength(); i++) {
-      Field field = schema.fields(i);
-      if (field.childrenLength() != 0 || field.typeType() == Type.Union) {
-        throw new InvalidInputException(
-            "column '%s' is nested; flatten it or convert it to JSON text".formatted(field.name()));
-      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.input.arrow;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.common.LockstepException;
@@ -15,8 +16,11 @@ import org.apache.arrow.compression.CommonsCompressionFactory;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.OutOfMemoryException;
 import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.apache.arrow.vector.util.ValueVectorUtility;
+import org.apache.arrow.vector.validate.ValidateVectorBufferVisitor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,11 +75,30 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
           }
           earlierRowCount = getRowNumber();
           cursor = null;
-          ValueVectorUtility.validate(reader.getVectorSchemaRoot());
+          validateBatch(reader.getVectorSchemaRoot());
           reserveBatch();
           cursor = new ArrowCursor(reader.getVectorSchemaRoot(), reader);
           return cursor;
         });
+  }
+
+  /**
+   * Arrow's type validation refuses every map, so a nested vector gets only that of its buffers.
+   */
+  private static void validateBatch(VectorSchemaRoot batch) {
+    for (FieldVector vector : batch.getFieldVectors()) {
+      checkState(
+          vector.getValueCount() == batch.getRowCount(),
+          "column '%s' has %s values for %s rows",
+          vector.getName(),
+          vector.getValueCount(),
+          batch.getRowCount());
+      if (vector.getField().getChildren().isEmpty()) {
+        ValueVectorUtility.validate(vector);
+      } else {
+        vector.accept(new ValidateVectorBufferVisitor(), null);
+      }
+    }
   }
 
   /** Reserves the memory of a column reader, for the current batch and all later ones. */
@@ -95,6 +118,10 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
     return cursor == null ? List.of() : cursor.getNames();
   }
 
+  boolean hasNestedColumns() {
+    return cursor != null && cursor.hasNestedColumns();
+  }
+
   /** Valid after the first read. */
   Optional<PandasIndex> findPandasIndex() throws IOException {
     return Optional.ofNullable(
@@ -111,7 +138,7 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
     translateErrors(
         () -> {
           for (ArrowCursor batch = readBatch(); batch != null; batch = readBatch()) {
-            if (heldValueBytes <= MAX_PARALLEL_ROW_BYTES) {
+            if (heldValueBytes <= MAX_PARALLEL_ROW_BYTES && !batch.hasNestedColumns()) {
               ArrowFingerprints.addBatch(batch, fingerprint);
             } else {
               ArrowFingerprints.addRows(batch, batch.getRowCount(), fingerprint);

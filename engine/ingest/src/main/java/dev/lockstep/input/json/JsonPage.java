@@ -188,7 +188,7 @@ final class JsonPage implements RowFingerprint.Values {
       addBoolean(token == JsonToken.VALUE_TRUE);
     } else if (!tryAddText(parser, token)) {
       addSlot(OBJECT, objects.size());
-      objects.add(JsonRowParser.parseValue(parser));
+      objects.add(JsonText.parseValue(parser));
     }
   }
 
@@ -222,7 +222,7 @@ final class JsonPage implements RowFingerprint.Values {
     slots[valueCount++] = slot;
   }
 
-  /** Returns what {@link JsonRowParser#parseValue} returns for the same input. */
+  /** Returns what {@link JsonText#parseValue} returns for the same input. */
   @Nullable Object getValue(int index) {
     return switch (kinds[index]) {
       case INTEGER -> slots[index];

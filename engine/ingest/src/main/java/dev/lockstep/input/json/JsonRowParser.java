@@ -43,7 +43,7 @@ public final class JsonRowParser {
   /** Parses the object that starts at the current token. */
   public NamedRow parseRow() throws IOException {
     values.clear();
-    List<String> rowNames = parseFields(source -> values.add(parseValue(source)));
+    List<String> rowNames = parseFields(source -> values.add(JsonText.parseValue(source)));
     return new NamedRow(rowNames, values.toArray());
   }
 
@@ -108,23 +108,5 @@ public final class JsonRowParser {
       expectedNames = NO_NAMES;
     }
     return previousNames;
-  }
-
-  static @Nullable Object parseValue(JsonParser parser) throws IOException {
-    return switch (parser.currentToken()) {
-      case VALUE_NULL -> null;
-      case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
-      case VALUE_STRING -> parser.getText();
-      case VALUE_NUMBER_INT ->
-          parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
-              ? new JsonText(parser.getText())
-              : parser.getLongValue();
-      case VALUE_NUMBER_FLOAT -> {
-        String text = parser.getText();
-        boolean isFinite = Character.isDigit(text.charAt(text.length() - 1));
-        yield isFinite ? new JsonText(text) : parser.getDoubleValue();
-      }
-      default -> JsonText.readStructure(parser);
-    };
   }
 }

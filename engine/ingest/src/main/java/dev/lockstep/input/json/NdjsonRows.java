@@ -4,9 +4,9 @@ import com.google.common.hash.Hasher;
 import dev.lockstep.common.LoadMemory;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.reader.FlatteningReader;
 import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.input.reader.NamedRow;
-import dev.lockstep.input.reader.NamedRowReader;
 import dev.lockstep.parquet.ColumnReader;
 import dev.lockstep.staging.ColumnBatch;
 import dev.lockstep.staging.RowReader;
@@ -56,7 +56,7 @@ public record NdjsonRows(InputFile file, InputOptions options) implements RowSou
     file.updateFingerprint(hasher, options);
   }
 
-  private final class ObjectReader extends NamedRowReader {
+  private final class ObjectReader extends FlatteningReader {
     private final NdjsonParser parser = register(new NdjsonParser(file));
 
     ObjectReader(TableSchema schema) {
@@ -65,7 +65,7 @@ public record NdjsonRows(InputFile file, InputOptions options) implements RowSou
     }
 
     @Override
-    protected @Nullable NamedRow readNamedRow() throws IOException {
+    protected @Nullable NamedRow readNestedRow() throws IOException {
       return parser.readRow();
     }
 

@@ -9,6 +9,7 @@ import dev.lockstep.input.reader.PandasIndex;
 import dev.lockstep.parquet.ParquetFooter;
 import dev.lockstep.staging.ColumnMatcher;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The table columns that a Parquet file supplies.
@@ -33,19 +34,21 @@ record ParquetMapping(ImmutableMap<Integer, Column> columns, List<ImpliedColumn>
    */
   static void checkNoDurations(ParquetFooter footer, ColumnMatcher matcher) {
     List<String> names = footer.getColumnNames();
+    // FlatBuffers fields can share their children, so the Parquet schema must bound their number.
+    AtomicInteger remainingFieldCount = new AtomicInteger(2 * footer.getSchemaElementCount());
     List<RecordedType> types;
     try {
       types =
           RecordedArrowSchema.listFields(footer)
               .limit(names.size())
-              .map(RecordedType::fromField)
+              .map(field -> RecordedType.fromField(field, /* depth= */ 1, remainingFieldCount))
               .toList();
     } catch (RuntimeException _) {
       return; // A malformed schema records no unit.
     }
     for (int index = 0; index < types.size(); index++) {
       // An unnamed pandas index is not loaded.
-      if (matcher.hasColumn(names.get(index))) {
+      if (matcher.hasColumn(names.get(index)) || matcher.hasFieldColumns(names.get(index))) {
         types.get(index).checkLoadable(names.get(index));
       }
     }

@@ -9,8 +9,9 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.reader.ColumnTasks;
-import dev.lockstep.input.reader.ConvertingReader;
+import dev.lockstep.input.reader.FlatteningReader;
 import dev.lockstep.input.reader.InputFile;
+import dev.lockstep.input.reader.NamedRow;
 import dev.lockstep.input.value.ValueConverter;
 import dev.lockstep.parquet.ByteSource;
 import dev.lockstep.parquet.ColumnInspector;
@@ -27,6 +28,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -142,9 +144,9 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
     }
   }
 
-  private final class FileReader extends ConvertingReader {
+  private final class FileReader extends FlatteningReader {
     private @Nullable ParquetDecoder decoder;
-
+    private List<String> names = List.of();
     private long rowNumber;
 
     FileReader(TableSchema schema) {
@@ -152,19 +154,24 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
     }
 
     @Override
-    protected @Nullable Object @Nullable [] readNextRow() throws IOException {
+    protected @Nullable NamedRow readNestedRow() throws IOException {
       if (decoder == null) {
         FileChannel channel =
             file.isCompressed() ? decompressFile() : register(FileChannel.open(file.getPath()));
-        ParquetFooter footer = ParquetFooter.read(channel);
+        ParquetFooter footer = ParquetFooter.readNested(channel);
         ParquetMapping.checkNoDurations(footer, getMatcher());
         addImpliedColumns(ParquetMapping.listImpliedColumns(file, footer));
-        setColumnNames(footer.getColumnNames());
+        names = footer.getColumnNames();
+        if (!footer.hasNestedColumns()) {
+          setColumnNames(names);
+        } else if (footer.getRowCount() == 0) {
+          checkColumnNames(names);
+        }
         decoder = new ParquetDecoder(channel, footer, footer.getColumns());
       }
       rowNumber++;
       @Nullable Object[] values = decoder.readRow();
-      return values == null ? null : convertRow(values);
+      return values == null ? null : new NamedRow(names, values);
     }
 
     /** Parquet is read from its end, which needs random access. */

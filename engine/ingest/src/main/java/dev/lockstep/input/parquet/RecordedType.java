@@ -1,8 +1,15 @@
 package dev.lockstep.input.parquet;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Strings;
 import dev.lockstep.input.value.ExtensionNumber;
 import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.parquet.NestedValue;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.KeyValue;
@@ -11,12 +18,22 @@ import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.jspecify.annotations.Nullable;
 
 /** The type of a column in a {@link RecordedArrowSchema}. */
-record RecordedType(byte typeId, @Nullable String extensionName) {
+record RecordedType(
+    String name, List<RecordedType> children, byte typeId, @Nullable String extensionName) {
   private static final Set<Byte> NUMBER_TYPE_IDS =
       Set.of(Type.Int, Type.FloatingPoint, Type.Decimal);
 
-  static RecordedType fromField(Field field) {
+  static RecordedType fromField(Field field, int depth, AtomicInteger remainingFieldCount) {
+    checkState(
+        depth <= NestedValue.MAX_DEPTH && remainingFieldCount.decrementAndGet() >= 0,
+        "the recorded schema exceeds the Parquet schema");
+    List<RecordedType> children = new ArrayList<>();
+    for (int index = 0; index < field.childrenLength(); index++) {
+      children.add(fromField(field.children(index), depth + 1, remainingFieldCount));
+    }
     return new RecordedType(
+        Strings.nullToEmpty(field.name()),
+        children,
         field.typeType(),
         IntStream.range(0, field.customMetadataLength())
             .mapToObj(field::customMetadata)
@@ -35,10 +52,11 @@ record RecordedType(byte typeId, @Nullable String extensionName) {
               .formatted(columnName));
     }
     if (extensionName != null
-        && NUMBER_TYPE_IDS.contains(typeId)
+        && (NUMBER_TYPE_IDS.contains(typeId) || !children.isEmpty())
         && ExtensionNumber.appliesTo(extensionName)) {
       throw ExtensionNumber.createError(extensionName)
           .withPosition("column '%s'".formatted(columnName));
     }
+    children.forEach(child -> child.checkLoadable(columnName + "." + child.name));
   }
 }

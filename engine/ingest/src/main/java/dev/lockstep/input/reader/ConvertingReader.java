@@ -21,6 +21,7 @@ public abstract class ConvertingReader implements RowReader {
   private final TableSchema schema;
   private final List<Column> columns;
   private final ColumnMatcher matcher;
+  private final boolean ignoresUnknownColumns;
   private final List<Closeable> resources = new ArrayList<>();
   private final List<ImpliedColumn> candidates = new ArrayList<>();
   private List<ImpliedColumn> impliedColumns = List.of();
@@ -35,6 +36,7 @@ public abstract class ConvertingReader implements RowReader {
     this.schema = schema;
     this.columns = schema.columns();
     this.matcher = new ColumnMatcher(schema);
+    this.ignoresUnknownColumns = options.ignoresUnknownColumns();
     this.converter = new ValueConverter(schema, options);
   }
 
@@ -64,7 +66,10 @@ public abstract class ConvertingReader implements RowReader {
   /** Sets the names of the values that {@link #convertRow} gets from now on. */
   protected final void setColumnNames(List<String> names) {
     impliedColumns = ImpliedColumn.selectOmitted(candidates, names, matcher);
-    columnIndexes = matcher.matchColumns(ImpliedColumn.appendNames(names, impliedColumns));
+    // Input without any known column would load as rows of NULLs.
+    boolean ignoresUnknown = ignoresUnknownColumns && names.stream().anyMatch(matcher::hasColumn);
+    columnIndexes =
+        matcher.matchColumns(ImpliedColumn.appendNames(names, impliedColumns), ignoresUnknown);
   }
 
   /** Returns the column of the value at {@code valueIndex}, or null if that value is ignored. */

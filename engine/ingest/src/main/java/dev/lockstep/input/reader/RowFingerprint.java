@@ -12,12 +12,14 @@ import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.input.value.ArrowUuid;
 import dev.lockstep.input.value.ExtensionNumber;
 import dev.lockstep.input.value.JsonText;
+import dev.lockstep.parquet.NestedValue;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Hashes rows regardless of column order, letter case of names, and explicit NULLs. */
 public final class RowFingerprint {
@@ -31,6 +33,10 @@ public final class RowFingerprint {
   private static final byte BYTES_TAG = 4 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
   private static final byte DOUBLE_TAG = 5 << 3 | WireFormat.WIRETYPE_FIXED64;
   private static final byte OTHER_TAG = 6 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final byte ARRAY_TAG = 7 << 3 | WireFormat.WIRETYPE_VARINT;
+  private static final byte STRUCT_TAG = 8 << 3 | WireFormat.WIRETYPE_VARINT;
+  private static final byte MAP_TAG = 9 << 3 | WireFormat.WIRETYPE_VARINT;
+  private static final byte NULL_ELEMENT_TAG = 10 << 3 | WireFormat.WIRETYPE_VARINT;
   private static final int MAX_VARINT_BYTES = 10;
   private static final VarHandle FIXED_64 =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -149,7 +155,28 @@ public final class RowFingerprint {
       case ExtensionNumber number -> writeValue(number.storedValue());
       case Double number -> writeDouble(number);
       case Boolean flag -> writeBytes(OTHER_TAG, flag ? TRUE_TEXT : FALSE_TEXT);
+      case NestedValue.Json json -> writeBytes(JSON_TEXT_TAG, json.text().getBytes(UTF_8));
+      case NestedValue.Array array -> writeElements(ARRAY_TAG, array.elements());
+      case NestedValue.Struct struct -> {
+        writeElements(STRUCT_TAG, struct.values());
+        struct.names().forEach(this::writeValue);
+      }
+      case NestedValue.Entries map -> {
+        writeElements(MAP_TAG, map.keys());
+        writeElements(MAP_TAG, map.values());
+      }
       default -> writeBytes(OTHER_TAG, value.toString().getBytes(UTF_8));
+    }
+  }
+
+  private void writeElements(byte tag, List<@Nullable Object> elements) {
+    writeTagAndVarint(tag, elements.size());
+    for (Object element : elements) {
+      if (element == null) {
+        writeTagAndVarint(NULL_ELEMENT_TAG, 0);
+      } else {
+        writeValue(element);
+      }
     }
   }
 

@@ -4,18 +4,64 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.parquet.NestedValue;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A JSON number that is not a long, an array or an object, kept as text so that no digit is lost.
  */
 public record JsonText(String text) {
   private static final JsonFactory FACTORY = new JsonFactory();
+  private static final JsonFactory NON_FINITE_FACTORY =
+      JsonFactory.builder().enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).build();
 
   boolean isNumber() {
     return text.charAt(0) != '{' && text.charAt(0) != '[';
+  }
+
+  /** Reads the untyped value at the current token of {@code parser}. */
+  public static @Nullable Object parseValue(JsonParser parser) throws IOException {
+    return switch (parser.currentToken()) {
+      case VALUE_NULL -> null;
+      case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
+      case VALUE_STRING -> parser.getText();
+      case VALUE_NUMBER_INT ->
+          parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+              ? new JsonText(parser.getText())
+              : parser.getLongValue();
+      case VALUE_NUMBER_FLOAT -> {
+        String text = parser.getText();
+        boolean isFinite = Character.isDigit(text.charAt(text.length() - 1));
+        yield isFinite ? new JsonText(text) : parser.getDoubleValue();
+      }
+      default -> readStructure(parser);
+    };
+  }
+
+  /** Returns the fields of an object, or null for any other value. */
+  public NestedValue.@Nullable Struct parseStruct() {
+    if (!text.startsWith("{")) {
+      return null;
+    }
+    List<String> names = new ArrayList<>();
+    List<@Nullable Object> values = new ArrayList<>();
+    try (JsonParser parser = NON_FINITE_FACTORY.createParser(text)) {
+      parser.nextToken();
+      while (parser.nextToken() == JsonToken.FIELD_NAME) {
+        names.add(parser.currentName());
+        parser.nextToken();
+        values.add(parseValue(parser));
+      }
+    } catch (IOException e) {
+      throw InputFailures.describeFailure(e);
+    }
+    return new NestedValue.Struct(names, values);
   }
 
   /** Reads the array or object at the current token of {@code parser}. */

@@ -7,6 +7,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.parquet.NestedValue;
 import dev.lockstep.parquet.Utf8;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts values of any input format to column types, and refuses to lose information. */
 public final class ValueConverter {
-  private static final int MAX_QUOTED_LENGTH = 100;
+  static final int MAX_QUOTED_LENGTH = 100;
 
   private static final float MAX_EXACT_FLOAT = 0x1p24f;
 
@@ -39,6 +40,9 @@ public final class ValueConverter {
   }
 
   public Object convertValue(Object value, Column column) {
+    if (value instanceof NestedValue nested) {
+      return convertNestedValue(nested, column);
+    }
     try {
       if (isTimestampKey(column) && Temporals.hasMicrosecondFraction(value)) {
         throw new InvalidInputException(
@@ -50,6 +54,18 @@ public final class ValueConverter {
     } catch (InvalidInputException e) {
       throw describeFailure(value, column.type(), e)
           .withPosition("column '%s'".formatted(column.name()));
+    }
+  }
+
+  private Object convertNestedValue(NestedValue value, Column column) {
+    try {
+      if (column.type().kind() != TypeKind.JSON) {
+        throw new InvalidInputException(
+            "the value is nested, which needs the type JSON instead of " + column.type());
+      }
+      return textValues.parseText(NestedJson.formatValue(value), column.type());
+    } catch (InvalidInputException e) {
+      throw e.withPosition("column '%s'".formatted(column.name()));
     }
   }
 

@@ -1,0 +1,32 @@
+# Nested input and unknown columns
+
+## Problem
+
+Telemetry files have structs, lists and maps. Parquet and Arrow files with them were refused even for
+JSON columns, and one new firmware field stopped ingest.
+
+## Decisions
+
+- **Nested files use the row reader.** `ParquetFooter.read` still refuses them, so no scan, import in
+  place or column copier can take a leaf for a column. Only `readNested` accepts them. The throughput
+  of this path was not measured. Converting with DuckDB was rejected without a trial: the ingest
+  module does not depend on it, and struct fields need their typed values.
+- **A field matches by its path,** `gps_lat` or `gps.lat`, never by its own name. Otherwise
+  `modem.temperature` would fill `temperature` in each JSON row that omits that column. If ignoring a
+  field would leave a column of its name empty, the row is refused. A column with the struct's
+  name takes the whole struct, as it always did for JSON objects.
+- **NaN and infinities are refused in JSON.** As strings they could not be told from text. They do load
+  from a struct field into DOUBLE. Integer map keys become text, because all keys of a map have one type.
+- **Inline rows are not flattened.** They are matched against a cached schema, which is safe only
+  because an unknown name fails. Flattening could succeed on a schema that lacks a new JSON column.
+- **`ignore` needs one known column.** A CSV file with the wrong delimiter would otherwise load as NULLs.
+- **A row's nested values are counted as they are decoded,** at 32 bytes each plus their text, because
+  a few bytes of run-length-encoded levels can describe billions of NULL elements.
+
+## Wrong guesses
+
+Arrow Java's `ValueVectorUtility.validate` was expected to cover nested vectors. It refuses every valid
+map ("Incorrect arrow type"), so nested vectors get only its buffer validation, and `NestedVectors` checks offsets.
+
+The first version took every `MAP_KEY_VALUE` group for a map, and so refused the two Impala files of
+apache/parquet-testing, which put that annotation on the map's entry.
