@@ -20,6 +20,10 @@ JSON columns, and one new firmware field stopped ingest.
 - **Inline rows are not flattened.** They are matched against a cached schema, which is safe only
   because an unknown name fails. Flattening could succeed on a schema that lacks a new JSON column.
 - **`ignore` needs one known column.** A CSV file with the wrong delimiter would otherwise load as NULLs.
+- **`add` infers types from all values in a first pass,** which is one rule for three formats, and then
+  runs the DDL path for its rights, limits and conflicts. A column of only NULLs has no type and
+  loses nothing, so it is skipped. JSON integers get BIGINT: a later fraction is then refused by name,
+  whereas DOUBLE would silently round a later 64-bit id. CSV has no types, so it adds nothing.
 - **A row's nested values are counted as they are decoded,** at 32 bytes each plus their text, because
   a few bytes of run-length-encoded levels can describe billions of NULL elements.
 

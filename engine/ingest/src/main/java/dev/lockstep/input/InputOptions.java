@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns the column names of a CSV file that has no header
  * @param emptyRows the meaning of a CSV row without any value
  * @param skipLines the number of lines at the start of a CSV file that are not read
- * @param ignoresUnknownColumns whether columns and struct fields that the table lacks are skipped
+ * @param unknownColumns what happens to columns and struct fields that the table lacks
  */
 public record InputOptions(
     @Nullable Character delimiter,
@@ -36,9 +36,9 @@ public record InputOptions(
     @Nullable List<String> columns,
     @Nullable EmptyRows emptyRows,
     int skipLines,
-    boolean ignoresUnknownColumns) {
+    UnknownColumns unknownColumns) {
   public static final InputOptions DEFAULT =
-      new InputOptions(null, null, null, null, UTF_8, null, null, null, 0, false);
+      new InputOptions(null, null, null, null, UTF_8, null, null, null, 0, UnknownColumns.ERROR);
 
   private static final List<String> NAMES =
       List.of(
@@ -63,6 +63,13 @@ public record InputOptions(
   public enum EmptyRows {
     NULL,
     SKIP
+  }
+
+  /** With {@code ADD}, a reader skips only NULLs, and its caller adds the other columns first. */
+  public enum UnknownColumns {
+    ERROR,
+    IGNORE,
+    ADD
   }
 
   public InputOptions {
@@ -125,9 +132,10 @@ public record InputOptions(
     return EmptyRows.valueOf(Ascii.toUpperCase(text));
   }
 
-  private static boolean parseUnknownColumns(String text) {
-    checkArgument(text.matches("(?i)error|ignore"), "unknown_columns must be error or ignore");
-    return Ascii.equalsIgnoreCase(text, "ignore");
+  private static UnknownColumns parseUnknownColumns(String text) {
+    checkArgument(
+        text.matches("(?i)error|ignore|add"), "unknown_columns must be error, ignore or add");
+    return UnknownColumns.valueOf(Ascii.toUpperCase(text));
   }
 
   private static int parseSkipLines(String text) {
@@ -144,6 +152,14 @@ public record InputOptions(
     return Charset.forName(name);
   }
 
+  public boolean ignoresUnknownColumns() {
+    return unknownColumns == UnknownColumns.IGNORE;
+  }
+
+  public boolean addsUnknownColumns() {
+    return unknownColumns == UnknownColumns.ADD;
+  }
+
   public InputOptions withDelimiter(char newDelimiter) {
     return new InputOptions(
         newDelimiter,
@@ -155,7 +171,7 @@ public record InputOptions(
         columns,
         emptyRows,
         skipLines,
-        ignoresUnknownColumns);
+        unknownColumns);
   }
 
   /**
@@ -171,6 +187,6 @@ public record InputOptions(
         + (columns == null ? "" : "columns=" + columns)
         + (emptyRows == null ? "" : "emptyRows=" + emptyRows)
         + (skipLines == 0 ? "" : "skipLines=" + skipLines)
-        + (ignoresUnknownColumns ? "unknownColumns=IGNORE" : "");
+        + (unknownColumns == UnknownColumns.ERROR ? "" : "unknownColumns=" + unknownColumns);
   }
 }

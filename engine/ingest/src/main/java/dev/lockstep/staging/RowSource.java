@@ -1,9 +1,11 @@
 package dev.lockstep.staging;
 
 import com.google.common.hash.Hasher;
+import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.parquet.ColumnReader;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -35,6 +37,18 @@ public interface RowSource {
    */
   default boolean mayIgnoreColumns() {
     return true;
+  }
+
+  /**
+   * Returns the names and types of the columns to add to {@code schema} before the load, in order.
+   */
+  default Map<String, ColumnType> inferNewColumns(TableSchema schema) {
+    return Map.of();
+  }
+
+  /** Returns whether the writer has asked to add the result of {@link #inferNewColumns}. */
+  default boolean mayAddColumns() {
+    return false;
   }
 
   /** Adds the content of the rows, but not details of their transport, to {@code hasher}. */

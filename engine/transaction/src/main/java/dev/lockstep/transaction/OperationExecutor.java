@@ -22,6 +22,7 @@ import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.ReadTracker;
 import dev.lockstep.transaction.workspace.TableSession;
 import dev.lockstep.transaction.workspace.Workspace;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -185,7 +186,32 @@ final class OperationExecutor {
             });
   }
 
-  private OptionalLong writeRows(BoundTable table, RowInput rows) {
+  /** Returns {@code table} with the columns that {@code unknown_columns=add} requires. */
+  private BoundTable addUnknownColumns(BoundTable table, RowInput rows) {
+    if (!(rows instanceof RowInput.Unstaged(var source)) || !source.mayAddColumns()) {
+      return table;
+    }
+    List<DdlStatement.Alteration> additions = new ArrayList<>();
+    rowLoader
+        .inferNewColumns(table, source)
+        .forEach(
+            (name, type) ->
+                additions.add(
+                    new DdlStatement.AddColumn(
+                        new DdlStatement.ColumnDefinition(
+                            name, type, /* nullable= */ true, /* maxLength= */ 0),
+                        /* ifNotExists= */ false)));
+    if (additions.isEmpty()) {
+      return table;
+    }
+    var _ =
+        ddlExecutor.execute(
+            new DdlStatement.AlterTable(table.name(), /* ifExists= */ false, additions));
+    return workspace.resolveWritableTable(table.name());
+  }
+
+  private OptionalLong writeRows(BoundTable originalTable, RowInput rows) {
+    BoundTable table = addUnknownColumns(originalTable, rows);
     List<StagedFile> files = rowLoader.loadRows(table, rows);
     if (table.schema().hasPrimaryKey() && !files.isEmpty()) {
       workspace.getReads().recordClientKeyRead(table);

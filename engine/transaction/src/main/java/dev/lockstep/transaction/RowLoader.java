@@ -9,6 +9,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.StagingPrefix;
+import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
@@ -96,6 +97,14 @@ final class RowLoader {
             .toList();
       }
     };
+  }
+
+  Map<String, ColumnType> inferNewColumns(BoundTable table, RowSource source) {
+    try {
+      return workspace.runLoad(() -> source.inferNewColumns(table.schema()));
+    } catch (InvalidInputException e) {
+      throw e.withPosition("table " + table.name());
+    }
   }
 
   private List<StagedFile> stageRows(BoundTable table, RowSource source) {

@@ -3,6 +3,7 @@ package dev.lockstep.input.arrow;
 import com.google.common.base.Suppliers;
 import com.google.common.hash.Hasher;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.reader.FlatteningReader;
@@ -20,6 +21,7 @@ import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,18 @@ public final class ArrowFileRows implements RowSource {
   @Override
   public RowReader openReader(TableSchema schema) {
     return new FileReader(schema);
+  }
+
+  @Override
+  public boolean mayAddColumns() {
+    return options.addsUnknownColumns();
+  }
+
+  @Override
+  public Map<String, ColumnType> inferNewColumns(TableSchema schema) {
+    try (FileReader reader = new FileReader(schema)) {
+      return reader.inferNewColumns(/* hasFixedNames= */ true);
+    }
   }
 
   private final class FileReader extends FlatteningReader {

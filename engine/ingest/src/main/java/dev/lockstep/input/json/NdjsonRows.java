@@ -2,6 +2,7 @@ package dev.lockstep.input.json;
 
 import com.google.common.hash.Hasher;
 import dev.lockstep.common.LoadMemory;
+import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.reader.FlatteningReader;
@@ -12,6 +13,7 @@ import dev.lockstep.staging.ColumnBatch;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,18 @@ public record NdjsonRows(InputFile file, InputOptions options) implements RowSou
   @Override
   public RowReader openReader(TableSchema schema) {
     return new ObjectReader(schema);
+  }
+
+  @Override
+  public boolean mayAddColumns() {
+    return options.addsUnknownColumns();
+  }
+
+  @Override
+  public Map<String, ColumnType> inferNewColumns(TableSchema schema) {
+    try (ObjectReader reader = new ObjectReader(schema)) {
+      return reader.inferNewColumns(/* hasFixedNames= */ false);
+    }
   }
 
   @Override

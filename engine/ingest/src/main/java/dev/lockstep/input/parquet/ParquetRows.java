@@ -6,6 +6,7 @@ import com.google.common.hash.Hasher;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.reader.ColumnTasks;
@@ -48,6 +49,18 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
   @Override
   public RowReader openReader(TableSchema schema) {
     return new FileReader(schema);
+  }
+
+  @Override
+  public boolean mayAddColumns() {
+    return options.addsUnknownColumns();
+  }
+
+  @Override
+  public Map<String, ColumnType> inferNewColumns(TableSchema schema) {
+    try (FileReader reader = new FileReader(schema)) {
+      return reader.inferNewColumns(/* hasFixedNames= */ true);
+    }
   }
 
   @Override
@@ -162,7 +175,7 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
         ParquetMapping.checkNoDurations(footer, getMatcher());
         addImpliedColumns(ParquetMapping.listImpliedColumns(file, footer));
         names = footer.getColumnNames();
-        if (!footer.hasNestedColumns()) {
+        if (!footer.hasNestedColumns() && !options.addsUnknownColumns()) {
           setColumnNames(names);
         } else if (footer.getRowCount() == 0) {
           checkColumnNames(names);

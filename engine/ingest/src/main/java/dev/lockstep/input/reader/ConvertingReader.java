@@ -45,8 +45,16 @@ public abstract class ConvertingReader implements RowReader {
 
   @Override
   public final @Nullable Object @Nullable [] readRow() {
+    return runWithPosition(this::readNextRow);
+  }
+
+  interface Read<T> {
+    @Nullable T readValue() throws IOException;
+  }
+
+  final <T> @Nullable T runWithPosition(Read<T> read) {
     try {
-      return readNextRow();
+      return read.readValue();
     } catch (InvalidInputException e) {
       throw e.withPosition(describePosition());
     } catch (IOException e) {

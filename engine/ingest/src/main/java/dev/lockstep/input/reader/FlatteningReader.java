@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
+import dev.lockstep.common.LoadMemory;
+import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.value.ColumnInference;
 import dev.lockstep.input.value.JsonText;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.NestedValue;
@@ -43,14 +46,17 @@ public abstract class FlatteningReader extends NamedRowReader {
       boolean hasFieldColumns,
       @Nullable Integer unqualifiedIndex) {}
 
-  private final boolean ignoresUnknownColumns;
+  private final InputOptions inputOptions;
   private final Map<List<String>, Match> matchesByPath = new HashMap<>();
   private List<String> inputNames = List.of();
   private boolean hasAllColumns = true;
 
+  /** Receives the unknown values during {@link #inferNewColumns}. */
+  private @Nullable ColumnInference inference;
+
   protected FlatteningReader(TableSchema schema, InputOptions options) {
     super(schema, options);
-    this.ignoresUnknownColumns = options.ignoresUnknownColumns();
+    this.inputOptions = options;
   }
 
   protected abstract @Nullable NamedRow readNestedRow() throws IOException;
@@ -59,6 +65,19 @@ public abstract class FlatteningReader extends NamedRowReader {
   protected final @Nullable NamedRow readNamedRow() throws IOException {
     NamedRow row = readNestedRow();
     return row == null ? null : flattenRow(row);
+  }
+
+  /**
+   * Consumes the input. With {@code hasFixedNames}, all rows have the top-level names of the first.
+   */
+  public final Map<String, ColumnType> inferNewColumns(boolean hasFixedNames) {
+    ColumnInference newColumns = new ColumnInference();
+    inference = newColumns;
+    LoadMemory memory = LoadMemory.getCurrent();
+    while (runWithPosition(this::readNamedRow) != null && !(hasFixedNames && hasAllColumns)) {
+      memory.checkActive();
+    }
+    return newColumns.getTypes();
   }
 
   /** Validates the names of an input that has no rows. */
@@ -92,7 +111,14 @@ public abstract class FlatteningReader extends NamedRowReader {
       Match match = getMatch(path);
       if (!match.hasColumn()) {
         Object parsed = value instanceof JsonText json ? json.parseStruct() : value;
-        if (value == null && match.hasFieldColumns()) {
+        if (value == null && (match.hasFieldColumns() || inputOptions.addsUnknownColumns())) {
+          return;
+        }
+        if (inference != null
+            && value != null
+            && !match.name().equals(ColumnMatcher.UNNAMED_INDEX)
+            && !(parsed instanceof NestedValue.Struct && match.hasFieldColumns())) {
+          inference.addValue(path, value);
           return;
         }
         if (parsed instanceof NestedValue.Struct struct
@@ -100,7 +126,7 @@ public abstract class FlatteningReader extends NamedRowReader {
           addFields(path, struct);
           return;
         }
-        if (path.size() > 1 && !ignoresUnknownColumns) {
+        if (path.size() > 1 && !inputOptions.ignoresUnknownColumns()) {
           throw new InvalidInputException(
               "the table has no column %s of type JSON, and no column %s for the field %s; add one, or set unknown_columns=ignore"
                   .formatted(
