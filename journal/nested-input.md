@@ -27,6 +27,12 @@ JSON columns, and one new firmware field stopped ingest.
 - **A row's nested values are counted as they are decoded,** at 32 bytes each plus their text, because
   a few bytes of run-length-encoded levels can describe billions of NULL elements.
 
+## Check against other writers
+
+Of the 14 nested files of apache/parquet-testing whose schema pyarrow opens, 11 load with the nested
+values that pyarrow reads, and one loads but has dates that Python cannot represent. Two are refused:
+for a page above the size limit, and for a footer whose row counts disagree.
+
 ## Wrong guesses
 
 Arrow Java's `ValueVectorUtility.validate` was expected to cover nested vectors. It refuses every valid

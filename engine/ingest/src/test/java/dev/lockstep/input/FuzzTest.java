@@ -4,18 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
+import com.google.common.io.Resources;
 import com.google.common.primitives.Bytes;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.value.TextValues;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.InMemoryObjectStore;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,17 +57,35 @@ class FuzzTest {
   @ParameterizedTest
   @EnumSource
   void mutatedFilesAreStagedOrRefused(InputFormat format) throws Exception {
-    byte[] original = TestInput.encodeTable(format, directory);
+    assertStagedOrRefused(
+        format, TestInput.encodeTable(format, directory), TestInput.SCHEMA, InputOptions.DEFAULT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PARQUET, nested.parquet", "ARROW, nested.arrow"})
+  void mutatedNestedFilesAreStagedOrRefused(InputFormat format, String resourceName)
+      throws Exception {
+    assertStagedOrRefused(
+        format,
+        Resources.toByteArray(Resources.getResource(resourceName)),
+        TestInput.createSchema(
+            "large JSON", "fixed JSON", "dictionary JSON", "nulls JSON", "required_a BIGINT"),
+        InputOptions.parse(Map.of("unknown_columns", "ignore")));
+  }
+
+  private void assertStagedOrRefused(
+      InputFormat format, byte[] original, TableSchema schema, InputOptions options)
+      throws IOException {
     int seedCount = Integer.getInteger("fuzz.seeds", 3_000);
     int refusedCount = 0;
     for (int seed = 0; seed < seedCount; seed++) {
       Random random = new Random(seed);
       Path file = Files.write(directory.resolve("input"), mutate(original, random));
-      RowSource source = InputFiles.open(file, format, "input", InputOptions.DEFAULT);
+      RowSource source = InputFiles.open(file, format, "input", options);
       try {
         source.updateFingerprint(Hashing.crc32c().newHasher());
         new Stager(new InMemoryObjectStore(), new StagingPrefix("01234567"), directory, random)
-            .stageRows(TestInput.SCHEMA, source);
+            .stageRows(schema, source);
       } catch (InvalidInputException _) {
         refusedCount++;
       } catch (RuntimeException | OutOfMemoryError e) {

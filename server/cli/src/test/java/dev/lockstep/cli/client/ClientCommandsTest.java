@@ -342,6 +342,21 @@ class ClientCommandsTest {
   }
 
   @Test
+  void addsUnknownColumnsOnlyWithTheOption(@TempDir Path outputDirectory) throws IOException {
+    runSuccessfully("sql", "CREATE TABLE fleet.fixes (gps_lat BIGINT)");
+    String file =
+        Files.writeString(
+                outputDirectory.resolve("fixes.ndjson"), "{\"gps\":{\"lat\":1,\"lon\":2}}")
+            .toString();
+
+    assertThat(run("commit", "--append", "fleet.fixes", file).errors()).contains("gps.lon");
+    runSuccessfully(
+        "commit", "--input-option=unknown_columns=add", "--append", "fleet.fixes", file);
+
+    assertThat(queryCsv("FROM fleet.fixes").lines()).containsExactly("gps_lat,gps_lon", "1,2");
+  }
+
+  @Test
   void refusesAPartitionOfADeltaTable(@TempDir Path tableDirectory) throws IOException {
     runSuccessfully("sql", "CREATE TABLE fleet.orders (id BIGINT, day INT)");
     Files.createFile(Files.createDirectory(tableDirectory.resolve("_delta_log")).resolve("0.json"));
