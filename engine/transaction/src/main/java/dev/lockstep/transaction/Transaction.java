@@ -10,6 +10,7 @@ import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.request.ConflictRecording;
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
@@ -18,6 +19,7 @@ import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.TableScan;
+import dev.lockstep.transaction.workspace.CatalogRead;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.time.Instant;
@@ -34,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class Transaction implements AutoCloseable {
   /** The fingerprint of generated keys, and of all interactive transactions in format 1. */
   private static final Fingerprint NO_FINGERPRINT = new Fingerprint(0);
+
+  private static final int MAX_REVALIDATION_COUNT = 8;
 
   /** A state to which a transaction can return. */
   public record Savepoint(int operationCount, int changeCount, int volatileTableCount) {
@@ -215,6 +219,12 @@ public final class Transaction implements AutoCloseable {
     return workspace.getQueryContext();
   }
 
+  /** Like {@link #getQueryContext}, for one query that lists definitions. */
+  public CatalogRead openCatalogRead() {
+    checkState(!ended, "transaction %s has ended", key);
+    return workspace.openCatalogRead();
+  }
+
   /** Makes the commit depend on what a query read: pass {@code QueryResult.getScans()}. */
   public void recordScans(List<TableScan> scans) {
     workspace.getReads().recordQuery(scans);
@@ -237,7 +247,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   public boolean hasReads() {
-    return !workspace.getReads().isEmpty();
+    return workspace.hasReads();
   }
 
   /**
@@ -261,6 +271,7 @@ public final class Transaction implements AutoCloseable {
       }
       RequestValidator.checkMessage(message);
       dependencies.resolver().pinHistory(baseVersion);
+      revalidateCatalogReads();
       if (hasCallerKey) {
         attempt =
             dependencies
@@ -274,6 +285,21 @@ public final class Transaction implements AutoCloseable {
       };
     } finally {
       close();
+    }
+  }
+
+  /** Repeats until no definition has changed, since more DDL can commit during a revalidation. */
+  private void revalidateCatalogReads() {
+    List<CatalogRead> reads =
+        workspace.listCatalogReads().stream().filter(CatalogRead::canRevalidate).toList();
+    boolean mayBeStale = !reads.isEmpty();
+    for (int count = 0; mayBeStale && count < MAX_REVALIDATION_COUNT; count++) {
+      mayBeStale = false;
+      try (var latest = dependencies.resolver().openSnapshot(new VersionSelector.Latest())) {
+        for (CatalogRead read : reads) {
+          mayBeStale |= read.revalidateResult(latest.getSnapshot());
+        }
+      }
     }
   }
 

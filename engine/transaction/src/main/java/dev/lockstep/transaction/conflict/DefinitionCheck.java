@@ -25,14 +25,20 @@ final class DefinitionCheck {
   }
 
   /**
-   * Bisects the versions from the base up to {@code refusingVersion}. Returns empty if the change
-   * set does not apply to its base either: then its writer assumed a stale schema.
+   * Bisects the versions from the base up to {@code refusingVersion}. Returns empty if the changes
+   * do not apply to their base either: then their writer assumed a stale schema.
    */
   static Optional<String> findConflict(
       ChangeSet changeSet, VersionIndex index, long refusingVersion) {
     long acceptingVersion = changeSet.readSet().baseVersion();
     if (findRefusal(changeSet, index, acceptingVersion).isPresent()) {
-      return Optional.empty();
+      // A revalidated catalog query has definitions of a version after the base. They can recur,
+      // so an empty result could let the commit pass without a check of its rows.
+      Snapshot base = index.findSnapshot(acceptingVersion).orElseThrow();
+      return changeSet.readSet().definitions().stream()
+              .anyMatch(read -> read.findChange(base).isPresent())
+          ? findRefusal(changeSet, index, refusingVersion)
+          : Optional.empty();
     }
     while (refusingVersion - acceptingVersion > 1) {
       long middle = (acceptingVersion + refusingVersion) / 2;

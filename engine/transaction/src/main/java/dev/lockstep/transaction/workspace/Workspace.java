@@ -41,6 +41,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,8 @@ import org.jspecify.annotations.Nullable;
  * opened on first use, so work that needs neither pays for neither. Not thread-safe.
  */
 public final class Workspace {
+  private static final int MAX_CATALOG_READ_COUNT = 64;
+
   private final QueryEngine engine;
   private final DatasetRights rights;
   private final OptionalLong numericBase;
@@ -59,6 +62,7 @@ public final class Workspace {
   private final List<Change> changes = new ArrayList<>();
   private final SequencedSet<Long> volatileTableIds = new LinkedHashSet<>();
   private final List<BoundTable> cloneSources = new ArrayList<>();
+  private final List<CatalogRead> catalogReads = new ArrayList<>();
   private final ReadTracker reads;
   private final Overlay overlay;
   private UnaryOperator<QueryContext> statementSettings = UnaryOperator.identity();
@@ -130,6 +134,24 @@ public final class Workspace {
 
   public ReadTracker getReads() {
     return reads;
+  }
+
+  public boolean hasReads() {
+    return !reads.isEmpty() || !catalogReads.stream().allMatch(CatalogRead::isEmpty);
+  }
+
+  /** Starts a catalog query. Those after the first MAX_CATALOG_READ_COUNT are not revalidated. */
+  public CatalogRead openCatalogRead() {
+    if (catalogReads.size() == MAX_CATALOG_READ_COUNT) {
+      return new CatalogRead(this, baseSnapshot.get(), List.of(), reads);
+    }
+    catalogReads.add(
+        new CatalogRead(this, baseSnapshot.get(), changes, new ReadTracker(hasNumericBase())));
+    return catalogReads.getLast();
+  }
+
+  public List<CatalogRead> listCatalogReads() {
+    return List.copyOf(catalogReads);
   }
 
   /** Runs {@code load} when its memory is free. See {@link LoadQueue#runLoad}. */
@@ -390,7 +412,12 @@ public final class Workspace {
       }
     }
     List<TableRead> tableReads = reads.listReads(changes);
-    List<DefinitionRead> definitionReads = reads.listDefinitionReads(changes, baseSnapshot);
+    List<DefinitionRead> definitionReads =
+        Stream.concat(
+                reads.listDefinitionReads(changes, baseSnapshot).stream(),
+                catalogReads.stream().flatMap(read -> read.listDefinitionReads().stream()))
+            .distinct()
+            .toList();
     return new ChangeSet(
         changes,
         tableReads.isEmpty() && definitionReads.isEmpty() && numericBase.isEmpty()

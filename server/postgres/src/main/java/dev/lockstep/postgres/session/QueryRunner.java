@@ -31,17 +31,20 @@ import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.SessionInput;
 import dev.lockstep.sql.postgres.Translation;
 import dev.lockstep.transaction.Transaction;
+import dev.lockstep.transaction.workspace.CatalogRead;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -197,26 +200,65 @@ final class QueryRunner {
           yield openSystemRows(query, statement, context.get(), _ -> {});
         }
       }
-      case Command.SystemQuery(CatalogQuery query) -> {
-        Transaction transaction = block.openTransaction(selector);
-        block.markQueried();
-        try {
-          yield openSystemRows(
-              query,
-              statement,
-              openContext(cancellation),
-              result -> {
-                checkRepeatable(result);
-                transaction.recordScans(result.getScans());
-              });
-        } catch (RuntimeException e) {
-          block.recordFailedSystemQuery();
-          throw e;
-        }
-      }
+      case Command.SystemQuery(CatalogQuery query) ->
+          openCatalogRows(query, statement, block.openTransaction(selector), cancellation);
       case Command.Fetch fetch -> openCursorRows(fetch);
       case Command.Show show -> showSettings(show.name());
     };
+  }
+
+  /** Starts {@code query}, which conflicts only with DDL that changes its result. */
+  private Rows openCatalogRows(
+      CatalogQuery query,
+      Dialect.Statement statement,
+      Transaction transaction,
+      Cancellation cancellation) {
+    block.markQueried();
+    CatalogRead read = transaction.openCatalogRead();
+    List<TableScan> scans = new ArrayList<>();
+    RowRecorder recorder;
+    try {
+      recorder =
+          new RowRecorder(
+              openSystemRows(
+                  query,
+                  statement,
+                  configureContext(read.getQueryContext(), cancellation),
+                  result -> {
+                    checkRepeatable(result);
+                    scans.addAll(result.getScans());
+                    transaction.recordScans(scans);
+                  }));
+    } catch (RuntimeException e) {
+      read.recordFailure();
+      block.recordFailedSystemQuery();
+      throw e;
+    }
+    if (scans.isEmpty() && query.sideEffectCount() == 0) {
+      setResultCheck(
+          read,
+          context ->
+              recorder.isComplete()
+                  && recorder.matchesRows(
+                      openSystemRows(
+                          query, statement, context, result -> scans.addAll(result.getScans())))
+                  && scans.isEmpty());
+    }
+    return recorder.getRows();
+  }
+
+  private void setResultCheck(CatalogRead read, Predicate<QueryContext> hasSameResult) {
+    Map<String, String> originalSettings = Map.copyOf(settings.getAllValues());
+    read.setResultCheck(
+        context -> {
+          try {
+            return originalSettings.equals(settings.getAllValues())
+                && hasSameResult.test(configureContext(context, new Cancellation()));
+          } catch (DialectException | PostgresException | LockstepException _) {
+            // The commit fails with a conflict, and the client's retry gets this error.
+            return false;
+          }
+        });
   }
 
   /** A system query runs only on the transaction's own rows, and not on the committed ones. */
@@ -352,6 +394,8 @@ final class QueryRunner {
       case Command.Write _ when statement.hasUntypedParameter() ->
           describeInContext(
               statement, cancellation, context -> describeTranslation(statement, context));
+      case Command.SystemQuery(CatalogQuery query) when block.hasVersion() ->
+          describeInTransaction(statement, query, cancellation);
       case Command.SystemQuery(CatalogQuery query) ->
           describeInContext(
               statement, cancellation, context -> describeSystemQuery(statement, query, context));
@@ -363,6 +407,19 @@ final class QueryRunner {
           new StatementDescription(showSettings(show.name()).columns(), List.of(), Set.of());
       default -> new StatementDescription(List.of(), List.of(), Set.of());
     };
+  }
+
+  private StatementDescription describeInTransaction(
+      ParsedStatement statement, CatalogQuery query, Cancellation cancellation) {
+    CatalogRead read = block.openTransaction().openCatalogRead();
+    StatementDescription description =
+        describeSystemQuery(
+            statement, query, configureContext(read.getQueryContext(), cancellation));
+    setResultCheck(
+        read,
+        context ->
+            description.columns().equals(describeSystemQuery(statement, query, context).columns()));
+    return description;
   }
 
   private StatementDescription describeSystemQuery(

@@ -1,0 +1,22 @@
+# Validating a catalog query by its result
+
+Debezium's JDBC sink reads its table's metadata in the transaction that writes. `pg_catalog` is filled from all readable
+datasets, so any concurrent `CREATE TABLE` or `CREATE SCHEMA` refused the commit, and the sink's task stopped.
+
+| Option | Verdict |
+|---|---|
+| Record no read for a catalog query, or none without own DDL | Not serializable: a client can decide a write by whether a table exists. |
+| Derive the names from the query's filters | Drivers filter with `LIKE`, in which the `_` of an ordinary name is a wildcard. The read would still cover the dataset's list. |
+| Repeat the query at commit | Chosen. It needs no analysis of SQL and no new stored form. |
+
+The sequencer validates definitions by value. At commit the node compares them with the latest version. If they differ, it runs
+the query there, on top of the changes that preceded it in the transaction. After an equal result, the commit carries the
+definitions of that run. Without DDL the cost is one read of the latest version and the digests.
+
+`DefinitionCheck` assumed that the definitions of a change set match its base, and reported no conflict otherwise. With
+revalidated definitions, a `CREATE` and a `DROP` during validation could then have skipped the row check. It now reports the
+conflict. This was found by reading; no test forces that interleaving.
+
+These keep the earlier behavior, `40001` after any DDL: a query that also reads a table, has a side effect, exceeds 1 MiB or was
+not read to its end; one after which a setting changed; and those after a transaction's 64th. DDL between the last comparison and
+the sequencer's check also conflicts. Closing that window needs a second submission of files that a refusal discards.
