@@ -96,6 +96,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 
 - [postgres-protocol](postgres-protocol.md): The wire protocol
 - [postgres-catalog-conflicts](postgres-catalog-conflicts.md): Validating a catalog query by its result
+- [postgres-batches](postgres-batches.md): Combining the executions of a batched upsert
 - [postgres-dialect](postgres-dialect.md): Translating PostgreSQL's dialect
 - [postgres-numeric](postgres-numeric.md): A `numeric` without a fixed scale
 - [postgres-translation-slots](postgres-translation-slots.md): One translation for all values of a query

@@ -20,3 +20,5 @@ conflict. This was found by reading; no test forces that interleaving.
 These keep the earlier behavior, `40001` after any DDL: a query that also reads a table, has a side effect, exceeds 1 MiB or was
 not read to its end; one after which a setting changed; and those after a transaction's 64th. DDL between the last comparison and
 the sequencer's check also conflicts. Closing that window needs a second submission of files that a refusal discards.
+
+With a `CREATE TABLE` every 2 s on an overloaded machine, Debezium's task still failed with `40001`. That window is the suspected cause.

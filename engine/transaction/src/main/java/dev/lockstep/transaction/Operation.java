@@ -3,9 +3,11 @@ package dev.lockstep.transaction;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.QueryContext;
+import dev.lockstep.transaction.dml.RowOutcome;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -89,9 +91,19 @@ public sealed interface Operation {
    * @param countsDeletedRows makes DELETE report its row count, for which it must read the table
    * @param translator for a statement in another dialect, returns it as DuckDB SQL without
    *     parameters, given the snapshot of an execution; the fingerprint is that of the original
+   * @param outcomeListener makes an INSERT with ON CONFLICT, which must change no key, apply only
+   *     the first row of each key; receives the outcomes of all rows, in input order
    */
   record SqlOptions(
       @Nullable String defaultDataset,
       boolean countsDeletedRows,
-      @Nullable Function<QueryContext, String> translator) {}
+      @Nullable Function<QueryContext, String> translator,
+      @Nullable Consumer<RowOutcome> outcomeListener) {
+    public SqlOptions(
+        @Nullable String defaultDataset,
+        boolean countsDeletedRows,
+        @Nullable Function<QueryContext, String> translator) {
+      this(defaultDataset, countsDeletedRows, translator, null);
+    }
+  }
 }

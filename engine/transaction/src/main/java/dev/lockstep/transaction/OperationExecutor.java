@@ -182,6 +182,8 @@ final class OperationExecutor {
                 yield OptionalLong.empty();
               }
               case DdlStatement ddl -> ddlExecutor.execute(ddl);
+              case DmlStatement.Insert insert ->
+                  dmlExecutor.executeInsert(insert, options.outcomeListener());
               case DmlStatement dml -> dmlExecutor.execute(dml, options.countsDeletedRows());
             });
   }

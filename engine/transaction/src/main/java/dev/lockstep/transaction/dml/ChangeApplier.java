@@ -96,6 +96,15 @@ final class ChangeApplier {
     return stageChanges() - lateRowCount;
   }
 
+  /** Returns the keys of the rows that {@link #applyInsert} counts. */
+  String bindWrittenKeys() {
+    String addedKeys = selectIdentities(addedRows);
+    return bindLateRows()
+        .map(
+            lateRows -> "(FROM %s EXCEPT FROM %s)".formatted(addedKeys, selectIdentities(lateRows)))
+        .orElse(addedKeys);
+  }
+
   private long stageChanges() {
     if (countRemovedRows() < removalCount) {
       throw new LockstepException(

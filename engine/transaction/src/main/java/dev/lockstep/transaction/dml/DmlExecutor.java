@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
@@ -58,11 +59,7 @@ public final class DmlExecutor {
    */
   public OptionalLong execute(DmlStatement statement, boolean countsDeletedRows) {
     return switch (statement) {
-      case Insert insert ->
-          runInSession(
-              insert,
-              insert.target(),
-              (query, session) -> new InsertExecutor(workspace, session, query).execute(insert));
+      case Insert insert -> executeInsert(insert, null);
       case Merge merge ->
           runInSession(
               merge,
@@ -78,6 +75,15 @@ public final class DmlExecutor {
         yield OptionalLong.empty();
       }
     };
+  }
+
+  /** Returns the number of affected rows. {@code Operation.SqlOptions} describes the listener. */
+  public OptionalLong executeInsert(Insert insert, @Nullable Consumer<RowOutcome> outcomeListener) {
+    return runInSession(
+        insert,
+        insert.target(),
+        (query, session) ->
+            new InsertExecutor(workspace, session, query, outcomeListener).execute(insert));
   }
 
   /** Deletes the rows that match {@code where}, without reading them if it can be stored. */
@@ -100,7 +106,7 @@ public final class DmlExecutor {
             insert,
             target,
             _ -> workspace.openSession(table, context),
-            (query, session) -> new InsertExecutor(workspace, session, query).execute(insert))
+            (query, session) -> new InsertExecutor(workspace, session, query, null).execute(insert))
         .orElseThrow();
   }
 

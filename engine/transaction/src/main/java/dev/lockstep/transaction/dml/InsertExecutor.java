@@ -30,6 +30,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +52,14 @@ final class InsertExecutor {
   private final TableSession session;
   private final ChangeQuery query;
   private final TableSchema schema;
+  private final @Nullable Consumer<RowOutcome> outcomeListener;
 
-  InsertExecutor(Workspace workspace, TableSession session, ChangeQuery query) {
+  InsertExecutor(
+      Workspace workspace,
+      TableSession session,
+      ChangeQuery query,
+      @Nullable Consumer<RowOutcome> outcomeListener) {
+    this.outcomeListener = outcomeListener;
     this.workspace = workspace;
     this.session = session;
     this.query = query;
@@ -76,7 +83,28 @@ final class InsertExecutor {
                     input.relation())
             : bindUpsert(input, onConflict, with);
     workspace.getReads().recordScans(session.getScans());
-    return new ChangeApplier(workspace, session, changes).applyInsert();
+    ChangeApplier applier = new ChangeApplier(workspace, session, changes);
+    if (outcomeListener != null && onConflict != null) {
+      listOutcomes(onConflict, applier.bindWrittenKeys()).forEach(outcomeListener);
+    }
+    return applier.applyInsert();
+  }
+
+  private List<RowOutcome> listOutcomes(OnConflict onConflict, String writtenKeys) {
+    String sql =
+        """
+        SELECT CASE WHEN rowid NOT IN (SELECT min(rowid) FROM %1$s GROUP BY %2$s) THEN '%4$s'
+          WHEN rowid IN (SELECT %1$s.rowid FROM %1$s SEMI JOIN %3$s USING (%2$s)) THEN 'WRITTEN'
+          ELSE 'SKIPPED' END
+        FROM %1$s ORDER BY rowid"""
+            .formatted(
+                INPUT,
+                SqlText.listPhysicalNames(schema.getKeyColumns()),
+                writtenKeys,
+                onConflict.action() instanceof DoNothing
+                    ? RowOutcome.SKIPPED
+                    : RowOutcome.DEFERRED);
+    return Lists.transform(session.readTexts(sql), RowOutcome::valueOf);
   }
 
   private Input bindInput(Insert insert, @Nullable WithClause with) {
@@ -212,13 +240,13 @@ final class InsertExecutor {
 
   /** Of several input rows with one key, DO NOTHING keeps the first and OR REPLACE the last. */
   private String renderDeduplication(OnConflict onConflict) {
-    if (onConflict.action() instanceof UpdateRow) {
+    if (onConflict.action() instanceof UpdateRow && outcomeListener == null) {
       return "";
     }
     // QUALIFY row_number() = 1 would do, but DuckDB then returns 0.0 for -0.0 in other columns.
     return "WHERE rowid IN (SELECT %s(rowid) FROM %s GROUP BY %s)"
         .formatted(
-            onConflict.action() instanceof CopySourceRow ? "max" : "min",
+            onConflict.action() instanceof CopySourceRow && outcomeListener == null ? "max" : "min",
             INPUT,
             SqlText.listPhysicalNames(schema.getKeyColumns()));
   }

@@ -240,6 +240,13 @@ public final class TableSession implements AutoCloseable {
     return TrustedQueries.countRows(session, relation);
   }
 
+  /** Returns the first column of the small result of the trusted query {@code sql}. */
+  public List<String> readTexts(String sql) {
+    return session.query(sql).readAllRows().stream()
+        .map(row -> String.valueOf(row.getFirst()))
+        .toList();
+  }
+
   /** Returns {@code columns} of any one row, for an error message. */
   public Optional<String> describeFirstRow(String relation, List<Column> columns) {
     return TrustedQueries.findFirstRow(

@@ -1,13 +1,13 @@
 package dev.lockstep.postgres.session;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.wire.MessageWriter;
-import dev.lockstep.sql.lexer.Lexer;
-import dev.lockstep.sql.lexer.Token;
+import dev.lockstep.query.Cancellation;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Runs pipelined executions of a one-row INSERT as one statement. Drivers send a batch that way,
@@ -22,37 +22,23 @@ final class InsertBatch {
 
   private final Portal firstPortal;
   private final ParsedStatement statement;
-  private final List<Token> tupleTokens;
+  private final InsertTemplate template;
   private final MessageWriter writer;
   private final List<Row> rows = new ArrayList<>();
   private long byteCount;
 
-  private InsertBatch(Portal portal, List<Token> tupleTokens, MessageWriter writer) {
+  private InsertBatch(Portal portal, InsertTemplate template, MessageWriter writer) {
     this.firstPortal = portal;
     this.statement = portal.getStatement();
-    this.tupleTokens = tupleTokens;
+    this.template = template;
     this.writer = writer;
     rows.add(new Row(portal.getParameters(), () -> {}));
   }
 
-  /** Starts a batch if the statement ends with VALUES and one row, which reads no table. */
+  /** Starts a batch if the statement is an {@link InsertTemplate}. */
   static Optional<InsertBatch> startBatch(Portal portal, MessageWriter writer) {
-    List<Token> tokens = Lexer.tokenize(portal.getStatement().getSql());
-    int start = Iterables.indexOf(tokens, token -> token.matches("VALUES")) + 1;
-    if (start < 2
-        || !tokens.get(1).matches("INTO")
-        || tokens.stream()
-            .anyMatch(
-                token -> Stream.of("SELECT", "FROM", "TABLE", "WITH").anyMatch(token::matches))) {
-      return Optional.empty();
-    }
-    int end = start;
-    for (int depth = 0; end < tokens.size() && (end == start || depth > 0); end++) {
-      depth += tokens.get(end).getNestingChange();
-    }
-    return end == tokens.size() && tokens.getLast().matches(")")
-        ? Optional.of(new InsertBatch(portal, tokens.subList(start, end), writer))
-        : Optional.empty();
+    return InsertTemplate.parseStatement(portal.getStatement())
+        .map(template -> new InsertBatch(portal, template, writer));
   }
 
   boolean hasCapacity() {
@@ -66,48 +52,34 @@ final class InsertBatch {
   }
 
   /** Inserts the rows, and sends the responses that separate executions would have. */
-  void insertRows(CommandRunner commands) {
+  void insertRows(WriteRunner writes) {
     firstPortal.markRun();
-    insertRows(commands, rows);
+    insertRows(writes, rows);
   }
 
-  /** A failed statement changes nothing, so bisection finds the first row that fails. */
-  private void insertRows(CommandRunner commands, List<Row> part) {
-    List<Parameter> parameters = new ArrayList<>();
-    part.forEach(row -> parameters.addAll(row.parameters()));
-    try {
-      commands.runCommand(
-          statement.parseRepetition(renderSql(part.size()), part.size()),
-          parameters,
-          firstPortal.getCancellation());
-    } catch (RuntimeException e) {
-      if (part.size() == 1) {
-        part.getFirst().acknowledgment().run();
-        throw e;
-      }
-      insertRows(commands, part.subList(0, part.size() / 2));
-      insertRows(commands, part.subList(part.size() / 2, part.size()));
+  /** A failed batch changes nothing, so bisection finds the first row that fails. */
+  private void insertRows(WriteRunner writes, List<Row> part) {
+    Cancellation cancellation = firstPortal.getCancellation();
+    if (part.size() == 1) {
+      Row row = part.getFirst();
+      row.acknowledgment().run();
+      writer.sendCommandComplete(
+          writes.runWrite(
+              (Command.Write) statement.getCommand(), statement, row.parameters(), cancellation));
       return;
     }
-    for (Row row : part) {
-      row.acknowledgment().run();
-      writer.sendCommandComplete("INSERT 0 1");
+    BitSet skippedIndexes;
+    try {
+      skippedIndexes =
+          writes.runBatch(template, Lists.transform(part, Row::parameters), cancellation);
+    } catch (RuntimeException _) {
+      insertRows(writes, part.subList(0, part.size() / 2));
+      insertRows(writes, part.subList(part.size() / 2, part.size()));
+      return;
     }
-  }
-
-  private String renderSql(int rowCount) {
-    StringBuilder sql = new StringBuilder(statement.getSql());
-    for (int rowIndex = 1; rowIndex < rowCount; rowIndex++) {
-      sql.append(',');
-      for (Token token : tupleTokens) {
-        int number = ParsedStatement.getParameterNumber(token);
-        sql.append(token.separator())
-            .append(
-                number == 0
-                    ? token.text()
-                    : "$" + (number + rowIndex * statement.getParameterCount()));
-      }
+    for (int index = 0; index < part.size(); index++) {
+      part.get(index).acknowledgment().run();
+      writer.sendCommandComplete(skippedIndexes.get(index) ? "INSERT 0 0" : "INSERT 0 1");
     }
-    return sql.toString();
   }
 }

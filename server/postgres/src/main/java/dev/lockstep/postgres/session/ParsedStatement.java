@@ -226,7 +226,7 @@ final class ParsedStatement {
         .isPresent();
   }
 
-  private PostgresType getWireType(int index) {
+  PostgresType getWireType(int index) {
     return PostgresType.findByOid(parameterOids[index]).orElse(PostgresType.TEXT);
   }
 

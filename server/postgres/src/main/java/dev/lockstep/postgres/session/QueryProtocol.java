@@ -273,7 +273,7 @@ final class QueryProtocol {
       batch.addRow(portal, bindBytes, acknowledgment);
     }
     preparePortal(first);
-    runCancellable(first.getCancellation(), () -> batch.insertRows(commands));
+    runCancellable(first.getCancellation(), () -> batch.insertRows(writes));
     unfinishedBind.run();
   }
 

@@ -19,13 +19,16 @@ import dev.lockstep.transaction.CommitRequest;
 import dev.lockstep.transaction.CommitResult;
 import dev.lockstep.transaction.Operation;
 import dev.lockstep.transaction.RequestFingerprints;
+import dev.lockstep.transaction.dml.RowOutcome;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +69,7 @@ record WriteRunner(
             cancellation,
             () -> {
               try (var _ = services.scheduler().admitCommit(cancellation)) {
-                return applyStatement(command, statement, parameters, cancellation);
+                return applyStatement(statement, parameters, cancellation);
               }
             });
     return switch (command.kind()) {
@@ -81,6 +84,21 @@ record WriteRunner(
     };
   }
 
+  /** See {@link BatchExecutor#applyRows}. Requires {@link TransactionBlock#canCombineWrites}. */
+  BitSet runBatch(InsertTemplate template, List<List<Parameter>> rows, Cancellation cancellation) {
+    block.checkWritable();
+    return runRegistered(
+        template.statement(),
+        cancellation,
+        () -> {
+          try (var _ = services.scheduler().admitCommit(cancellation)) {
+            block.prepareWrite(template.statement().getSelector());
+            return new BatchExecutor(this, template, block.openTransaction(), cancellation)
+                .applyRows(rows);
+          }
+        });
+  }
+
   private <T> T runRegistered(
       ParsedStatement statement, Cancellation cancellation, Supplier<T> write) {
     return services
@@ -92,25 +110,35 @@ record WriteRunner(
             write);
   }
 
-  private OptionalLong applyStatement(
-      Command.Write command,
+  Dialect.Statement bindStatement(ParsedStatement statement, List<Parameter> parameters) {
+    return queries.createStatement(statement.getSql(), statement.bindParameters(parameters));
+  }
+
+  /** {@code inputs} receives the settings that the translation of the write uses. */
+  Operation createOperation(
       ParsedStatement statement,
       List<Parameter> parameters,
-      Cancellation cancellation) {
-    Dialect.Statement bound =
-        queries.createStatement(statement.getSql(), statement.bindParameters(parameters));
+      Set<SessionInput> inputs,
+      @Nullable Consumer<RowOutcome> outcomeListener) {
+    List<@Nullable Object> values = new ArrayList<>();
+    parameters.forEach(parameter -> values.add(Parameter.replaceLongNumbers(parameter.value())));
+    return new Operation.Sql(
+        ((Command.Write) statement.getCommand()).sql(),
+        new ArrayList<>(values),
+        new Operation.SqlOptions(
+            settings.getDefaultDataset(),
+            true,
+            queries.createTranslator(bindStatement(statement, parameters), inputs),
+            outcomeListener));
+  }
+
+  private OptionalLong applyStatement(
+      ParsedStatement statement, List<Parameter> parameters, Cancellation cancellation) {
     Set<SessionInput> inputs = EnumSet.noneOf(SessionInput.class);
     if (statement.needsSessionZone(parameters)) {
       inputs.add(SessionInput.TIME_ZONE);
     }
-    List<@Nullable Object> values = new ArrayList<>();
-    parameters.forEach(parameter -> values.add(Parameter.replaceLongNumbers(parameter.value())));
-    Operation operation =
-        new Operation.Sql(
-            command.sql(),
-            new ArrayList<>(values),
-            new Operation.SqlOptions(
-                settings.getDefaultDataset(), true, queries.createTranslator(bound, inputs)));
+    Operation operation = createOperation(statement, parameters, inputs, null);
     Write write =
         new Write(
             operation,
@@ -123,7 +151,8 @@ record WriteRunner(
     }
     if (settings.findValue(Setting.IDEMPOTENCY_KEY).isPresent()) {
       // The fingerprint of a lone statement precedes its execution.
-      inputs.addAll(queries.listSessionInputs(bound, selector, cancellation));
+      inputs.addAll(
+          queries.listSessionInputs(bindStatement(statement, parameters), selector, cancellation));
     }
     return commitWrite(write, settings.mergeSelector(selector), cancellation);
   }
