@@ -28,7 +28,7 @@ Connect reads aborted records by default and a plug-in cannot change that, so th
 | Type for an integer without a schema | `DOUBLE`. JSON writers print 21.0 as 21, and `BIGINT` cannot widen. An integer that `DOUBLE` would round is invalid. |
 | Cached definitions | Wrong guess: a node refuses whatever an outdated definition produces. A test showed that a column added to a route's second table stayed NULL. A column replaced by a JSON column has the same problem as the row above. Every commit now first checks its tables, concurrently with the brokers. |
 
-Still open: that check is not atomic with the commit, so DDL that replaces a column or a key in between gets rows that were encoded for the old one. The API has no condition on a definition without a numeric base.
+That check was a separate request, so DDL between it and the commit still got rows that were encoded for the old column. A numeric base would close the gap, but makes tasks that upsert one key conflict. The operation `check_schema` now makes the check part of the commit. The measurements below precede it.
 
 ## Speed
 

@@ -71,6 +71,16 @@ public final class Changes {
     return this;
   }
 
+  /** Refuses the commit with {@code INVALID_REQUEST} unless the table is still {@code expected}. */
+  @CanIgnoreReturnValue
+  public Changes checkSchema(String table, TableDescription expected) {
+    addOperation("check_schema")
+        .put("table", table)
+        .put("table_id", expected.tableId())
+        .put("schema_id", expected.schemaId());
+    return this;
+  }
+
   /** Deletes a stream position. The commit is a {@code CONFLICT} unless it is {@code expected}. */
   @CanIgnoreReturnValue
   public Changes deletePosition(String dataset, String stream, long expected) {

@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param primaryKey its column names, or empty
  */
-public record TableDescription(List<Column> columns, List<String> primaryKey) {
+public record TableDescription(
+    long tableId, long schemaId, List<Column> columns, List<String> primaryKey) {
   /** A column and its SQL type. */
   public record Column(String name, String type, boolean nullable) {}
 
@@ -19,6 +20,8 @@ public record TableDescription(List<Column> columns, List<String> primaryKey) {
 
   static TableDescription fromJson(JsonNode response) {
     return new TableDescription(
+        response.required("table_id").asLong(),
+        response.required("schema_id").asLong(),
         response.required("columns").valueStream().map(TableDescription::decodeColumn).toList(),
         response.required("primary_key").valueStream().map(JsonNode::asText).toList());
   }

@@ -77,6 +77,9 @@ final class Batch {
   /** Returns the operations on tables. */
   Changes createChanges() {
     Changes changes = new Changes();
+    // A node would accept some rows of an outdated definition, such as one that omits a new column.
+    getTables()
+        .forEach(table -> changes.checkSchema(table.getName().toSql(), table.getDescription()));
     addColumnStatements.forEach(changes::executeSql);
     writesByTable.forEach((table, writes) -> addWrites(table, writes, changes));
     return changes;

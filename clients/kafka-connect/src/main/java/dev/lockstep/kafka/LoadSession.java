@@ -34,7 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class LoadSession implements AutoCloseable {
   static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(5);
 
-  private static final int MAX_CONCURRENT_CHECKS = 8;
+  /** One commits, and one checks the logs meanwhile. */
+  private static final int THREAD_COUNT = 2;
+
   private static final Duration BUSY_POLL_TIMEOUT = Duration.ofMillis(10);
   private static final Duration IDLE_POLL_TIMEOUT = Duration.ofMillis(500);
   private static final Duration FULL_BUFFER_TIMEOUT = Duration.ofMillis(500);
@@ -53,7 +55,7 @@ final class LoadSession implements AutoCloseable {
   private final @Nullable ErrantRecordReporter reporter;
   private final ExecutorService executor =
       Executors.newFixedThreadPool(
-          1 + MAX_CONCURRENT_CHECKS,
+          THREAD_COUNT,
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("lockstep-commit").build());
   private final List<BufferEntry> buffer = new ArrayList<>();
 
@@ -175,16 +177,12 @@ final class LoadSession implements AutoCloseable {
 
   /** Runs on the second thread, while the worker's thread leaves the positions unchanged. */
   private long commitBatch(Batch batch) {
-    // A node would accept some rows of an outdated definition, such as one that omits a new column.
-    List<Future<?>> checks = new ArrayList<>();
-    for (TargetTable table : batch.getTables()) {
-      checks.add(executor.submit(() -> table.checkUnchanged(services.client())));
-    }
-    checks.add(executor.submit(() -> positions.checkLogs(batch.getNextOffsets().keySet())));
+    Future<?> logCheck =
+        executor.submit(() -> positions.checkLogs(batch.getNextOffsets().keySet()));
     batch.awaitDeadLetters();
     Changes changes =
         batch.createChanges().setMessage("Kafka connector " + services.config().getConnectorName());
-    checks.forEach(FutureResults::awaitResult);
+    FutureResults.awaitResult(logCheck);
     positions.addAdvances(batch.getNextOffsets(), changes);
     return services.client().commitChanges("kafka-" + UUID.randomUUID(), changes);
   }
@@ -217,6 +215,7 @@ final class LoadSession implements AutoCloseable {
       maxRecordCount = batch.getRecordCount() / 2;
       return;
     }
+    tables.expireChecks();
     tables.checkUnchanged(batch.getTables());
     if (!isRecordError) {
       throw error;

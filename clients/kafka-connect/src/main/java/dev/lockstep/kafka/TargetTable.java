@@ -43,6 +43,10 @@ final class TargetTable {
     return column != null ? column : columnsByLowerCaseName.get(Ascii.toLowerCase(fieldName));
   }
 
+  TableDescription getDescription() {
+    return description;
+  }
+
   TableName getName() {
     return name;
   }

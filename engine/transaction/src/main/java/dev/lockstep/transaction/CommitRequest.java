@@ -60,6 +60,7 @@ public record CommitRequest(
                   case Operation.OnTable onTable -> Stream.of(onTable.table().dataset());
                   case Operation.Restore restore ->
                       restore.tables().stream().map(TableName::dataset);
+                  case Operation.CheckSchema check -> Stream.of(check.table().dataset());
                   case Operation.MovePosition(var change) -> Stream.of(change.dataset());
                   case Operation.Sql sql -> Stream.ofNullable(sql.options().defaultDataset());
                 })
@@ -98,6 +99,7 @@ public record CommitRequest(
           Operation.Upsert _,
           Operation.Import _,
           Operation.Restore _,
+          Operation.CheckSchema _,
           Operation.MovePosition _ ->
           false;
     };

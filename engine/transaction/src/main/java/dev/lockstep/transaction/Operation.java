@@ -36,6 +36,9 @@ public sealed interface Operation {
   /** Deletes the rows for which {@code where} is true. */
   record Delete(TableName table, String where) implements OnTable {}
 
+  /** Refuses the commit unless the table has exactly the definition that its rows were made for. */
+  record CheckSchema(TableName table, long tableId, long schemaId) implements Operation {}
+
   /** Compares and sets the position of a stream. */
   record MovePosition(Change.MovePosition change) implements Operation {}
 

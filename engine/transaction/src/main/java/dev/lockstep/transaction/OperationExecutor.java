@@ -88,12 +88,31 @@ final class OperationExecutor {
                 restorer.restoreTables(names, version.getAsLong());
                 return OptionalLong.empty();
               });
+      case Operation.CheckSchema check -> checkSchema(check);
       case Operation.MovePosition(var change) -> {
         workspace.movePosition(change);
         yield OptionalLong.empty();
       }
       case Operation.Sql sql -> evaluateOnce(() -> executeSql(sql));
     };
+  }
+
+  private OptionalLong checkSchema(Operation.CheckSchema check) {
+    BoundTable table = workspace.resolveWritableTable(check.table());
+    if (table.id() != check.tableId() || table.schema().id() != check.schemaId()) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "the definition of table %s has changed: expected table_id=%d and schema_id=%d, found %d and %d"
+              .formatted(
+                  table.name(),
+                  check.tableId(),
+                  check.schemaId(),
+                  table.id(),
+                  table.schema().id()));
+    }
+    // Extends the check to the commits after the snapshot.
+    workspace.getReads().recordSchema(check.table());
+    return OptionalLong.empty();
   }
 
   private OptionalLong deleteWhere(TableName name, String where) {

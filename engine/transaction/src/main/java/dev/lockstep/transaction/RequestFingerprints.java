@@ -90,6 +90,8 @@ public final class RequestFingerprints {
       case Operation.Upsert upsert -> putFields("upsert", upsert.table());
       case Operation.Overwrite(var table, String where, _) -> putFields("overwrite", table, where);
       case Operation.Delete(var table, String where) -> putFields("delete", table, where);
+      case Operation.CheckSchema(var table, long tableId, long schemaId) ->
+          putFields("check_schema", table, tableId, schemaId);
       case Operation.MovePosition(var move) ->
           putFields("position", move.dataset(), move.stream(), move.expected(), move.next());
       case Operation.Import(var table, var uris) -> putFields("import", table).putList(uris);

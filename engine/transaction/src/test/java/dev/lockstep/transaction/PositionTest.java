@@ -9,6 +9,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import java.util.List;
@@ -139,5 +140,26 @@ class PositionTest extends WarehouseTestBase {
             snapshot.getReader(), snapshot.findDataset("fleet").orElseThrow())
         .stream()
         .collect(toMap(Relation.Position::name, Relation.Position::value));
+  }
+
+  @Test
+  void refusesRowsForAnotherDefinition() {
+    long version = warehouse.getLatestVersion();
+    var table = warehouse.getSnapshot(version).getTable(TableName.parse(RECORDS));
+    Operation[] operations = {
+      new Operation.CheckSchema(table.getName(), table.getId(), table.getSchema().id()),
+      TestWarehouse.createAppend(RECORDS, "{'id':1}")
+    };
+    warehouse.commit(BaseVersion.LATEST, operations);
+
+    warehouse.execute("ALTER TABLE fleet.records ADD COLUMN note JSON");
+
+    warehouse
+        .assertRefused(
+            ErrorCode.INVALID_REQUEST, () -> warehouse.commit(BaseVersion.LATEST, operations))
+        .contains("has changed");
+    // The check passes on this snapshot, so only the sequencer can refuse the commit.
+    warehouse.assertRefused(
+        ErrorCode.CONFLICT, () -> warehouse.commit(BaseVersion.of(version), operations));
   }
 }

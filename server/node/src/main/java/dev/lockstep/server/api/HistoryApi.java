@@ -242,7 +242,8 @@ final class HistoryApi {
           Json.createObject()
               .put("version", opened.snapshot().getVersion())
               .put("table", table.getName().toString())
-              .put("table_id", table.getId());
+              .put("table_id", table.getId())
+              .put("schema_id", schema.id());
       schema.describeProperties().forEach(body::put);
       ArrayNode columns = body.putArray("columns");
       for (Column column : schema.columns()) {

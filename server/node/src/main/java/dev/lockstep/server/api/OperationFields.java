@@ -51,6 +51,8 @@ final class OperationFields {
           Set.of("table", "where"),
           "sql",
           Set.of("sql", "parameters"),
+          "check_schema",
+          Set.of("table", "table_id", "schema_id"),
           "advance",
           Set.of("dataset", "stream", "expected", "next"),
           "delete_position",
@@ -77,6 +79,7 @@ final class OperationFields {
   private @Nullable String part;
   private InputOptions options = InputOptions.DEFAULT;
   private @Nullable Long tableId;
+  private @Nullable Long schemaId;
   private @Nullable List<DataFile> files;
   private List<Optional<KeyHashes>> keyHashes = List.of();
 
@@ -111,6 +114,9 @@ final class OperationFields {
           new Operation.Overwrite(getTable(), requireField(where, "where"), getRows(parts));
       case "delete" -> new Operation.Delete(getTable(), requireField(where, "where"));
       case "import" -> new Operation.Import(getTable(), requireField(uris, "uris"));
+      case "check_schema" ->
+          new Operation.CheckSchema(
+              getTable(), requireField(tableId, "table_id"), requireField(schemaId, "schema_id"));
       case "advance" -> createMove(requireField(nextPosition, "next"));
       case "delete_position" -> createMove(null);
       case "restore" -> createRestore(snapshots);
@@ -135,6 +141,7 @@ final class OperationFields {
       case "rows" -> rows = JsonRows.read(reader.getParser());
       case "part" -> part = reader.readString();
       case "options" -> options = InputOptions.parse(reader.readStringMap());
+      case "schema_id" -> schemaId = reader.readNonNegativeLong();
       case "table_id" -> tableId = reader.readNonNegativeLong();
       case "files" -> files = reader.readList(Limits.MAX_LIST_LENGTH, OperationFields::readFile);
       case "key_hashes" ->

@@ -480,6 +480,7 @@ paths:
                   version: {type: integer}
                   table: {type: string}
                   table_id: {type: integer}
+                  schema_id: {type: integer}
                   columns:
                     type: array
                     items:
@@ -1027,7 +1028,8 @@ components:
         - $ref: "#/components/schemas/Selector"
         - $ref: "#/components/schemas/Statement"
       properties:
-        op: {enum: [append, upsert, overwrite, delete, sql, import, restore, advance, delete_position]}
+        op: {enum: [append, upsert, overwrite, delete, sql, import, restore, advance, delete_position, check_schema]}
+        schema_id: {type: integer}
         dataset: {type: string}
         stream: {type: string}
         expected: {type: [integer, "null"], description: The stream's current position. Without it the stream must be new.}
