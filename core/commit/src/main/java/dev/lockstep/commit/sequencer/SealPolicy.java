@@ -8,12 +8,6 @@ import java.time.Duration;
  * its version marker. See journal/seal-interval.md.
  */
 final class SealPolicy {
-  /**
-   * The minimum interval while submissions are queued, because the workers are idle during a seal.
-   * See journal/commit-rate-limit.md.
-   */
-  static final Duration BACKLOG_INTERVAL = Duration.ofMillis(27);
-
   private static final Duration SMALL_BATCH_INTERVAL = Duration.ofMillis(27);
   private static final Duration LARGE_BATCH_INTERVAL = Duration.ofMillis(10);
   private static final int MIN_LARGE_BATCH_INTENTS = 8;

@@ -112,7 +112,7 @@ final class SerialSection {
   /** Returns with an empty window, once the queue is empty or the batch is due. */
   private void decideQueuedSubmissions() {
     CommitWindow window = builder.getWindow();
-    Deadline deadline = Deadline.createAfter(scheduler, SealPolicy.BACKLOG_INTERVAL);
+    Deadline deadline = Deadline.createAfter(scheduler, DEFERRAL_POLL_INTERVAL);
     while (canDecide()) {
       List<Submission> commuting =
           queue.removeCommuting(window.getDatasets(), window.countFreeSlots(), this::mustDefer);
@@ -122,8 +122,7 @@ final class SerialSection {
       } else if (commuting.isEmpty()) {
         decideSubmission(queue.removeFirst());
       }
-      if (deadline.hasPassed()
-          || (scheduler.hasElapsed(sealedAtNanos, SealPolicy.BACKLOG_INTERVAL) && canSeal())) {
+      if (canSeal() || deadline.hasPassed()) {
         break;
       }
     }
