@@ -46,4 +46,4 @@ That gain was not timed. At 200 commits/s, cleanup deleted 200 to 450 objects a 
 
 One run of `lockstep bench commits` at `0cb35ae1` had all processes on 32 cores. The host withheld a tenth of the CPU time. It was already behind at 1,000 offered commits/s, and acknowledged 630 to 1,490 a second while 2,000 to 6,000 were offered.
 The processes used 23 cores for 927 commits/s: 6.3 the two sequencers, 5.2 ingest, 4.3 maintenance, 3.4 the generator and 1.9 the store. The sequencer's admission caused all refusals,
-**although its serial thread ran only half of the time.** So the serial section's CPU time is not this limit. Collections used 1.2 of the sequencer's 4.5 cores; their pauses, and workers that wait for a core, are the untested suspects.
+**although its serial thread ran only half of the time.** So the serial section's CPU time is not this limit. Collections used 1.2 of the sequencer's 4.5 cores; their pauses, and workers that wait for a core, were the suspects. [Later runs](commit-rate-limit.md) showed that the serial section is saturated in wall time.
