@@ -35,3 +35,12 @@ The first idea kept every numbered object, like the access log. At one backup pe
 | Version numbers | Skip 2^32, and 10 per millisecond since the newest backup | A fixed gap gives two restores of one backup the same numbers. |
 | Imported files | Redirect reads of their URIs to copies | Writing them back needs the foreign bucket. Rewriting entries cannot change tagged versions. |
 | The ledger's and the version index's records of history that was not copied | Left to ordinary cleanup, since the retained set excludes them | Rebuilding both takes time that grows with the history. |
+
+## Test under faults
+
+One run of `bin/test-backup --scale 0.05 --duration-s 100 --keep-s 100` against `0c8745ea`, on eight saturated cores; the reference load was not run.
+The node that had made the previous backup was killed twice and frozen once for 70 s, each time while the next backup was writing. Of 23 backups, 13 remained.
+Three were restored without the original disks. The five stream tables equalled the model of 3,195 commits at each version, the benchmark's 100 tables equalled
+checksums that the original had given for it, and racing consumers resumed with no gap or duplicate. Imported files are not in this test.
+
+The run did not show that [pruning could delete the newest backup](bugs/prune-deletes-newest-backup.md), because a schedule always adds a later one.
