@@ -24,7 +24,8 @@ final class ConnectValues {
   /** The logical type of a string that holds JSON text. */
   private static final String DEBEZIUM_JSON = "io.debezium.data.Json";
 
-  private static final long MAX_EXACT_DOUBLE = 1L << 53;
+  static final long MAX_EXACT_DOUBLE = 1L << 53;
+  private static final int MAX_EXACT_FLOAT = 1 << 24;
 
   private static final Map<Class<?>, String> TYPES_BY_CLASS =
       Map.of(
@@ -97,12 +98,37 @@ final class ConnectValues {
     } else if (value instanceof byte[] && !type.equals("BLOB")) {
       throw new DataException(
           "column '%s': bytes are not a valid %s".formatted(column.name(), type));
-    } else if (type.equals("DOUBLE") && value instanceof Long number && !isExactDouble(number)) {
+    } else if (type.equals("DOUBLE") && isRoundedByDouble(value)) {
       throw new DataException(
-          "column '%s': a DOUBLE cannot hold the integer %d".formatted(column.name(), number));
+          "column '%s': a DOUBLE cannot hold the integer %s".formatted(column.name(), value));
+    } else if (isLargeFloat(value) && (type.contains("INT") || type.startsWith("DECIMAL"))) {
+      throw createLostDigitsError(column, value);
     } else {
       writeValue(schema, value, output);
     }
+  }
+
+  /** Returns whether {@code value} is a float whose neighboring integers its type cannot hold. */
+  static boolean isLargeFloat(Object value) {
+    return value instanceof Float number
+        ? Math.abs(number) >= MAX_EXACT_FLOAT
+        : value instanceof Double wideNumber && Math.abs(wideNumber) >= MAX_EXACT_DOUBLE;
+  }
+
+  static DataException createLostDigitsError(TargetTable.Column column, Object value) {
+    return new DataException(
+        "column '%s': %s is not a valid %s: a floating-point number this large may have lost digits"
+            .formatted(column.name(), value, column.type()));
+  }
+
+  /** Returns whether {@code value} is an integer that a DOUBLE cannot hold. */
+  private static boolean isRoundedByDouble(Object value) {
+    if (value instanceof JsonText json && !json.isFloatingPoint()) {
+      double nearest = Double.parseDouble(json.text());
+      return Double.isInfinite(nearest)
+          || new BigDecimal(nearest).compareTo(new BigDecimal(json.text())) != 0;
+    }
+    return value instanceof Long number && !isExactDouble(number);
   }
 
   private static boolean isExactDouble(long number) {

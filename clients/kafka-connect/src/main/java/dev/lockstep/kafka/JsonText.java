@@ -25,7 +25,7 @@ record JsonText(String text) {
   }
 
   boolean isFloatingPoint() {
-    return text.matches("-?[0-9]+[.eE].*");
+    return !isStructure() && (text.contains(".") || text.contains("e") || text.contains("E"));
   }
 
   /** Adds the fields of the object in {@code json}, a string or a byte array, to {@code fields}. */

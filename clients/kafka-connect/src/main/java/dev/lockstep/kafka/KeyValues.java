@@ -40,7 +40,7 @@ final class KeyValues {
     try {
       return switch (column.type()) {
         case "SMALLINT", "INTEGER", "BIGINT" ->
-            value instanceof Long ? value : parseNumber(value).longValueExact();
+            value instanceof Long ? value : parseNumber(column, value).longValueExact();
         case "VARCHAR" -> checkText(value);
         case "BOOLEAN" -> parseBoolean(value.toString());
         case "UUID" -> parseUuid(value.toString());
@@ -72,15 +72,25 @@ final class KeyValues {
           "the sink does not support key column '%s' of type %s"
               .formatted(column.name(), column.type()));
     }
-    return parseNumber(value);
+    return parseNumber(column, value);
   }
 
-  private static BigDecimal parseNumber(Object value) {
+  private static BigDecimal parseNumber(TargetTable.Column column, Object value) {
     String text = value.toString();
     checkArgument(text.length() <= MAX_NUMBER_LENGTH);
     BigDecimal number = new BigDecimal(text).stripTrailingZeros();
     long integerDigitCount = Math.max(0, (long) number.precision() - number.scale());
     checkArgument(integerDigitCount + Math.max(0, number.scale()) <= MAX_DECIMAL_PRECISION);
+    // A node gets the converted key, so it cannot see that the input was a float.
+    boolean isFloatText =
+        !(value instanceof Number)
+            && (text.contains("e")
+                || text.contains("E")
+                || (text.endsWith(".0") && column.type().equals("BIGINT")));
+    if (ConnectValues.isLargeFloat(value)
+        || (isFloatText && Math.abs(number.doubleValue()) >= ConnectValues.MAX_EXACT_DOUBLE)) {
+      throw ConnectValues.createLostDigitsError(column, value);
+    }
     return number;
   }
 

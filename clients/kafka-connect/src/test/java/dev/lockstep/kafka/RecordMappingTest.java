@@ -133,6 +133,43 @@ class RecordMappingTest extends SinkTestBase {
   }
 
   @Test
+  void refusesFloatsThatMayHaveLostDigits() throws Exception {
+    dataset =
+        cluster.createDataset("t (id BIGINT PRIMARY KEY, total BIGINT, amount DECIMAL(38,2))");
+    topics.addRecord("t", null, Map.of("id", 1L << 53, "total", 16_777_215f));
+    topics.addRecord("t", null, Map.of("id", 0x1p53));
+    topics.addRecord("t", 0x1p53, null);
+    topics.addRecord("t", null, Map.of("id", 1.2345679E+8f));
+    topics.addRecord("t", null, "{'id': 1.23457E+17}");
+    topics.addRecord("t", null, "{'id': 9007199254740992.0}");
+    topics.addRecord("t", null, Map.of("id", 1, "total", 1.2345679E+8f));
+    topics.addRecord("t", null, Map.of("id", 2, "amount", 0x1p60));
+    FakeWorker worker = startWorker(DEAD_LETTER_QUEUE);
+
+    worker.loadAllRecords();
+
+    assertThat(dataset.queryRows("SELECT id, total FROM ds.t"))
+        .containsExactly(List.of(1L << 53, 16_777_215L));
+    assertThat(worker.deadLetters.values())
+        .hasSize(7)
+        .allMatch(error -> error.contains("may have lost digits"));
+  }
+
+  @Test
+  void refusesToRoundAnIntegerBeyond64Bits() throws Exception {
+    dataset = cluster.createDataset("t (id INT)");
+    topics.addRecord("t", null, "{'hash': 5}");
+    topics.addRecord("t", null, "{'hash': 18446744073709551615}");
+    topics.addRecord("t", null, "{'hash': 100000000000000000000}");
+    FakeWorker worker = startWorker(ADD_COLUMNS, DEAD_LETTER_QUEUE);
+
+    worker.loadAllRecords();
+
+    assertThat(dataset.queryColumn("SELECT hash FROM ds.t ORDER BY 1")).containsExactly(5.0, 1e20);
+    assertThat(worker.deadLetters.get(1L)).contains("cannot hold the integer 18446744073709551615");
+  }
+
+  @Test
   void routesByFieldOfValueOrKey() throws Exception {
     TestCluster.Dataset other = cluster.createDataset("faults (id INT, kind VARCHAR)");
     dataset = cluster.createDataset("trips (id INT PRIMARY KEY)", "unlisted (id INT)");
