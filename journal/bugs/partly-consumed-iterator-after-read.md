@@ -7,3 +7,6 @@
 **Fix.** Both clients run the function once more at the earlier version, and refuse unless it gives the earlier writes. See [the decision](../ambiguous-input.md).
 
 **Tests.** `OneShotInputTest.neverTakesTheNextRowsOfAnIteratorAfterARead` and `test_refuses_rerun_that_takes_the_next_item_after_read`.
+
+**Still open.** If the iterator's items repeat, as in 1, 2, 1, the extra run gives the earlier writes by coincidence, and only 2 is committed. A function that has read then behaves
+exactly like a counter. With equal items, no run differs at all. Both manuals forbid an outer iterator. `OneShotInputTest.refusesRepeatingItemsOfAnIteratorAfterARead` is expected to fail.

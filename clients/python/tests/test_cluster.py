@@ -265,7 +265,7 @@ def test_consumer_resumes_at_the_position_of_a_rival(client: lockstep.Client) ->
 
 def test_refuses_rerun_that_takes_the_next_batch(client: lockstep.Client) -> None:
     table = create_table(client, "id BIGINT")
-    batches = iter(pa.table({"id": [1, 2]}).to_batches(max_chunksize=1))
+    batches = iter(pa.table({"id": [1, 2, 1]}).to_batches(max_chunksize=1))
 
     with pytest.raises(ValueError, match=r"has other rows.*allow_changed_writes"):
         run_with_conflict(client, table, lambda _: [Overwrite(table, "true", next(batches))])

@@ -77,6 +77,10 @@ class Snapshot:
     reads: list[Read | _QueryRead] = field(default_factory=list)
     allows_empty_writes: bool = False
     allows_changed_writes: bool = False
+    has_listed_positions: bool = False
+
+    def has_read(self) -> bool:
+        return bool(self.reads) or self.has_listed_positions
 
     def query(self, sql: str, parameters: Sequence[object] = ()) -> pa.Table:
         """In ``run_transaction``, a concurrent change to what it reads is a conflict."""
@@ -91,6 +95,7 @@ class Snapshot:
 
     def list_positions(self, dataset: str) -> dict[str, int]:
         """Returns the position of each stream at this version."""
+        self.has_listed_positions = True
         return self.client.list_positions(dataset, version=self.version)
 
     def declare_read(self, table: str, where: str = "true") -> None:
@@ -234,7 +239,7 @@ class Client:
                 if is_late and not self._are_runs_refused(key, run_index):
                     # A repeat of the job would stop at the expired key, and miss this run's commit.
                     run_index = 0
-                    earlier = EarlierRun(snapshot.version, writes)
+                    earlier = EarlierRun(snapshot.version, snapshot.has_read(), writes)
                     continue
             try:
                 result = self._send_commit(run_key, commit)
@@ -249,7 +254,7 @@ class Client:
                 conflict_count += 1
                 if conflict_count >= max_runs:
                     raise
-            earlier = EarlierRun(snapshot.version, writes)
+            earlier = EarlierRun(snapshot.version, snapshot.has_read(), writes)
             time.sleep(compute_backoff(conflict_count - 1))
 
     def _are_runs_refused(self, key: str, run_count: int) -> bool:
@@ -281,6 +286,8 @@ class Client:
             return
         problem = f"{changed[0][0]} has other rows or text"
         refusal = _create_consumed_error(key, problem, "call snapshot.allow_changed_writes()")
+        if not (snapshot.has_read() or earlier.has_read):
+            raise refusal
         try:
             operations = build_operations(self._open_snapshot_before(earlier.version + 1))
         except LockstepError:

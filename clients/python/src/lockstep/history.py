@@ -36,8 +36,9 @@ def identify_writes(writes: Sequence[EncodedWrite]) -> dict[WriteId, EncodedWrit
 class EarlierRun:
     """A copy of the writes of a run that did not commit."""
 
-    def __init__(self, version: int, writes: dict[WriteId, EncodedWrite]) -> None:
+    def __init__(self, version: int, has_read: bool, writes: dict[WriteId, EncodedWrite]) -> None:
         self.version = version
+        self.has_read = has_read
         self._contents = {
             write_id: (_get_text(write), b"".join(write.chunks))
             for write_id, write in writes.items()

@@ -61,6 +61,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
 
   private boolean hasStagedRows;
   private boolean hasRead;
+  private boolean hasListedPositions;
   private boolean allowsEmptyWrites;
   private boolean allowsChangedWrites;
   private boolean finished;
@@ -150,6 +151,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
    * #declareNoReads}.
    */
   public Map<String, Long> listPositions(String dataset) {
+    hasListedPositions = true;
     return transport.listPositions(dataset, baseVersion);
   }
 
@@ -376,7 +378,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
     boolean isEmpty = !parts.isEmpty() && parts.stream().allMatch(part -> part.getRowCount() == 0);
     writes.put(
         new WriteHistory.WriteId(description, writeDescriptions.add(description, 1)),
-        new WriteHistory.Write(isEmpty, fields, baseVersion));
+        new WriteHistory.Write(isEmpty, fields, baseVersion, hasRead || hasListedPositions));
   }
 
   private String computeContentDigest() {

@@ -27,8 +27,9 @@ final class WriteHistory {
    * The content of an operation.
    *
    * @param content its text fields and the digests of its rows
+   * @param followsRead whether its run had read, so that a concurrent commit can change the rows
    */
-  record Write(boolean isEmpty, JsonNode content, long baseVersion) {
+  record Write(boolean isEmpty, JsonNode content, long baseVersion, boolean followsRead) {
     boolean hasContentOf(Write other) {
       return content.equals(other.content);
     }
@@ -85,6 +86,9 @@ final class WriteHistory {
           }
           LockstepException refusal =
               createConsumedError(key, id, "has other rows or text", "allowChangedWrites");
+          if (!previous.followsRead() && !write.followsRead()) {
+            throw refusal;
+          }
           Write control;
           try {
             control = controlRuns.computeIfAbsent(previous.baseVersion(), controlRunner).get(id);

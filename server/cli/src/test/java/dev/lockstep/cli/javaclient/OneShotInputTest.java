@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Retries with rows that can be iterated only once. */
 class OneShotInputTest extends JavaClientTestBase {
@@ -185,6 +186,30 @@ class OneShotInputTest extends JavaClientTestBase {
         .satisfies(hasCode(ErrorCode.INVALID_DATA))
         .hasMessageContaining("allowChangedWrites");
     assertThat(readRows(table)).containsExactly(List.of(9L));
+  }
+
+  @Test
+  void refusesRepeatingItemsOfAnIteratorWithoutARead() {
+    assertRepeatingItemsRefused(_ -> {});
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/partly-consumed-iterator-after-read.md",
+      withExceptions = AssertionError.class)
+  void refusesRepeatingItemsOfAnIteratorAfterARead() {
+    assertRepeatingItemsRefused(transaction -> transaction.query(Query.of("SELECT 1")));
+  }
+
+  private static void assertRepeatingItemsRefused(Consumer<Transaction> reader) {
+    String table = createTable("id BIGINT");
+    Iterator<Long> ids = List.of(1L, 2L, 1L).iterator();
+    Consumer<Transaction> body =
+        reader.andThen(
+            transaction -> transaction.overwrite(table, "true", createOneShotRows(ids.next())));
+
+    assertThatThrownBy(() -> runWithConflict(table, body))
+        .hasMessageContaining("allowChangedWrites");
   }
 
   @Test
