@@ -60,6 +60,9 @@ that **no two rows isolate one change**.
 **The last row is unconfirmed.** Its repetition at `40ae84a3` had no result within its limit of 125 s, and neither had four times the load on six nodes. The host
 withheld 6 to 7 cores from both. The reference load then had queries at 1.2 / 4.9 and commits at 68 / 129, on 4.0 node cores.
 
+**A second repetition collapsed.** At `d8626c42`, with 30 s of warm-up and 30 s measured, queries took 539 / timeout and commits 6,226 / 22,725. In the warm-up 32,327 requests failed, and 11,649 after it.
+No answer was wrong. The processes used 26 cores, and the host withheld 1.7 on average, so the host alone does not explain it. Fair shares and the query log landed in between; they have not been ruled out.
+
 Dividing the cores has a price: one large statement on a local cluster of two nodes uses 12 of the 32.
 
 ## Remaining
