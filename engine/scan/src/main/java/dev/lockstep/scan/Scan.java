@@ -33,6 +33,9 @@ public interface Scan extends BatchSource {
    */
   void expectFullRead();
 
+  /** Withdraws {@link #expectFullRead}, and releases what was decoded too far ahead. */
+  void limitReadAhead();
+
   /** Returns a source for another thread. Each remaining row reaches exactly one of the sources. */
   BatchSource fork();
 

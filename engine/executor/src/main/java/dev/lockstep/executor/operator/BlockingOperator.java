@@ -36,4 +36,9 @@ abstract class BlockingOperator implements Operator {
   public final Batch readAllRows(MemoryAccount memory) {
     return computeRows();
   }
+
+  @Override
+  public boolean startStreaming() {
+    return rows != null;
+  }
 }

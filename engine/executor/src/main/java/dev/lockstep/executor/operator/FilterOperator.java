@@ -58,4 +58,9 @@ final class FilterOperator extends StreamingOperator {
   Operator copyWithInput(Operator newInput) {
     return new FilterOperator(newInput, predicate, outputs, context);
   }
+
+  @Override
+  public boolean startStreaming() {
+    return !predicate.canFail() && input.startStreaming();
+  }
 }

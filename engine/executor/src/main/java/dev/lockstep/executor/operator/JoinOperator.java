@@ -181,4 +181,9 @@ final class JoinOperator implements Operator {
     left.input().expectFullRead();
     right.input().expectFullRead();
   }
+
+  @Override
+  public boolean startStreaming() {
+    return probe != null && probe.startStreaming();
+  }
 }

@@ -15,6 +15,7 @@ import dev.lockstep.scan.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Streams one input of a join past the table of the other. */
@@ -49,6 +50,7 @@ final class JoinProbe implements Operator {
   private boolean[] matchedProbeRows = {};
   private long remainingPairCount;
   private boolean isFinished;
+  private boolean isStreaming;
 
   // The current probe batch, and the position of its next pair.
   private Batch batch = NO_ROWS;
@@ -279,7 +281,7 @@ final class JoinProbe implements Operator {
       }
     }
     remainingPairCount -= count;
-    checkSupported(remainingPairCount >= 0, "join with many more pairs than rows");
+    checkSupported(isStreaming || remainingPairCount >= 0, "join with many more pairs than rows");
     return count;
   }
 
@@ -348,5 +350,17 @@ final class JoinProbe implements Operator {
     return forked == null
         ? null
         : new JoinProbe(node, conditions, table, buildSide, probeSide, forked, context);
+  }
+
+  /** Without conditions every pair is a row of the result, so their number needs no limit. */
+  @Override
+  public boolean startStreaming() {
+    isStreaming =
+        node.type() != JoinType.SINGLE
+            && (table.hasUniqueKeys() || conditions.isEmpty())
+            && Stream.concat(probeSide.keys().stream(), conditions.stream())
+                .noneMatch(Expression::canFail)
+            && input.startStreaming();
+    return isStreaming;
   }
 }

@@ -38,4 +38,9 @@ final class LimitOperator implements Operator {
   public long estimateRowCount() {
     return Math.min(remainingCount, input.estimateRowCount());
   }
+
+  @Override
+  public boolean startStreaming() {
+    return input.startStreaming();
+  }
 }

@@ -31,6 +31,14 @@ interface Operator {
     return null;
   }
 
+  /**
+   * Prepares for a caller that passes rows on before it has all, and may stall. Returns false if a
+   * later batch may need DuckDB, which can take over only while no row has been passed on.
+   */
+  default boolean startStreaming() {
+    return false;
+  }
+
   /** Consumes all rows and returns their number. */
   default long countRows() {
     expectFullRead();

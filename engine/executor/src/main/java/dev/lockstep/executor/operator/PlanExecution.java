@@ -93,6 +93,16 @@ public final class PlanExecution implements BatchSource {
     return root.readBatch();
   }
 
+  /** See {@link Operator#startStreaming}. Call it after the first batch. */
+  public boolean startStreaming() {
+    return root.startStreaming();
+  }
+
+  /** Returns a rough count of all rows. */
+  public long estimateRowCount() {
+    return root.estimateRowCount();
+  }
+
   @Override
   public void close() {
     scans.forEach(ScanOperator::close);

@@ -29,4 +29,9 @@ final class ProjectOperator extends StreamingOperator {
   Operator copyWithInput(Operator newInput) {
     return new ProjectOperator(newInput, expressions, context);
   }
+
+  @Override
+  public boolean startStreaming() {
+    return expressions.stream().noneMatch(Expression::canFail) && input.startStreaming();
+  }
 }

@@ -92,6 +92,12 @@ final class ScanOperator implements Operator {
   }
 
   @Override
+  public boolean startStreaming() {
+    getScan().limitReadAhead();
+    return true;
+  }
+
+  @Override
   public long countRows() {
     return startScan().countRows();
   }

@@ -29,6 +29,7 @@ final class SeriesOperator implements Operator {
   private final Operator input;
   private final Projection argumentProjection;
   private final boolean includesStop;
+  private final boolean isOnlySeries;
   private final ValueType type;
   private Batch rows = new Batch(List.of(), 0);
   private Batch arguments = rows;
@@ -43,6 +44,7 @@ final class SeriesOperator implements Operator {
     input = execution.createOperator(node.input());
     argumentProjection = execution.createProjection(node.arguments());
     includesStop = node.includesStop();
+    isOnlySeries = node.input() instanceof PlanNode.OneRow;
     type = node.arguments().getFirst().type();
   }
 
@@ -127,5 +129,10 @@ final class SeriesOperator implements Operator {
   @Override
   public long estimateRowCount() {
     return ASSUMED_LENGTH * input.estimateRowCount();
+  }
+
+  @Override
+  public boolean startStreaming() {
+    return isOnlySeries && nextRow > 0;
   }
 }

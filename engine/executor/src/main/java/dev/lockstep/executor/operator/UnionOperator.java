@@ -74,4 +74,9 @@ final class UnionOperator implements Operator {
   public void expectFullRead() {
     inputs.forEach(Operator::expectFullRead);
   }
+
+  @Override
+  public boolean startStreaming() {
+    return inputs.stream().allMatch(Operator::startStreaming);
+  }
 }

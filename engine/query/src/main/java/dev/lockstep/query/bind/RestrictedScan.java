@@ -75,6 +75,11 @@ record RestrictedScan(Scan filtered, Filter rowFilter) implements Scan {
   }
 
   @Override
+  public void limitReadAhead() {
+    filtered.limitReadAhead();
+  }
+
+  @Override
   public BatchSource fork() {
     return filtered.fork();
   }

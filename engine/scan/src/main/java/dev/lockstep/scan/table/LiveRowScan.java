@@ -223,6 +223,11 @@ public final class LiveRowScan implements Scan {
   }
 
   @Override
+  public void limitReadAhead() {
+    queue.limitReadAhead();
+  }
+
+  @Override
   public BatchSource fork() {
     isStarted = true;
     hasForks = true;

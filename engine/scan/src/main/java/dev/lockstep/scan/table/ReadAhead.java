@@ -9,6 +9,7 @@ import dev.lockstep.scan.file.ReadAheadBudget;
 import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.filter.CompiledFilter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -78,10 +79,12 @@ final class ReadAhead {
   private final Queue<CompletableFuture<Boolean>> waiters = new ArrayDeque<>();
   private int window;
   private long diskBytes;
+  private long heapBytes;
   private long fetchedBytes;
   private int loadCount;
   private boolean isHeapExhausted;
   private boolean hasReadSegment;
+  private boolean mayStall;
 
   ReadAhead(
       Object lock, ScanContext context, TableView view, SegmentPreparer preparer, Demand demand) {
@@ -136,7 +139,30 @@ final class ReadAhead {
       return true;
     }
     return loads.size() >= (isHeapExhausted ? Math.min(window, INITIAL_WINDOW) : window)
-        || diskBytes > maxDiskBytes;
+        || diskBytes > maxDiskBytes
+        || exceedsStalledWindow();
+  }
+
+  private boolean exceedsStalledWindow() {
+    return mayStall && diskBytes + heapBytes > MAX_DISK_WINDOW_BYTES;
+  }
+
+  /** Prepares for a consumer that may stall. Returns the splits that it drops, newest first. */
+  List<Split> limitWindow() {
+    mayStall = true;
+    List<Split> dropped = new ArrayList<>();
+    for (Load load : List.copyOf(loads.reversed())) {
+      if (load.heapBytes > 0 && exceedsStalledWindow()) {
+        loads.remove(load);
+        unorderedLoads.remove(load);
+        heapBytes -= load.heapBytes;
+        if (load.result != null) {
+          store.getReadAheadBudget().releaseBytes(load.heapBytes);
+        }
+        dropped.add(load.split);
+      }
+    }
+    return dropped;
   }
 
   /** The splits that pass the first threshold of an ordered scan are likely to be needed. */
@@ -180,6 +206,7 @@ final class ReadAhead {
     if (isHeapExhausted) {
       return false;
     }
+    heapBytes += load.heapBytes;
     fetchedBytes += sumLengths(ranges);
     // The rest of a larger scan would only evict its start.
     boolean writesToDisk =
@@ -196,7 +223,7 @@ final class ReadAhead {
   }
 
   private boolean isBulk() {
-    return loadCount >= MIN_BULK_LOAD_COUNT;
+    return mayStall || loadCount >= MIN_BULK_LOAD_COUNT;
   }
 
   private static long sumLengths(List<FileRange> ranges) {
@@ -245,6 +272,7 @@ final class ReadAhead {
     }
     loads.remove(load);
     diskBytes -= load.diskBytes;
+    heapBytes -= load.heapBytes;
     store.getReadAheadBudget().releaseBytes(load.heapBytes);
     isHeapExhausted &= load.heapBytes == 0;
     boolean isSegment = load.split instanceof SegmentSplit;

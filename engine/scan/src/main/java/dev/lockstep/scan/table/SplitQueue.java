@@ -106,6 +106,12 @@ final class SplitQueue {
     }
   }
 
+  synchronized void limitReadAhead() {
+    if (demand == Demand.FULL) {
+      pending.addAll(getReadAhead().limitWindow());
+    }
+  }
+
   /** Returns the output columns and those of the filter. */
   synchronized List<ColumnRef> listUsedColumns() {
     return List.copyOf(usedColumns);
