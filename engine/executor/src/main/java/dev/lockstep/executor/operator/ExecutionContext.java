@@ -10,6 +10,11 @@ import java.util.concurrent.CompletableFuture;
 public interface ExecutionContext extends EvaluationContext {
   Scan openScan(ScanRequest request);
 
+  /** Returns whether operators record their rows and time. */
+  default boolean isProfiled() {
+    return false;
+  }
+
   /** Returns the fewest rows that justify a worker. */
   int getRowsPerWorker();
 

@@ -40,6 +40,9 @@ public final class PlanExecution implements BatchSource {
   private final Operator root;
   private boolean isStarted;
 
+  /** The parent of the next operator's profile. Null unless the context is profiled. */
+  private @Nullable OperatorProfile profile;
+
   /** {@code tables} are those for which the planner's stubs stood, in the same order. */
   public PlanExecution(
       PlanNode plan,
@@ -64,6 +67,7 @@ public final class PlanExecution implements BatchSource {
     this.context = context;
     this.tables = tables;
     this.parameters = parameters;
+    this.profile = context.isProfiled() ? new OperatorProfile("result") : null;
     this.root = createOperator(plan);
   }
 
@@ -82,6 +86,11 @@ public final class PlanExecution implements BatchSource {
   /** Returns what each aggregation decided about each materialized view of its tables. */
   public List<RollupDecision> listRollupDecisions() {
     return rollups == null ? List.of() : rollups.getDecisions();
+  }
+
+  /** Returns a line with the rows and time of each operator, if the context is profiled. */
+  public List<String> describeOperators() {
+    return profile == null ? List.of() : profile.describeInputs();
   }
 
   @Override
@@ -153,6 +162,17 @@ public final class PlanExecution implements BatchSource {
   }
 
   Operator createOperator(PlanNode node) {
+    if (profile == null) {
+      return createUnprofiledOperator(node);
+    }
+    OperatorProfile nodeProfile = profile.addInput(OperatorProfile.describeNode(node, tables));
+    profile = nodeProfile;
+    Operator operator = createUnprofiledOperator(node);
+    profile = nodeProfile.getParent();
+    return new ProfiledOperator(operator, nodeProfile, /* isFork= */ false);
+  }
+
+  private Operator createUnprofiledOperator(PlanNode node) {
     return switch (node) {
       case PlanNode.TableScan scan -> createScan(scan);
       case PlanNode.OneRow _ -> createSource(() -> 1L, () -> new Batch(List.of(), 1));

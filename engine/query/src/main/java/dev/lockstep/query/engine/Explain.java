@@ -57,11 +57,13 @@ record Explain(String statement, boolean analyze) {
         planned -> lines.addAll(Lists.transform(planned.rollups(), Explain::describeRollup)));
     if (analyze) {
       long rowCount = 0;
+      javaRun.enableProfiling();
       Optional<QueryResult> computed = javaRun.computeResult();
       try (QueryResult result = computed.isPresent() ? computed.get() : run.openResult()) {
         while (result.readRow() != null) {
           rowCount++;
         }
+        javaRun.getOperatorLines().forEach(line -> lines.add("operator " + line));
         lines.addAll(describeCost(rowCount, result.getStats()));
       }
     }

@@ -54,6 +54,7 @@ final class JavaRun {
   private @Nullable String fallbackReason;
   private @Nullable PlannedStatement planned;
   private long parseNanos;
+  private List<String> operatorLines = List.of();
 
   JavaRun(
       Components components,
@@ -75,6 +76,15 @@ final class JavaRun {
   /** Returns why a call returned empty, or null if none has. */
   @Nullable String getFallbackReason() {
     return fallbackReason;
+  }
+
+  /** Makes {@link #computeResult} record {@link #getOperatorLines}. */
+  void enableProfiling() {
+    runContext.enableProfiling();
+  }
+
+  List<String> getOperatorLines() {
+    return operatorLines;
   }
 
   /** Returns the same statement for DuckDB. */
@@ -212,6 +222,7 @@ final class JavaRun {
           new RowBatch(
               statement.plan().columns(), readRows(running, statement.plan().types()), true);
     }
+    operatorLines = running.describeOperators();
     QueryStats stats =
         runContext.createStats(
             rows.rows().size(),

@@ -42,6 +42,7 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
   private List<AuthorizedTable> sources = List.of();
   private long fetchNanos;
   private long queueNanos;
+  private boolean isProfiled;
 
   // Guarded by this.
   private long usedBytes;
@@ -129,6 +130,15 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
   @Override
   public ScanCounters getCounters() {
     return counters;
+  }
+
+  void enableProfiling() {
+    isProfiled = true;
+  }
+
+  @Override
+  public boolean isProfiled() {
+    return isProfiled;
   }
 
   @Override

@@ -1,0 +1,69 @@
+package dev.lockstep.executor.operator;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CaseFormat;
+import dev.lockstep.executor.plan.PlanNode;
+import dev.lockstep.format.table.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** What one operator and its forks have returned, for EXPLAIN ANALYZE. Counting is thread-safe. */
+final class OperatorProfile {
+  private final String description;
+  private final List<OperatorProfile> inputs = new ArrayList<>();
+  private final LongAdder rowCount = new LongAdder();
+  private final LongAdder elapsedNanos = new LongAdder();
+  private @Nullable OperatorProfile parent;
+
+  OperatorProfile(String description) {
+    this.description = description;
+  }
+
+  /** Returns a new profile, which is the last input of this one. */
+  OperatorProfile addInput(String inputDescription) {
+    OperatorProfile input = new OperatorProfile(inputDescription);
+    input.parent = this;
+    inputs.add(input);
+    return input;
+  }
+
+  @Nullable OperatorProfile getParent() {
+    return parent;
+  }
+
+  void addRows(long count) {
+    rowCount.add(count);
+  }
+
+  void addNanos(long nanos) {
+    elapsedNanos.add(nanos);
+  }
+
+  /** Returns a line for each operator below this one, indented by its depth. */
+  List<String> describeInputs() {
+    List<String> lines = new ArrayList<>();
+    for (OperatorProfile input : inputs) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "%s rows=%d time=%.2fms",
+              input.description,
+              input.rowCount.sum(),
+              input.elapsedNanos.sum() / 1e6));
+      input.describeInputs().forEach(line -> lines.add("  " + line));
+    }
+    return lines;
+  }
+
+  static String describeNode(PlanNode node, List<Table> tables) {
+    return switch (node) {
+      case PlanNode.TableScan scan -> "table_scan " + tables.get(scan.tableIndex()).getName();
+      case PlanNode.Join join -> Ascii.toLowerCase(join.type().name()) + "_join";
+      default ->
+          CaseFormat.UPPER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, node.getClass().getSimpleName());
+    };
+  }
+}
