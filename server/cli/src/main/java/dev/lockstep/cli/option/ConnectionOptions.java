@@ -60,7 +60,7 @@ public final class ConnectionOptions {
     return token.strip();
   }
 
-  private void checkExactlyOneSource() {
+  public void checkExactlyOneSource() {
     checkArgument((directory == null) != urls.isEmpty(), "give either --dir or --url");
   }
 }

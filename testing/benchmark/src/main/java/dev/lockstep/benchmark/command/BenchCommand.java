@@ -13,20 +13,15 @@ import dev.lockstep.benchmark.targets.QueryProtocol;
 import dev.lockstep.benchmark.targets.Target;
 import dev.lockstep.benchmark.workload.WorkloadSettings;
 import dev.lockstep.benchmark.workload.dashboards.DashboardsWorkload;
-import dev.lockstep.catalogserver.MemberAddress;
 import dev.lockstep.cli.CommandPlugin;
 import dev.lockstep.cli.cluster.LocalCluster;
 import dev.lockstep.cli.option.ConnectionOptions;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -44,6 +39,7 @@ import picocli.CommandLine.Option;
             + " Exits with 1 if an answer was wrong, and with 3 if a request failed.")
 public final class BenchCommand implements CommandPlugin {
   @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private final EndpointOptions endpoints = new EndpointOptions();
   @Mixin private final RunOptions run = new RunOptions();
   @Mixin private final ReportOptions report = new ReportOptions();
 
@@ -61,28 +57,6 @@ public final class BenchCommand implements CommandPlugin {
       paramLabel = "PID",
       description = "The postmaster, whose CPU time is reported with that of its children.")
   private @Nullable Long postgresPid;
-
-  @Option(
-      names = "--commit-url",
-      paramLabel = "URL",
-      split = ",",
-      description = "Send commits to these nodes, and only queries to the others.")
-  private List<URI> commitUrls = List.of();
-
-  @Option(
-      names = "--store-url",
-      paramLabel = "URL",
-      split = ",",
-      description = "Store servers to read counters from. --dir finds its own.")
-  private List<URI> storeUrls = List.of();
-
-  @Option(
-      names = "--catalog",
-      paramLabel = "HOST:PORT",
-      split = ",",
-      description =
-          "Catalog members without TLS to read the entry count from. --dir finds its own.")
-  private List<String> catalogMembers = List.of();
 
   @Option(
       names = "--restart-nodes",
@@ -109,13 +83,6 @@ public final class BenchCommand implements CommandPlugin {
       description =
           "How queries are sent: json (default), arrow, or postgresql on the port after each node's HTTP port.")
   private QueryProtocol protocol = QueryProtocol.JSON;
-
-  @Option(
-      names = "--metrics",
-      paramLabel = "REGEX",
-      description =
-          "The node metrics to sum into the time series (default: Lockstep's own and JVM memory).")
-  private Pattern metricPattern = Probes.DEFAULT_METRICS;
 
   @Option(
       names = "--long-query",
@@ -165,30 +132,10 @@ public final class BenchCommand implements CommandPlugin {
             pinTime,
             Objects.requireNonNullElse(pinReadTime, settings.duration()),
             pinReadUrl);
-    List<URI> urls = connection.getUrls();
-    String token = connection.getToken();
-    List<Probe> probes =
-        new ArrayList<>(
-            connection.getDirectory().map(ClusterProbes::createProbes).orElse(List.of()));
-    storeUrls.forEach(url -> probes.add(Probes.createStoreProbe(url)));
-    if (!catalogMembers.isEmpty()) {
-      checkArgument(connection.getDirectory().isEmpty(), "--catalog cannot be combined with --dir");
-      probes.add(
-          ClusterProbes.createCatalogProbe(
-              catalogMembers.stream().map(MemberAddress::parse).toList()));
-    }
 
-    List<URI> queryUrls = urls.stream().filter(url -> !commitUrls.contains(url)).toList();
-    checkArgument(
-        !queryUrls.isEmpty(), "--commit-url names all nodes, which leaves none for queries");
     try (LockstepTarget target =
-        new LockstepTarget(
-            queryUrls,
-            commitUrls.isEmpty() ? urls : commitUrls,
-            token,
-            followsPreferredNodes,
-            protocol)) {
-      probes.addAll(createNodeProbes(target));
+        endpoints.createTarget(connection, followsPreferredNodes, protocol)) {
+      List<Probe> probes = endpoints.createProbes(connection, target);
       if (connection.getDirectory().isEmpty()) {
         return report.runBench(settings, target, probes, checks);
       }
@@ -198,24 +145,6 @@ public final class BenchCommand implements CommandPlugin {
         return report.runBench(settings, target, probes, checks, schedule);
       }
     }
-  }
-
-  private List<Probe> createNodeProbes(LockstepTarget target) {
-    boolean isLocal = connection.getDirectory().isPresent();
-    Map<URI, String> rolesByUrl = new LinkedHashMap<>();
-    if (!isLocal) {
-      // A dedicated sequencer gets no requests, but writes all metadata.
-      target.fetchBackgroundNodeUrls().forEach(url -> rolesByUrl.put(url, "background_node"));
-    }
-    connection.getUrls().forEach(url -> rolesByUrl.put(url, "node"));
-    commitUrls.forEach(url -> rolesByUrl.put(url, "commit_node"));
-    String token = connection.getToken();
-    return rolesByUrl.entrySet().stream()
-        .map(
-            entry ->
-                Probes.createNodeProbe(
-                    entry.getKey(), token, metricPattern, isLocal ? null : entry.getValue()))
-        .toList();
   }
 
   private int runOnOtherSystem(RunSettings settings) throws IOException {

@@ -9,8 +9,11 @@ import dev.lockstep.benchmark.run.RunSettings;
 import dev.lockstep.benchmark.targets.LockstepTarget;
 import dev.lockstep.benchmark.targets.Probe;
 import dev.lockstep.benchmark.targets.Probes;
+import dev.lockstep.benchmark.targets.QueryProtocol;
 import dev.lockstep.benchmark.workload.DatasetLayout;
+import dev.lockstep.cli.option.ConnectionOptions;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,7 +37,8 @@ import picocli.CommandLine.Option;
     abbreviateSynopsis = true,
     preprocessor = BenchCommitsCommand.Defaults.class,
     description =
-        "Start a cluster with one duty per node, send it small commits to 20,000 tables, and read the tables back."
+        "Send small commits to 20,000 tables, and read the tables back."
+            + " --dir starts a cluster with one duty per node; --url uses a running one."
             + " The rate per second is half of --writers.")
 final class BenchCommitsCommand implements Callable<Integer> {
   /** Ten times the tables and commits of the reference workload, with few rows and no queries. */
@@ -62,6 +66,8 @@ final class BenchCommitsCommand implements Callable<Integer> {
     }
   }
 
+  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private final EndpointOptions endpoints = new EndpointOptions();
   @Mixin private final DedicatedCluster.Options clusterOptions = new DedicatedCluster.Options();
 
   @Option(
@@ -90,6 +96,22 @@ final class BenchCommitsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     RunSettings settings = run.createSettings();
+    if (connection.getDirectory().isPresent()) {
+      connection.checkExactlyOneSource();
+      return runOnNewCluster(connection.getDirectory().get(), settings);
+    }
+    checkArgument(faultsByTime.isEmpty() && memberCount == 0, "--faults and --members need --dir");
+    try (LockstepTarget target =
+        endpoints.createTarget(
+            connection, /* followsPreferredNodes= */ false, QueryProtocol.JSON)) {
+      return report.runBench(
+          settings, target, endpoints.createProbes(connection, target), RetentionChecks.NONE);
+    }
+  }
+
+  private int runOnNewCluster(Path directory, RunSettings settings)
+      throws IOException, InterruptedException {
+    checkArgument(!endpoints.hasAddresses(), "--commit-url, --store-url and --catalog need --url");
     List<ClusterSchedule.Fault> faults = listFaultsByInterval(settings);
     MemberProcesses.Settings memberSettings =
         new MemberProcesses.Settings(
@@ -99,7 +121,7 @@ final class BenchCommitsCommand implements Callable<Integer> {
     checkArgument(
         memberCount == 0 || settings.queriesPerSecond() == 0,
         "--members cannot answer the queries of --query-rate");
-    try (DedicatedCluster cluster = DedicatedCluster.start(clusterOptions);
+    try (DedicatedCluster cluster = DedicatedCluster.start(directory, clusterOptions);
         LockstepTarget target = cluster.createTarget();
         MemberProcesses members = new MemberProcesses(cluster.getDirectory(), memberSettings);
         ClusterSchedule schedule =
@@ -109,7 +131,7 @@ final class BenchCommitsCommand implements Callable<Integer> {
                 /* restartsNodes= */ false,
                 faults,
                 members)) {
-      List<Probe> probes = new ArrayList<>(cluster.createProbes());
+      List<Probe> probes = new ArrayList<>(cluster.createProbes(endpoints.getMetricPattern()));
       probes.add(Probes.createProcessProbe("members", members::streamProcesses));
       return report.runBench(
           settings,

@@ -22,16 +22,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
 
 /** A local cluster on the store profile {@code s3} in which each node has one duty. */
 final class DedicatedCluster implements AutoCloseable {
   /** The shape of the cluster. It also has two sequencer nodes and one query node. */
-  @SuppressWarnings("NullAway.Init") // picocli sets the required options.
   static final class Options {
-    @Option(names = "--dir", required = true, description = "The directory of the new cluster.")
-    private Path directory;
-
     @Option(names = "--base-port", description = "The first of 1,000 ports; 0 for any.")
     private int basePort = ClusterOptions.ANY_PORT;
 
@@ -67,7 +64,8 @@ final class DedicatedCluster implements AutoCloseable {
     this.dutiesByName = dutiesByName;
   }
 
-  static DedicatedCluster start(Options options) throws IOException, InterruptedException {
+  static DedicatedCluster start(Path directory, Options options)
+      throws IOException, InterruptedException {
     Map<String, Duty> dutiesByName = options.assignDuties();
     ProcessPlacement placement =
         new ProcessPlacement() {
@@ -84,9 +82,9 @@ final class DedicatedCluster implements AutoCloseable {
         };
     ClusterOptions defaults = ClusterOptions.DEFAULTS;
     return new DedicatedCluster(
-        options.directory,
+        directory,
         LocalCluster.start(
-            options.directory,
+            directory,
             defaults
                 .withProcessCounts(
                     dutiesByName.size(), defaults.catalogCount(), defaults.storeCount())
@@ -128,11 +126,11 @@ final class DedicatedCluster implements AutoCloseable {
   }
 
   /** Returns probes that report CPU time by duty, and separately for each sequencer node. */
-  List<Probe> createProbes() {
+  List<Probe> createProbes(Pattern metricPattern) {
     List<Probe> probes = new ArrayList<>(ClusterProbes.createProbes(directory, this::getCpuRole));
     ClusterFile cluster = processes.readClusterFile();
     for (URI url : cluster.getNodeUrls()) {
-      probes.add(Probes.createNodeProbe(url, cluster.token(), Probes.DEFAULT_METRICS, null));
+      probes.add(Probes.createNodeProbe(url, cluster.token(), metricPattern, null));
     }
     return probes;
   }

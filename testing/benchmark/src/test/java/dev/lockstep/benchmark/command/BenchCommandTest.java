@@ -111,6 +111,9 @@ class BenchCommandTest {
       bench | give either --dir or --url
       bench --limit --faults kill_node | --faults needs --dir
       bench commits --dir unused --faults 1500ms=recover | must be multiples of --sample-interval
+      bench commits | give either --dir or --url
+      bench commits --members 2 | --faults and --members need --dir
+      bench commits --dir unused --commit-url unused | need --url
       bench --limit --shard 1 | is not of the form I/N
       bench --limit --shard 1/2 | needs --start-at
       bench --limit --writers 10 | each dataset needs a writer
