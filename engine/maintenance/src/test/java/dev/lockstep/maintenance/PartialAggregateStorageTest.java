@@ -12,11 +12,14 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -93,6 +96,46 @@ final class PartialAggregateStorageTest {
   void ignoresPartialAggregatesInAClientsDescription() {
     assertThat(getFile().partials()).hasSize(1);
     assertThat(DataFile.fromBytes(getFile().toBytes()).partials()).isEmpty();
+  }
+
+  @Test
+  void preloadsAFileThatOnlyGetsNewPartialAggregates(@TempDir Path directory) {
+    replaceRollups(
+        List.of(
+            Rollup.of(
+                "counts",
+                warehouse
+                    .engine
+                    .defineRollup(createContext(), QUERY.replace("sum", "max"))
+                    .definition())));
+    Queue<DataFile> preloadedFiles = new ConcurrentLinkedQueue<>();
+    MaintenanceDuties duties =
+        new MaintenanceDuties() {
+          @Override
+          public boolean isCollector() {
+            return false;
+          }
+
+          @Override
+          public boolean ownsDataset(String dataset) {
+            return true;
+          }
+
+          @Override
+          public void preloadFiles(TableName name, List<DataFile> files) {
+            preloadedFiles.addAll(files);
+          }
+        };
+
+    var _ =
+        new DatasetCompactor(
+                warehouse.context, warehouse.engine, directory, duties, warehouse.metrics)
+            .compactLargeFiles(warehouse.getLatest(), warehouse.getTable(events), 0, () -> {});
+
+    assertThat(preloadedFiles)
+        .flatMap(DataFile::listLocations)
+        .hasSize(2)
+        .isEqualTo(getFile().listLocations());
   }
 
   private void replaceRollups(List<Rollup> rollups) {

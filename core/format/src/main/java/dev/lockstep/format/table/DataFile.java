@@ -240,12 +240,17 @@ public record DataFile(
   }
 
   public static DataFile fromBytes(byte[] bytes) {
-    DataFile file = fromProto(Messages.parse(TableProtos.DataFile.parser(), bytes));
+    DataFile file = fromTrustedBytes(bytes);
     // The bytes may be a client's, whose malformed bounds must not reach a manifest.
     var _ = file.bounds.columns();
     // Nothing checks these two against the rows, so only compaction may supply them.
     return file.withPartials(List.of())
         .withResolution(Comparators.min(file.resolution, Resolution.WITHIN_FILE));
+  }
+
+  /** Unlike {@link #fromBytes}, keeps what only compaction may supply. */
+  public static DataFile fromTrustedBytes(byte[] bytes) {
+    return fromProto(Messages.parse(TableProtos.DataFile.parser(), bytes));
   }
 
   TableProtos.DataFile toProto() {

@@ -1,6 +1,7 @@
 package dev.lockstep.maintenance.compaction;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
@@ -38,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,14 +62,33 @@ record PlanRunner(
 
   /** A plan whose outputs are staged. Its changes must commit together. */
   private record Rewrite(CompactionPlan plan, List<Change.Compact> changes) {
+    /** Returns the outputs that are new, or have new partial aggregates. */
+    List<DataFile> listFilesToPreload() {
+      Set<FileLocation> inputs =
+          plan.listInputs().stream()
+              .flatMap(input -> FileWeights.getFile(input).listLocations().stream())
+              .collect(Collectors.toSet());
+      return streamOutputs()
+          .filter(
+              file ->
+                  Iterables.any(
+                      file.listLocations(),
+                      location -> !inputs.contains(location) && !location.isImported()))
+          .toList();
+    }
+
+    private Stream<DataFile> streamOutputs() {
+      return changes.stream()
+          .flatMap(change -> change.contents().stream())
+          .flatMap(content -> content.findFile().stream());
+    }
+
     List<DataFile> listWrittenFiles() {
       Set<FileLocation> inputs =
           plan.listInputs().stream()
               .map(input -> FileWeights.getFile(input).location())
               .collect(Collectors.toSet());
-      return changes.stream()
-          .flatMap(change -> change.contents().stream())
-          .flatMap(content -> content.findFile().stream())
+      return streamOutputs()
           .filter(file -> !inputs.contains(file.location()) && !file.location().isImported())
           .toList();
     }
@@ -239,9 +260,8 @@ record PlanRunner(
 
   /** Returns the size of the outputs. */
   private long preloadOutputs(Rewrite rewrite) {
-    List<DataFile> files = rewrite.listWrittenFiles();
-    duties.preloadFiles(rewrite.plan.table().getName(), files);
-    return files.stream().mapToLong(file -> file.location().length()).sum();
+    duties.preloadFiles(rewrite.plan.table().getName(), rewrite.listFilesToPreload());
+    return rewrite.listWrittenFiles().stream().mapToLong(file -> file.location().length()).sum();
   }
 
   void reportFailure(Table table, List<FileEntry> inputs, RuntimeException cause) {

@@ -57,7 +57,7 @@ public final class FileReceiver {
           preloader.accept(
               new TableName(request.getDataset(), request.getTable()),
               request.getFilesList().stream()
-                  .map(bytes -> DataFile.fromBytes(bytes.toByteArray()))
+                  .map(bytes -> DataFile.fromTrustedBytes(bytes.toByteArray()))
                   .toList());
           return Empty.getDefaultInstance();
         });

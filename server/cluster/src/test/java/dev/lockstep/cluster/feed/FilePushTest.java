@@ -12,8 +12,11 @@ import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.cluster.rpc.RpcSecurity;
 import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.table.PartialAggregate;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -54,6 +57,7 @@ class FilePushTest {
   private final Pusher pusher = new Pusher(client, server, address);
   private final FilePusher filePusher = new FilePusher(() -> view, pusher, nanos::get);
   private final Set<TableName> usedTables = ConcurrentHashMap.newKeySet();
+  private final Queue<DataFile> preloadedFiles = new ConcurrentLinkedQueue<>();
   private final Queue<String> receivedNames = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Boolean> handlersMayFinish = new CompletableFuture<>();
 
@@ -61,7 +65,12 @@ class FilePushTest {
   void registerReceiver() {
     new FileReceiver(
             (location, _) -> receiveName(location.objectKey()), usedTables::contains, nanos::get)
-        .register(server, (table, _) -> receiveName(table.name()));
+        .register(
+            server,
+            (table, files) -> {
+              preloadedFiles.addAll(files);
+              receiveName(table.name());
+            });
   }
 
   @AfterEach
@@ -124,6 +133,27 @@ class FilePushTest {
     assertThat(responses.stream().map(CompletableFuture::join).filter(Optional::isEmpty))
         .hasSize(3);
     assertThat(receivedNames).hasSize(threadCount);
+  }
+
+  @Test
+  void preloadsAFileWithItsPartialAggregates() {
+    DataFile rows =
+        new DataFile(
+            new FileLocation("data/rows", 0, 1 << 20, 0, null),
+            1,
+            0,
+            List.of(),
+            List.of(),
+            Bounds.UNKNOWN);
+    DataFile file =
+        rows.withPartials(
+            List.of(new PartialAggregate(7, rows.withLocation(createLocation(TOTALS)), 0, 0)));
+    handlersMayFinish.complete(true);
+
+    filePusher.preloadFiles(RAW, List.of(file));
+
+    waitUntil(() -> !preloadedFiles.isEmpty());
+    assertThat(preloadedFiles).flatMap(DataFile::listLocations).isEqualTo(file.listLocations());
   }
 
   private void receiveName(String name) {
