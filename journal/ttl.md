@@ -17,9 +17,15 @@ The first two were not built.
 ## Decisions
 
 - **Time.** The cutoff derives from the latest version's time, the median of the cluster's clocks ([version-times](version-times.md)). An idle warehouse has no recent version, so a due step first commits an empty maintenance version.
-  Within one process, that time advances at most twice as fast as the monotonic clock. This bounds a jump of most clocks at once, but not in a process's first step.
+  The median alone [was not safe](bugs/wrong-clock-expires-rows-early.md) in small clusters, so the slowest known clock caps it: late expiry can be caught up, and early expiry cannot be undone after the retention period.
+  That cap advances at most twice as fast as the monotonic clock, which bounds a jump of all clocks at once, but not across a restart.
 - **Races.** The commit reads each table's schema id, so a concurrent `DROP TTL`, longer TTL or restore refuses it. It reads no rows, so writers cannot starve it.
 - **No empty deletes.** A delete can wait days for its rewrite, and the bounds of its files match every later cutoff meanwhile. A step therefore looks for one live overdue row first, and commits anyway if that takes over 10 s.
 - **Schedule.** A table's compactor looks at the schemas every 10 s. A table is often loaded after `SET TTL`, so until its first expiry every write makes it due.
 - **No alignment to view buckets.** It would delay expiry by up to a bucket. Only the files at the cutoff lose their partial aggregates.
 - **Restore drops the TTL.** Otherwise the restored rows would expire within seconds. A suspended state would need its own syntax, and `SET TTL` already resumes.
+
+## Test
+
+`TtlModelTest` compares every version of random histories with a list, in both executors: four kinds of table, three types, two views, restores, restarts and a sequencer whose clock is 400 days ahead for a while.
+Its first run found that "idle" meant "no version since the previous step", which gives an old cutoff when steps are far apart. It now means that the latest version is over 10 s old.

@@ -156,6 +156,11 @@ public final class CommitService implements AutoCloseable {
     return clusterClock.isDisputed();
   }
 
+  /** See {@link ClusterClock#getEarliestTime}. */
+  public Instant getEarliestClockTime() {
+    return clusterClock.getEarliestTime();
+  }
+
   public CandidateLoader getCandidateLoader() {
     return candidateLoader;
   }

@@ -21,6 +21,7 @@ import dev.lockstep.maintenance.verification.Verifier;
 import dev.lockstep.query.QueryEngine;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -58,7 +59,8 @@ public final class Maintenance implements AutoCloseable {
       MaintenanceContext context,
       QueryEngine engine,
       Path scratchDirectory,
-      MaintenanceDuties duties) {
+      MaintenanceDuties duties,
+      InstantSource earliestClock) {
     MaintenanceMetrics metrics = new MaintenanceMetrics();
     DatasetCompactor compactor =
         new DatasetCompactor(context, engine, scratchDirectory, duties, metrics);
@@ -93,7 +95,7 @@ public final class Maintenance implements AutoCloseable {
         maintenance::getOrphanScanInterval,
         duties::isCollector,
         maintenance.orphanScanner::scanCurrentCatalog);
-    RowExpirer expirer = new RowExpirer(context, engine, duties, metrics);
+    RowExpirer expirer = new RowExpirer(context, engine, duties, metrics, earliestClock);
     maintenance.startLoop(
         "row expiry", () -> RowExpirer.STEP_INTERVAL, duties::mayOwnDatasets, expirer::runStep);
     RetainedImportScanner imports = new RetainedImportScanner(context, scratchDirectory);

@@ -12,6 +12,7 @@ import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.runtime.ConcurrentRangeReader;
+import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -62,9 +63,16 @@ public final class TestWarehouse implements AutoCloseable {
   private final TransactionManager manager;
 
   public TestWarehouse(Path directory) {
+    this(directory, SystemScheduler.INSTANCE);
+  }
+
+  /** The wall clock of {@code commitScheduler} labels the versions. */
+  public TestWarehouse(Path directory, Scheduler commitScheduler) {
     this.directory = directory;
     NodeCache nodeCache = createNodeCache(store);
-    commitService = CommitService.start(CommitConfig.forSingleNode(), catalog, store, nodeCache);
+    commitService =
+        CommitService.start(
+            CommitConfig.forSingleNode().withScheduler(commitScheduler), catalog, store, nodeCache);
     retention =
         Retention.open(
             catalog,

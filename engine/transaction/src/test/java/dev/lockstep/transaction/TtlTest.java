@@ -3,21 +3,24 @@ package dev.lockstep.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
-import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.root.CommitInfo;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.Table;
-import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MaintenanceMetrics;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import dev.lockstep.maintenance.expiry.RowExpirer;
 import dev.lockstep.query.QueryEngine;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,7 +41,11 @@ class TtlTest extends WarehouseTestBase {
 
   private RowExpirer createExpirer(QueryEngine engine) {
     return new RowExpirer(
-        warehouse.createMaintenanceContext(), engine, MaintenanceDuties.ALL, metrics);
+        warehouse.createMaintenanceContext(),
+        engine,
+        MaintenanceDuties.ALL,
+        metrics,
+        warehouse.getCommitService()::getEarliestClockTime);
   }
 
   private List<String> expireAndListIds() {
@@ -73,30 +80,44 @@ class TtlTest extends WarehouseTestBase {
   @Test
   void ignoresTheWallClockOfItsOwnNode() {
     warehouse.execute(SET_TTL);
-    MaintenanceContext context = warehouse.createMaintenanceContext();
-    Scheduler skewed =
-        Reflection.newProxy(
-            Scheduler.class,
-            (_, method, arguments) ->
-                method.getName().equals("getWallTime")
-                    ? Instant.parse("2999-01-01T00:00:00Z")
-                    : method.invoke(context.scheduler(), arguments));
+    InstantSource fastClock = () -> Instant.parse("2999-01-01T00:00:00Z");
     expirer =
         new RowExpirer(
-            new MaintenanceContext(
-                context.catalog(),
-                context.store(),
-                context.nodes(),
-                context.committer(),
-                context.heads(),
-                context.retention(),
-                context.snapshots(),
-                skewed),
+            ShiftedSchedulers.replaceScheduler(
+                warehouse.createMaintenanceContext(),
+                ShiftedSchedulers.replaceWallClock(fastClock)),
             warehouse.getEngine(),
             MaintenanceDuties.ALL,
-            metrics);
+            metrics,
+            fastClock);
 
     assertThat(expireAndListIds()).containsExactly("2", "3");
+  }
+
+  @Test
+  void expiresNothingEarlyAfterAClockWasAheadForOneCommit(@TempDir Path otherDirectory) {
+    AtomicReference<Duration> offset = new AtomicReference<>(Duration.ofDays(365));
+    try (TestWarehouse other =
+        new TestWarehouse(
+            otherDirectory,
+            ShiftedSchedulers.replaceWallClock(() -> Instant.now().plus(offset.get())))) {
+      other.execute(
+          "CREATE SCHEMA fleet",
+          "CREATE TABLE fleet.trips (id INT, closed TIMESTAMPTZ)",
+          "INSERT INTO fleet.trips VALUES (1, now() - INTERVAL 2 DAY), (2, now())",
+          SET_TTL);
+      offset.set(Duration.ZERO);
+
+      new RowExpirer(
+              other.createMaintenanceContext(),
+              other.getEngine(),
+              MaintenanceDuties.ALL,
+              metrics,
+              other.getCommitService()::getEarliestClockTime)
+          .runStep();
+
+      assertThat(other.query("SELECT id FROM fleet.trips")).containsExactly("2");
+    }
   }
 
   @Test

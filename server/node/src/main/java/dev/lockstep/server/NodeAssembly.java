@@ -207,7 +207,8 @@ final class NodeAssembly {
                     SCHEDULER),
                 engine,
                 createEmptyDirectory("compaction"),
-                duties));
+                duties,
+                commits::getEarliestClockTime));
     Admission admission =
         new Admission(
             engine.getMemoryBudget(),

@@ -1,5 +1,7 @@
 package dev.lockstep.commit.runtime;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Streams;
 import dev.lockstep.commit.proto.CommitProtos.ClockReading;
 import dev.lockstep.format.schema.Timestamps;
 import java.time.Duration;
@@ -63,6 +65,7 @@ public final class ClusterClock {
   private final Map<String, Sample> samplesByNode = new ConcurrentHashMap<>();
   private volatile @Nullable Sample agreedTime;
   private volatile @Nullable Anchor anchor;
+  private volatile @Nullable Sample sequencerWallTime;
 
   public ClusterClock(
       String nodeName,
@@ -83,6 +86,22 @@ public final class ClusterClock {
   /** Returns whether clocks disagree, and nothing shows which of them is right. */
   public boolean isDisputed() {
     return estimateTime().isDisputed();
+  }
+
+  /**
+   * Returns a time that every known clock has reached, give or take their tolerance: those of this
+   * node, its peers, the store and the catalog. The median is not enough for an irreversible step,
+   * because processes on one machine share a clock and can form a majority.
+   */
+  public Instant getEarliestTime() {
+    long nowNanos = scheduler.getNanos();
+    Stream<Instant> peerTimes =
+        Stream.concat(samplesByNode.values().stream(), Stream.ofNullable(sequencerWallTime))
+            .filter(sample -> !sample.hasExpiredAt(nowNanos))
+            .map(sample -> sample.getTimeAt(nowNanos));
+    return Streams.concat(peerTimes, storeTime.get().stream(), catalogTime.get().stream())
+        .reduce(scheduler.getWallTime(), Comparators::min)
+        .plus(TOLERANCE);
   }
 
   public ClockReading createRequestReading() {
@@ -140,6 +159,7 @@ public final class ClusterClock {
     }
     long nanos = sentAtNanos + roundTripNanos / 2;
     anchor = new Anchor(reading.getSequencerProcessId(), reading.getSequencerNanos(), nanos);
+    sequencerWallTime = new Sample(Timestamps.toInstant(reading.getWallTimeMicros()), nanos);
     boolean isAgreed = reading.hasAgreedTimeMicros();
     Sample sample =
         new Sample(

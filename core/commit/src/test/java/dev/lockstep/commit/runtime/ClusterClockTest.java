@@ -117,6 +117,34 @@ final class ClusterClockTest {
             Instant.now().plus(Duration.ofHours(expectedHours)), within(Duration.ofMinutes(10)));
   }
 
+  /** Processes on one machine share its wrong clock, and outvote the rest. */
+  @ParameterizedTest
+  @CsvSource({"-1, 0, 0, true", "0, -1, 0, true", "0, 0, -1, true", "0, 0, -1, false"})
+  void keepsEarliestTimeAtTheOnlyClockThatIsNotAhead(
+      long storeOffsetHours, long catalogOffsetHours, long peerOffsetHours, boolean isSequencer) {
+    ClusterClock clock =
+        new ClusterClock(
+            "self",
+            SystemScheduler.INSTANCE,
+            createServerTime(storeOffsetHours),
+            createServerTime(catalogOffsetHours));
+    Instant now = Instant.now();
+    ClockReading reading =
+        createReading(clock, "peer", now.plus(Duration.ofHours(peerOffsetHours)));
+    if (isSequencer) {
+      clock.recordRequestReading(reading);
+    } else {
+      // A send time in the future keeps the round trip short on a loaded machine.
+      clock.recordResponseReading(
+          reading.toBuilder().setAgreedTimeMicros(Timestamps.toMicros(now)).build(),
+          System.nanoTime() + Duration.ofMinutes(1).toNanos());
+    }
+
+    assertThat(clock.getTime()).isCloseTo(now, within(Duration.ofMinutes(10)));
+    assertThat(clock.getEarliestTime())
+        .isCloseTo(now.minus(Duration.ofHours(1)), within(Duration.ofMinutes(10)));
+  }
+
   private static Supplier<Optional<Instant>> createServerTime(@Nullable Long offsetHours) {
     return () ->
         Optional.ofNullable(offsetHours).map(hours -> Instant.now().plus(Duration.ofHours(hours)));

@@ -5,8 +5,8 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows version time, but advances at most twice as fast as monotonic time. That bounds the rows
- * that expire early when most wall clocks jump together. Not thread-safe.
+ * Follows a wall clock, but advances at most twice as fast as monotonic time. That bounds the rows
+ * that expire early when all clocks jump together. Not thread-safe.
  */
 final class ExpiryClock {
   private static final int MAX_RATE = 2;
@@ -14,15 +14,14 @@ final class ExpiryClock {
   private @Nullable Instant time;
   private long advancedAtNanos;
 
-  Instant advanceTime(Instant versionTime, long nowNanos) {
-    if (time == null || versionTime.isAfter(time)) {
+  Instant advanceTime(Instant wallTime, long nowNanos) {
+    if (time == null || wallTime.isAfter(time)) {
       time =
           time == null
-              ? versionTime
-              : Comparators.min(
-                  versionTime, time.plusNanos(MAX_RATE * (nowNanos - advancedAtNanos)));
+              ? wallTime
+              : Comparators.min(wallTime, time.plusNanos(MAX_RATE * (nowNanos - advancedAtNanos)));
       advancedAtNanos = nowNanos;
     }
-    return Comparators.min(time, versionTime);
+    return Comparators.min(time, wallTime);
   }
 }

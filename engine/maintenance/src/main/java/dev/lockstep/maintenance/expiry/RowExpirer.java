@@ -36,6 +36,7 @@ import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -60,6 +61,7 @@ public final class RowExpirer {
   public static final String MESSAGE = "expire rows";
   private static final Logger LOG = LoggerFactory.getLogger(RowExpirer.class);
   private static final Duration MIN_EXPIRY_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration MAX_SILENT_DELAY = Duration.ofMinutes(5);
   private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(10);
 
   /**
@@ -73,15 +75,18 @@ public final class RowExpirer {
   private final QueryEngine engine;
   private final MaintenanceDuties duties;
   private final MaintenanceMetrics metrics;
+  private final InstantSource earliestClock;
   private final ExpiryClock clock = new ExpiryClock();
   private final Map<Long, Check> checksByTableId = new HashMap<>();
-  private long previousVersion = Long.MAX_VALUE;
 
+  /** No cutoff derives from a time after that of {@code earliestClock}. */
   public RowExpirer(
       MaintenanceContext context,
       QueryEngine engine,
       MaintenanceDuties duties,
-      MaintenanceMetrics metrics) {
+      MaintenanceMetrics metrics,
+      InstantSource earliestClock) {
+    this.earliestClock = earliestClock;
     this.context = context;
     this.engine = engine;
     this.duties = duties;
@@ -89,12 +94,12 @@ public final class RowExpirer {
   }
 
   public void runStep() {
+    Instant maxTime = clock.advanceTime(earliestClock.instant(), context.scheduler().getNanos());
     List<TableName> dueTables;
     boolean isIdle;
     try (SnapshotLease lease = context.snapshots().openSnapshot(new VersionSelector.Latest())) {
       dueTables = listDueTables(lease.getSnapshot());
-      isIdle = lease.getSnapshot().getVersion() <= previousVersion;
-      previousVersion = lease.getSnapshot().getVersion();
+      isIdle = getVersionTime(lease.getSnapshot()).plus(STEP_INTERVAL).isBefore(maxTime);
     }
     if (dueTables.isEmpty()) {
       return;
@@ -106,9 +111,14 @@ public final class RowExpirer {
     }
     try (SnapshotLease lease = context.snapshots().openSnapshot(new VersionSelector.Latest())) {
       Snapshot snapshot = lease.getSnapshot();
-      Instant now =
-          clock.advanceTime(
-              snapshot.getRootManifest().commit().timestamp(), context.scheduler().getNanos());
+      Instant versionTime = getVersionTime(snapshot);
+      Instant now = Comparators.min(versionTime, maxTime);
+      if (now.plus(MAX_SILENT_DELAY).isBefore(versionTime)) {
+        LOG.warn(
+            "rows expire as of time={}, not versionTime={}, because clocks disagree or have jumped; check those of the nodes, the store and the catalog",
+            now,
+            versionTime);
+      }
       for (Collection<TableName> names :
           Multimaps.index(dueTables, TableName::dataset).asMap().values()) {
         try {
@@ -122,6 +132,10 @@ public final class RowExpirer {
         }
       }
     }
+  }
+
+  private static Instant getVersionTime(Snapshot snapshot) {
+    return snapshot.getRootManifest().commit().timestamp();
   }
 
   private List<TableName> listDueTables(Snapshot snapshot) {

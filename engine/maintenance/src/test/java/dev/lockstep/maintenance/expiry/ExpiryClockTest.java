@@ -13,7 +13,7 @@ class ExpiryClockTest {
   private final ExpiryClock clock = new ExpiryClock();
 
   @Test
-  void followsAJumpOfVersionTimeAtTwiceTheMonotonicRate() {
+  void followsAJumpOfWallTimeAtTwiceTheMonotonicRate() {
     Instant jumped = START.plus(Duration.ofDays(365));
 
     assertThat(clock.advanceTime(START, 0)).isEqualTo(START);
@@ -22,7 +22,7 @@ class ExpiryClockTest {
   }
 
   @Test
-  void neverPassesVersionTimeAndCatchesUpAfterAPause() {
+  void neverPassesWallTimeAndCatchesUpAfterAPause() {
     assertThat(clock.advanceTime(START, 0)).isEqualTo(START);
     assertThat(clock.advanceTime(START, 9 * MINUTE_NANOS)).isEqualTo(START);
     assertThat(clock.advanceTime(START.plusSeconds(600), 10 * MINUTE_NANOS))
