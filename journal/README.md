@@ -108,6 +108,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 
 - [access-log](access-log.md): Tokens in a log in the object store
 - [stream-positions](stream-positions.md): Stream positions in the relation tree
+- [streamed-results](streamed-results.md): Streamed results of the Java executor
 - [kafka-sink](kafka-sink.md): The Kafka Connect sink
 - [clones](clones.md): Clones reuse the restore
 - [online-backup](online-backup.md): Online backups from the object ledger

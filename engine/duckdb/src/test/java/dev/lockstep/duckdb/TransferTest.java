@@ -11,13 +11,11 @@ import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.RowBatcher;
-import dev.lockstep.sql.ResultColumn;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -25,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
@@ -53,48 +50,6 @@ final class TransferTest {
   @AfterEach
   void closeDatabase() {
     database.close();
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-      BOOLEAN       | true;false
-      TINYINT       | -128;127
-      SMALLINT      | -32768;1
-      INTEGER       | -2147483648;1
-      BIGINT        | -9223372036854775808;1
-      HUGEINT       | -99999999999999999999999999999999999999;1
-      FLOAT         | nan;-0.0;0.1
-      DOUBLE        | -inf;-0.0;0.1
-      DECIMAL(4,2)  | -99.99;0
-      DECIMAL(38,6) | -12345678901234567890123.456789;1
-      VARCHAR       | a;;longer than twelve bytes 😀
-      JSON          | {"a": 1};null
-      UUID          | 80000000-0000-0000-0000-00000000000a
-      BLOB          | \\xff\\x00;
-      DATE          | infinity;-infinity;1582-10-10
-      TIME          | 23:59:59.999999
-      TIMESTAMP     | infinity;-infinity;1969-12-31 23:59:59.999999
-      TIMESTAMPTZ   | infinity;-infinity;2024-03-10 05:30:00+05:30
-      INTERVAL      | 0 days;14 months 1 day 100:02:03.04;-25 months -3 days;-1 microsecond
-      """)
-  void writesTheSameArrowAsDuckDb(String type, String values) throws IOException {
-    for (String limit : List.of("0", "100")) {
-      String sql =
-          "SELECT unnest(string_split('%s', ';') || [NULL])::%s AS v LIMIT %s"
-              .formatted(values, type, limit);
-      Execution execution = database.openExecution(Duration.ofMinutes(1));
-      RowBatch batch = execution.startQuery(sql);
-      ByteArrayOutputStream expected = new ByteArrayOutputStream();
-      execution.startArrowQuery(sql).writeTo(expected);
-
-      ByteArrayOutputStream actual = new ByteArrayOutputStream();
-      ArrowRowWriter.writeRows(batch.columns(), new ArrayDeque<>(batch.rows())::poll, actual);
-
-      assertThat(readArrow(actual)).containsExactlyElementsOf(readArrow(expected));
-    }
   }
 
   @Test
@@ -151,17 +106,6 @@ final class TransferTest {
         .writeTo(output);
 
     assertThat(readArrow(output).getLast()).hasToString("[7]");
-  }
-
-  @Test
-  void writesRowsInSeveralArrowBatches() throws IOException {
-    List<Object> values = LongStream.range(0, 120_000).mapToObj(n -> (Object) n).toList();
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    ArrowRowWriter.writeRows(
-        List.of(new ResultColumn("n", "BIGINT")),
-        new ArrayDeque<>(values.stream().map(List::of).toList())::poll,
-        output);
-    assertThat(readArrow(output).stream().skip(1).toList()).isEqualTo(values);
   }
 
   @ParameterizedTest

@@ -35,13 +35,13 @@ public interface QueryEngine extends AutoCloseable {
 
   /**
    * Like {@link #execute}, but computes the whole result, so the snapshot is not read afterwards.
-   * Returns empty unless the Java executor can run the statement.
+   * Returns empty unless the Java executor can run the statement and the result is small.
    */
-  Optional<QueryResult> computeResult(
+  Optional<ColumnarResult> computeResult(
       QueryContext context, String sql, List<? extends @Nullable Object> parameters);
 
   /** Writes what {@link #computeResult} has returned as an Arrow IPC stream. */
-  void writeArrow(QueryResult result, OutputStream output) throws IOException;
+  void writeArrow(ColumnarResult result, OutputStream output) throws IOException;
 
   /**
    * Like {@link #execute}, but writes an Arrow IPC stream and leaves {@code output} open. Nothing

@@ -7,15 +7,17 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LoadMemory;
 import dev.lockstep.common.LoadQueue;
-import dev.lockstep.duckdb.ArrowRowWriter;
-import dev.lockstep.sql.ResultColumn;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.ipc.ArrowStreamWriter;
 import org.junit.jupiter.api.Test;
 
 class UploadMemoryTest extends SingleNodeTest {
@@ -61,10 +63,16 @@ class UploadMemoryTest extends SingleNodeTest {
             .formatted(vehicles)
             .replace("\n", "\r\n")
             .getBytes(UTF_8));
-    ArrowRowWriter.writeRows(
-        List.of(new ResultColumn("id", "BIGINT"), new ResultColumn("depot", "VARCHAR")),
-        new ArrayDeque<>(List.of(List.<Object>of(1L, depot)))::poll,
-        body);
+    try (BufferAllocator allocator = new RootAllocator();
+        BigIntVector ids = new BigIntVector("id", allocator);
+        VarCharVector depots = new VarCharVector("depot", allocator);
+        VectorSchemaRoot root = VectorSchemaRoot.of(ids, depots);
+        ArrowStreamWriter writer = new ArrowStreamWriter(root, null, body)) {
+      ids.setSafe(0, 1);
+      depots.setSafe(0, depot.getBytes(UTF_8));
+      root.setRowCount(1);
+      writer.writeBatch();
+    }
     body.writeBytes("\r\n--boundary--\r\n".getBytes(UTF_8));
     return body.toByteArray();
   }

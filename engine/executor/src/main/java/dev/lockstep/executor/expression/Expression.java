@@ -137,4 +137,14 @@ public sealed interface Expression {
         };
     return !isTotal || call.arguments.stream().anyMatch(Expression::canFail);
   }
+
+  /** Like {@link #canFail}, but also for a LIKE, whose strings may exceed {@link TextBudget}. */
+  default boolean canNeedDuckDb() {
+    return canFail() || containsLike();
+  }
+
+  private boolean containsLike() {
+    return this instanceof Call call
+        && (call.name.endsWith("~~") || call.arguments.stream().anyMatch(Expression::containsLike));
+  }
 }

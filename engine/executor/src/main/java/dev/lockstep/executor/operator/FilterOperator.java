@@ -61,6 +61,6 @@ final class FilterOperator extends StreamingOperator {
 
   @Override
   public boolean startStreaming() {
-    return !predicate.canFail() && input.startStreaming();
+    return !predicate.canNeedDuckDb() && input.startStreaming();
   }
 }

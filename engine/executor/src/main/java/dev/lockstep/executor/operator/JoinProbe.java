@@ -359,7 +359,7 @@ final class JoinProbe implements Operator {
         node.type() != JoinType.SINGLE
             && (table.hasUniqueKeys() || conditions.isEmpty())
             && Stream.concat(probeSide.keys().stream(), conditions.stream())
-                .noneMatch(Expression::canFail)
+                .noneMatch(Expression::canNeedDuckDb)
             && input.startStreaming();
     return isStreaming;
   }

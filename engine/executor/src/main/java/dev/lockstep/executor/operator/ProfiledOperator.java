@@ -64,6 +64,11 @@ final class ProfiledOperator implements Operator {
   }
 
   @Override
+  public boolean startStreaming() {
+    return delegate.startStreaming();
+  }
+
+  @Override
   public void expectFullRead() {
     delegate.expectFullRead();
   }

@@ -32,6 +32,6 @@ final class ProjectOperator extends StreamingOperator {
 
   @Override
   public boolean startStreaming() {
-    return expressions.stream().noneMatch(Expression::canFail) && input.startStreaming();
+    return expressions.stream().noneMatch(Expression::canNeedDuckDb) && input.startStreaming();
   }
 }

@@ -7,7 +7,6 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.common.MonotonicClock;
-import dev.lockstep.duckdb.ArrowRowWriter;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.Workload;
 import dev.lockstep.format.filter.Filter;
@@ -17,6 +16,7 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.query.ColumnarResult;
 import dev.lockstep.query.DefinedRollup;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryConfig;
@@ -137,12 +137,8 @@ public final class DuckDbQueryEngine implements QueryEngine {
         context.accessPolicy().checkUnrestricted("EXPLAIN");
         return explain.get().run(run);
       }
-      Optional<QueryResult> result = run.computeResult();
-      if (result.isEmpty()) {
-        return run.createFallback().openResult();
-      }
-      execution.close();
-      return result.get();
+      Optional<ColumnarResult> result = run.openResult();
+      return result.isPresent() ? result.get() : run.createFallback().openResult();
     } catch (RuntimeException | Error e) {
       execution.close();
       throw e;
@@ -150,13 +146,13 @@ public final class DuckDbQueryEngine implements QueryEngine {
   }
 
   @Override
-  public Optional<QueryResult> computeResult(
+  public Optional<ColumnarResult> computeResult(
       QueryContext context, String sql, List<? extends @Nullable Object> parameters) {
     if (Explain.parse(sql).isPresent()) {
       return Optional.empty();
     }
     try (LazyExecution execution = new LazyExecution(components, context)) {
-      return createRun(execution, context, sql, parameters).computeResult();
+      return createRun(execution, context, sql, parameters).computeSmallResult();
     }
   }
 
@@ -171,8 +167,8 @@ public final class DuckDbQueryEngine implements QueryEngine {
   }
 
   @Override
-  public void writeArrow(QueryResult result, OutputStream output) throws IOException {
-    ArrowRowWriter.writeRows(result.getColumns(), result::readRow, output);
+  public void writeArrow(ColumnarResult result, OutputStream output) throws IOException {
+    ArrowResultWriter.writeResult(result, () -> {}, output);
   }
 
   @Override
@@ -190,9 +186,9 @@ public final class DuckDbQueryEngine implements QueryEngine {
     }
     try (LazyExecution execution = new LazyExecution(components, context)) {
       JavaRun run = createRun(execution, context, sql, parameters);
-      try (QueryResult result = run.computeResult().orElse(null)) {
+      try (ColumnarResult result = run.openResult().orElse(null)) {
         if (result != null) {
-          writeArrow(result, output);
+          ArrowResultWriter.writeResult(result, context::runCheckpoint, output);
           return result.getStats();
         }
       }

@@ -6,6 +6,7 @@ import dev.lockstep.executor.operator.RollupDecision;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.query.ColumnarResult;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
 import dev.lockstep.scan.ScanRequest;
@@ -58,7 +59,7 @@ record Explain(String statement, boolean analyze) {
     if (analyze) {
       long rowCount = 0;
       javaRun.enableProfiling();
-      Optional<QueryResult> computed = javaRun.computeResult();
+      Optional<ColumnarResult> computed = javaRun.openResult();
       try (QueryResult result = computed.isPresent() ? computed.get() : run.openResult()) {
         while (result.readRow() != null) {
           rowCount++;

@@ -5,27 +5,22 @@ import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSup
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
-import dev.lockstep.duckdb.RowBatch;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
-import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.executor.operator.FilterDeriver;
 import dev.lockstep.executor.operator.PlanExecution;
-import dev.lockstep.executor.rows.Batches;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.query.ColumnarResult;
 import dev.lockstep.query.QueryContext;
-import dev.lockstep.query.QueryResult;
-import dev.lockstep.query.QueryStats;
 import dev.lockstep.query.StatementDescription;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.query.bind.PlannedStatement;
 import dev.lockstep.query.sql.StatementParser;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.vector.Batch;
-import dev.lockstep.scan.vector.BatchSource;
 import java.time.DateTimeException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
@@ -37,12 +32,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One statement's attempt on the Java executor. It computes the whole result before it returns a
- * row, so DuckDB can still take over after any error, and can stream a result that is large.
+ * One statement's attempt on the Java executor. It returns no row while DuckDB may still have to
+ * take over. See journal/streamed-results.md.
  */
 final class JavaRun {
   private static final Logger LOG = LoggerFactory.getLogger(JavaRun.class);
-  private static final long MAX_RESULT_BYTES = 16 << 20;
+
+  /** A result up to this size is complete when it is returned, and holds no operator or scan. */
+  private static final long MIN_STREAMED_BYTES = 16 << 20;
 
   private final Components components;
   private final ExecutorResources resources;
@@ -54,7 +51,7 @@ final class JavaRun {
   private @Nullable String fallbackReason;
   private @Nullable PlannedStatement planned;
   private long parseNanos;
-  private List<String> operatorLines = List.of();
+  private Supplier<List<String>> operatorLines = List::of;
 
   JavaRun(
       Components components,
@@ -78,13 +75,13 @@ final class JavaRun {
     return fallbackReason;
   }
 
-  /** Makes {@link #computeResult} record {@link #getOperatorLines}. */
+  /** Makes {@link #openResult} record {@link #getOperatorLines}. */
   void enableProfiling() {
     runContext.enableProfiling();
   }
 
   List<String> getOperatorLines() {
-    return operatorLines;
+    return operatorLines.get();
   }
 
   /** Returns the same statement for DuckDB. */
@@ -143,12 +140,23 @@ final class JavaRun {
                     Set.copyOf(Lists.transform(statement.tables(), Table::getName))));
   }
 
-  /** Returns the result, or empty if DuckDB must run the statement. */
-  Optional<QueryResult> computeResult() {
-    Optional<QueryResult> result = Optional.empty();
+  /**
+   * Returns the result, or empty if DuckDB must run the statement. The result closes the execution.
+   */
+  Optional<ColumnarResult> openResult() {
+    return tryStatement(/* mayStream= */ true);
+  }
+
+  /** Like {@link #openResult}, but also returns empty for a result that is large. */
+  Optional<ColumnarResult> computeSmallResult() {
+    return tryStatement(/* mayStream= */ false);
+  }
+
+  private Optional<ColumnarResult> tryStatement(boolean mayStream) {
+    Optional<ColumnarResult> result = Optional.empty();
     resources.threadCount.incrementAndGet();
     try {
-      result = runOrFallBack(this::runStatement);
+      result = runOrFallBack(() -> runStatement(mayStream));
       (result.isPresent() ? resources.statementCount : resources.fallbackCount).increment();
       return result;
     } finally {
@@ -201,59 +209,74 @@ final class JavaRun {
         statement.plan().root(), statement.tables(), statement.parameters(), runContext);
   }
 
-  private QueryResult runStatement() {
+  private ColumnarResult runStatement(boolean mayStream) {
     long startNanos = System.nanoTime();
     PlannedStatement statement = planStatement();
     PlanExecution running = startPlan(statement);
     List<ScanRequest> scans = running.listScans();
     long plannedNanos = System.nanoTime();
-    RowBatch rows;
-    try (running) {
-      // The plan reads one scan after the other, and each would wait for the store.
-      if (statement.tables().size() > 1
-          && !Iterables.all(statement.tables(), components.scanner()::isFollowed)) {
-        components
-            .scanner()
-            .loadPackedFiles(
-                runContext,
-                Lists.transform(scans, scan -> runContext.getSource(scan).restrictRequest(scan)));
-      }
-      rows =
-          new RowBatch(
-              statement.plan().columns(), readRows(running, statement.plan().types()), true);
+    ResultBuffer buffer = createBuffer();
+    PlanStream stream;
+    try {
+      loadPackedFiles(statement, scans);
+      stream = fillBuffer(running, buffer, mayStream);
+    } catch (RuntimeException | Error e) {
+      buffer.close();
+      running.close();
+      throw e;
     }
-    operatorLines = running.describeOperators();
-    QueryStats stats =
-        runContext.createStats(
-            rows.rows().size(),
-            parseNanos,
-            plannedNanos - startNanos - parseNanos,
-            System.nanoTime() - plannedNanos);
-    return new BatchedResult(
-        rows,
-        () -> rows,
-        runContext::releaseMemory,
+    if (stream == null) {
+      running.close();
+      runContext.releaseMemory();
+      execution.close();
+    }
+    operatorLines = running::describeOperators;
+    long runNanos = System.nanoTime() - plannedNanos;
+    return new JavaResult(
+        statement.plan().columns(),
+        statement.plan().types(),
+        stream == null ? buffer : stream,
         listTableScans(statement.tables(), scans),
-        () -> stats);
+        rowCount ->
+            runContext.createStats(
+                rowCount,
+                parseNanos,
+                plannedNanos - startNanos - parseNanos,
+                runNanos + (stream == null ? 0 : stream.getRunNanos())));
   }
 
-  private List<List<@Nullable Object>> readRows(BatchSource source, List<ValueType> types) {
-    List<List<@Nullable Object>> rows = new ArrayList<>();
-    long resultBytes = 0;
-    for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
-      long batchBytes = Batches.estimateBytes(batch);
-      resultBytes += batchBytes;
-      checkSupported(resultBytes <= MAX_RESULT_BYTES, "large result");
-      runContext.reserveBytes(3 * batchBytes); // Boxed values are larger than those of vectors.
-      for (int row = 0; row < batch.rowCount(); row++) {
-        @Nullable Object[] values = new Object[types.size()];
-        for (int i = 0; i < values.length; i++) {
-          values[i] = types.get(i).toResultValue(batch.getVector(i).getValue(row));
+  private ResultBuffer createBuffer() {
+    MemoryBudget.Lease memory = components.database().getMemoryBudget().openLease();
+    memory.setTenant(context.tenantShare());
+    return new ResultBuffer(memory, MIN_STREAMED_BYTES + resources.maxStatementBytes);
+  }
+
+  /** The plan reads one scan after the other, and each would wait for the store. */
+  private void loadPackedFiles(PlannedStatement statement, List<ScanRequest> scans) {
+    if (statement.tables().size() > 1
+        && !Iterables.all(statement.tables(), components.scanner()::isFollowed)) {
+      components
+          .scanner()
+          .loadPackedFiles(
+              runContext,
+              Lists.transform(scans, scan -> runContext.getSource(scan).restrictRequest(scan)));
+    }
+  }
+
+  /** Returns null if {@code buffer} has all rows, and else a stream that starts with them. */
+  private @Nullable PlanStream fillBuffer(
+      PlanExecution running, ResultBuffer buffer, boolean mayStream) {
+    for (Batch batch = running.readBatch(); batch != null; batch = running.readBatch()) {
+      buffer.addBatch(batch);
+      if (buffer.getByteCount() > MIN_STREAMED_BYTES) {
+        checkSupported(mayStream, "large result");
+        if (running.startStreaming()) {
+          runContext.removeStatementLimit();
+          return new PlanStream(buffer, running, runContext, resources, execution.get());
         }
-        rows.add(Arrays.asList(values));
       }
     }
-    return rows;
+    return null;
   }
 
   /** A table that the statement names but the plan does not scan is reported without a filter. */

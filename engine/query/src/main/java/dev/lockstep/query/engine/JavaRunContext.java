@@ -47,6 +47,7 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
   // Guarded by this.
   private long usedBytes;
   private long reservedBytes;
+  private boolean hasStatementLimit = true;
 
   JavaRunContext(
       Components components,
@@ -172,11 +173,16 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
     usedBytes += byteCount;
     if (usedBytes > reservedBytes + RESERVATION_BYTES) {
       checkSupported(
-          usedBytes <= resources.maxStatementBytes
+          (!hasStatementLimit || usedBytes <= resources.maxStatementBytes)
               && memory.tryReserveBytes(usedBytes - reservedBytes),
           "memory limit");
       reservedBytes = usedBytes;
     }
+  }
+
+  /** Leaves only the limits of the node's budget, because DuckDB can no longer take over. */
+  synchronized void removeStatementLimit() {
+    hasStatementLimit = false;
   }
 
   void releaseMemory() {

@@ -351,13 +351,6 @@ final class JavaExecutorTest extends EngineTestBase {
   }
 
   @Test
-  void leavesALargeResultToDuckDb() {
-    QueryResult result = execute("FROM range(600000)");
-    assertThat(result.readAllRows()).hasSize(600_000);
-    assertThat(result.getStats().fallbackReason()).isEqualTo("large result");
-  }
-
-  @Test
   void stopsAtItsTimeoutAndOnCancellation() {
     String sql = "SELECT sum(range) FROM range(1000000000000000)";
     AtomicInteger checkpointCount = new AtomicInteger();
@@ -387,7 +380,7 @@ final class JavaExecutorTest extends EngineTestBase {
         .endsWith(";executor duckdb fallback_reason=type LIST");
     assertThat(query("EXPLAIN ANALYZE FROM range(600000)"))
         .contains("rows=600000")
-        .endsWith("fallback_reason=large result");
+        .endsWith("executor java");
   }
 
   @Test

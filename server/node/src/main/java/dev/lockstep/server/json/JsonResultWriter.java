@@ -1,7 +1,10 @@
 package dev.lockstep.server.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.query.QueryStats;
+import dev.lockstep.scan.vector.Batch;
+import dev.lockstep.scan.vector.Vector;
 import dev.lockstep.sql.ResultColumn;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -37,6 +40,29 @@ public final class JsonResultWriter {
 
   public void writeRow(List<?> row) throws IOException {
     JsonValues.writeArray(json, row);
+  }
+
+  public void writeBatch(List<ValueType> types, Batch batch) throws IOException {
+    for (int row = 0; row < batch.rowCount(); row++) {
+      json.writeStartArray();
+      for (int column = 0; column < types.size(); column++) {
+        writeValue(types.get(column), batch.getVector(column), row);
+      }
+      json.writeEndArray();
+    }
+  }
+
+  private void writeValue(ValueType type, Vector vector, int row) throws IOException {
+    if (vector.isNull(row)) {
+      json.writeNull();
+      return;
+    }
+    switch (type.kind()) {
+      case TINYINT, SMALLINT, INTEGER, BIGINT -> json.writeNumber(vector.getLongs()[row]);
+      case DOUBLE -> json.writeNumber(vector.getDoubles()[row]);
+      case VARCHAR, JSON -> json.writeString((String) vector.getObjects()[row]);
+      default -> JsonValues.writeValue(json, type.toResultValue(vector.getValue(row)));
+    }
   }
 
   public void finishResult(QueryStats stats) throws IOException {

@@ -15,12 +15,14 @@ import dev.lockstep.common.TenantShares;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.query.ColumnarResult;
 import dev.lockstep.query.QueryCancelledException;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
 import dev.lockstep.query.TableScan;
+import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.json.JsonResultWriter;
 import dev.lockstep.server.proto.ResultFormat;
@@ -200,7 +202,7 @@ public final class LocalExecutor {
     private SlotScheduler.@Nullable Slot slot;
 
     /** Returns or throws the outcome of the first statement, if that has already run. */
-    private @Nullable Supplier<QueryResult> speculativeOutcome;
+    private @Nullable Supplier<ColumnarResult> speculativeOutcome;
 
     private @Nullable Dataset unconfirmedInput;
     private boolean isRefusedAfterStart;
@@ -235,7 +237,7 @@ public final class LocalExecutor {
         UnconfirmedSnapshot recent, Duration expectedTime, boolean isConfirmedByCaller) {
       admitPage(expectedTime);
       try (var check = isConfirmedByCaller ? null : snapshots.startVersionCheck(datasets)) {
-        Supplier<QueryResult> outcome = computeOutcome(recent.getSnapshot());
+        Supplier<ColumnarResult> outcome = computeOutcome(recent.getSnapshot());
         Dataset input = outcome == null ? null : recent.findOnlyInput().orElse(null);
         if (isConfirmedByCaller && input != null && result != null) {
           speculativeOutcome = outcome;
@@ -269,7 +271,7 @@ public final class LocalExecutor {
     }
 
     /** Returns null if the first statement has not run. */
-    private @Nullable Supplier<QueryResult> computeOutcome(Snapshot snapshot) {
+    private @Nullable Supplier<ColumnarResult> computeOutcome(Snapshot snapshot) {
       setLatestSnapshot(snapshot);
       try {
         request.expectedSchemas().checkSnapshot(engine, requireNonNull(context));
@@ -278,7 +280,7 @@ public final class LocalExecutor {
       }
       SqlStatement statement = request.statements().getFirst();
       try {
-        QueryResult computed =
+        ColumnarResult computed =
             engine
                 .computeResult(requireNonNull(context), statement.sql(), statement.parameters())
                 .orElse(null);
@@ -372,7 +374,7 @@ public final class LocalExecutor {
         SqlStatement statement = request.statements().getFirst();
         try {
           if (speculativeOutcome != null) {
-            QueryResult computed = speculativeOutcome.get();
+            ColumnarResult computed = speculativeOutcome.get();
             engine.writeArrow(computed, output);
             finishStatement(computed.getStats());
             return;
@@ -389,8 +391,14 @@ public final class LocalExecutor {
           new JsonResultWriter(output, /* showsCosts= */ !caller.principal().grants().hasClaims());
       while (statementIndex < request.statements().size()) {
         writer.startResult(readColumns());
-        for (var row = readRow(); row != null; row = readRow()) {
-          writer.writeRow(row);
+        if (result instanceof ColumnarResult batches) {
+          for (Batch batch = readBatch(batches); batch != null; batch = readBatch(batches)) {
+            writer.writeBatch(batches.getTypes(), batch);
+          }
+        } else {
+          for (var row = readRow(); row != null; row = readRow()) {
+            writer.writeRow(row);
+          }
         }
         writer.finishResult(requireNonNull(result).getStats());
       }
@@ -432,6 +440,23 @@ public final class LocalExecutor {
           rowCount++;
         }
         return row;
+      } catch (RuntimeException e) {
+        throw translateFailure(e);
+      }
+    }
+
+    private @Nullable Batch readBatch(ColumnarResult batches) {
+      if (rowCount >= ROWS_PER_CHECKPOINT) {
+        requireNonNull(context).runCheckpoint();
+      }
+      try {
+        Batch batch = batches.readBatch();
+        if (batch == null) {
+          finishStatement(batches.getStats());
+        } else {
+          rowCount += batch.rowCount();
+        }
+        return batch;
       } catch (RuntimeException e) {
         throw translateFailure(e);
       }

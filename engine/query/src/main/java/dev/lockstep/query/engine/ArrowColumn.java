@@ -1,0 +1,241 @@
+package dev.lockstep.query.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.executor.expression.Interval;
+import dev.lockstep.executor.expression.ValueType;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.scan.vector.Layout;
+import dev.lockstep.scan.vector.Vector;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.apache.arrow.vector.types.TimeUnit;
+import org.apache.arrow.vector.types.Types.MinorType;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+
+/** Collects the values of one column in Arrow's layout. Not thread-safe. */
+final class ArrowColumn {
+  private static final int DECIMAL_BYTES = 16;
+  private static final int INTERVAL_BYTES = 16;
+  private static final long NANOS_PER_MICRO = 1000;
+  private static final BigInteger DECIMAL_LIMIT =
+      BigInteger.TEN.pow(ColumnType.MAX_DECIMAL_PRECISION);
+
+  private final ValueType type;
+  private final BitSet validRows = new BitSet();
+  private final BitSet trueRows = new BitSet();
+
+  /** The values of a fixed width, or the offsets into {@link #content}. */
+  private ByteBuffer values = ByteBuffer.allocate(0);
+
+  private ByteBuffer content = ByteBuffer.allocate(0);
+  private int rowCount;
+
+  ArrowColumn(ValueType type) {
+    this.type = type;
+  }
+
+  ArrowType getArrowType() {
+    return switch (type.kind()) {
+      case BOOLEAN -> MinorType.BIT.getType();
+      case TINYINT -> MinorType.TINYINT.getType();
+      case SMALLINT -> MinorType.SMALLINT.getType();
+      case INTEGER -> MinorType.INT.getType();
+      case BIGINT -> MinorType.BIGINT.getType();
+      case HUGEINT ->
+          new ArrowType.Decimal(ColumnType.MAX_DECIMAL_PRECISION, 0, DECIMAL_BYTES * Byte.SIZE);
+      case DECIMAL ->
+          new ArrowType.Decimal(type.precision(), type.scale(), DECIMAL_BYTES * Byte.SIZE);
+      case FLOAT -> MinorType.FLOAT4.getType();
+      case DOUBLE -> MinorType.FLOAT8.getType();
+      case VARCHAR, JSON, UUID, BIGNUM -> MinorType.VARCHAR.getType();
+      case BLOB -> MinorType.VARBINARY.getType();
+      case DATE -> MinorType.DATEDAY.getType();
+      case TIMESTAMP -> MinorType.TIMESTAMPMICRO.getType();
+      case TIMESTAMPTZ -> new ArrowType.Timestamp(TimeUnit.MICROSECOND, "UTC");
+      case INTERVAL -> MinorType.INTERVALMONTHDAYNANO.getType();
+    };
+  }
+
+  int getNullCount() {
+    return rowCount - validRows.cardinality();
+  }
+
+  long getByteCount() {
+    return (long) values.position() + content.position();
+  }
+
+  /** Returns Arrow's buffers, each from the start of its array to its limit. */
+  List<ByteBuffer> listBuffers() {
+    return switch (type.kind()) {
+      case BOOLEAN -> List.of(encodeBits(validRows), encodeBits(trueRows));
+      case VARCHAR, JSON, UUID, BIGNUM, BLOB ->
+          List.of(encodeBits(validRows), values.duplicate().flip(), content.duplicate().flip());
+      default -> List.of(encodeBits(validRows), values.duplicate().flip());
+    };
+  }
+
+  private ByteBuffer encodeBits(BitSet bits) {
+    return ByteBuffer.wrap(Arrays.copyOf(bits.toByteArray(), Math.ceilDiv(rowCount, Byte.SIZE)));
+  }
+
+  void clearValues() {
+    validRows.clear();
+    trueRows.clear();
+    values.clear();
+    content.clear();
+    rowCount = 0;
+  }
+
+  void appendValues(Vector vector, int count) {
+    values = reserveBytes(values, getValueBytes() * (count + 1));
+    int start = values.position();
+    switch (type.kind()) {
+      case BOOLEAN -> appendBooleans(vector, count);
+      case TINYINT, SMALLINT, INTEGER, DATE, BIGINT, TIMESTAMP, TIMESTAMPTZ ->
+          appendIntegers(vector.getLongs(), count);
+      case FLOAT, DOUBLE -> appendDoubles(vector.getDoubles(), count);
+      case HUGEINT, DECIMAL -> appendDecimals(vector, count);
+      case INTERVAL -> appendIntervals(vector, count);
+      case VARCHAR, JSON, UUID, BIGNUM, BLOB -> {
+        appendStrings(vector, count);
+        start = values.position();
+      }
+    }
+    validRows.set(rowCount, rowCount + count);
+    if (vector.mayHaveNulls()) {
+      markNulls(vector.getNulls(), count, start);
+    }
+    rowCount += count;
+  }
+
+  /**
+   * Also zeroes their values from {@code start} on. A vector holds anything at the index of a NULL,
+   * such as the value of a row that a policy hides.
+   */
+  private void markNulls(boolean[] nulls, int count, int start) {
+    int valueBytes = (values.position() - start) / count;
+    for (int i = 0; i < count; i++) {
+      if (nulls[i]) {
+        validRows.clear(rowCount + i);
+        Arrays.fill(values.array(), start + i * valueBytes, start + (i + 1) * valueBytes, (byte) 0);
+      }
+    }
+  }
+
+  private int getValueBytes() {
+    return switch (type.kind()) {
+      case BOOLEAN -> 0;
+      case TINYINT -> Byte.BYTES;
+      case SMALLINT -> Short.BYTES;
+      case INTEGER, DATE, FLOAT, VARCHAR, JSON, UUID, BIGNUM, BLOB -> Integer.BYTES;
+      case BIGINT, TIMESTAMP, TIMESTAMPTZ, DOUBLE -> Long.BYTES;
+      case HUGEINT, DECIMAL -> DECIMAL_BYTES;
+      case INTERVAL -> INTERVAL_BYTES;
+    };
+  }
+
+  private void appendBooleans(Vector vector, int count) {
+    long[] flags = vector.getLongs();
+    for (int i = 0; i < count; i++) {
+      if (flags[i] != 0 && !vector.isNull(i)) {
+        trueRows.set(rowCount + i);
+      }
+    }
+  }
+
+  private void appendIntegers(long[] numbers, int count) {
+    int valueBytes = getValueBytes();
+    if (valueBytes == Long.BYTES) {
+      values.asLongBuffer().put(numbers, 0, count);
+      values.position(values.position() + valueBytes * count);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      switch (valueBytes) {
+        case Integer.BYTES -> values.putInt((int) numbers[i]);
+        case Short.BYTES -> values.putShort((short) numbers[i]);
+        default -> values.put((byte) numbers[i]);
+      }
+    }
+  }
+
+  private void appendDoubles(double[] numbers, int count) {
+    if (type.equals(ValueType.DOUBLE)) {
+      values.asDoubleBuffer().put(numbers, 0, count);
+      values.position(values.position() + Double.BYTES * count);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      values.putFloat((float) numbers[i]);
+    }
+  }
+
+  private void appendDecimals(Vector vector, int count) {
+    if (vector.getLayout() == Layout.LONGS) {
+      long[] numbers = vector.getLongs();
+      for (int i = 0; i < count; i++) {
+        values.putLong(numbers[i]).putLong(numbers[i] >> (Long.SIZE - 1));
+      }
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      BigInteger number =
+          ValueType.toBigInteger(Objects.requireNonNullElse(vector.getValue(i), 0L));
+      if (number.abs().compareTo(DECIMAL_LIMIT) >= 0) {
+        throw createRangeError(number);
+      }
+      values.putLong(number.longValue()).putLong(number.shiftRight(Long.SIZE).longValue());
+    }
+  }
+
+  private void appendIntervals(Vector vector, int count) {
+    for (int i = 0; i < count; i++) {
+      Interval interval =
+          vector.getValue(i) instanceof Interval value ? value : new Interval(0, 0, 0);
+      long nanos = interval.micros() * NANOS_PER_MICRO;
+      if (nanos / NANOS_PER_MICRO != interval.micros()) {
+        throw createRangeError(interval);
+      }
+      values.putInt(interval.months()).putInt(interval.days()).putLong(nanos);
+    }
+  }
+
+  private LockstepException createRangeError(Object value) {
+    return new LockstepException(
+        ErrorCode.INVALID_SQL,
+        "Arrow cannot hold the %s %s; cast it to VARCHAR"
+            .formatted(type, type.toResultValue(value)));
+  }
+
+  private void appendStrings(Vector vector, int count) {
+    if (rowCount == 0) {
+      values.putInt(0);
+    }
+    Object[] objects = vector.getObjects();
+    for (int i = 0; i < count; i++) {
+      if (!vector.isNull(i)) {
+        Object value = type.isText() ? objects[i] : type.toResultValue(objects[i]);
+        byte[] bytes = value instanceof byte[] blob ? blob : String.valueOf(value).getBytes(UTF_8);
+        content = reserveBytes(content, bytes.length).put(bytes);
+      }
+      values.putInt(content.position());
+    }
+  }
+
+  private static ByteBuffer reserveBytes(ByteBuffer buffer, int byteCount) {
+    if (buffer.remaining() >= byteCount) {
+      return buffer;
+    }
+    int capacity = Math.addExact(buffer.position(), Math.max(byteCount, buffer.position()));
+    return ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(buffer.flip());
+  }
+}

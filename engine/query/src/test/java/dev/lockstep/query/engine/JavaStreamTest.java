@@ -1,0 +1,200 @@
+package dev.lockstep.query.engine;
+
+import static dev.lockstep.query.engine.TestWarehouse.row;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.query.QueryCancelledException;
+import dev.lockstep.query.QueryContext;
+import dev.lockstep.query.QueryResult;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.ipc.ArrowReader;
+import org.apache.arrow.vector.ipc.ArrowStreamReader;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Large results of the Java executor. */
+class JavaStreamTest extends EngineTestBase {
+  private static final int FILE_ROW_COUNT = 100_000;
+  private static final int ROW_COUNT = 7 * FILE_ROW_COUNT;
+  private static final String ENDLESS = "FROM range(1000000000000)";
+
+  private void createTables() {
+    engine = openEngine(config -> config.withExecutorMemoryBytes(512 << 20));
+    warehouse.createTable("f.t", "id INTEGER, kind INTEGER");
+    for (int first = 0; first < ROW_COUNT; first += FILE_ROW_COUNT) {
+      List<Object[]> rows =
+          IntStream.range(first, first + FILE_ROW_COUNT).mapToObj(id -> row(id, id % 2)).toList();
+      warehouse.write("f.t", warehouse.stagePaddedRows("f.t", rows, FILE_ROW_COUNT));
+    }
+    warehouse.createTable("f.kinds", "kind INTEGER, name VARCHAR");
+    warehouse.insert("f.kinds", row(0, "even"), row(1, "odd"));
+  }
+
+  @Test
+  void returnsEachRowOnceWithoutDuckDb() {
+    createTables();
+
+    for (String sql :
+        List.of(
+            "FROM f.t",
+            "SELECT id, count(*) FROM f.t GROUP BY id ORDER BY id DESC",
+            "SELECT id, name FROM f.t JOIN f.kinds USING (kind)",
+            "FROM f.t WHERE kind = 0 UNION ALL FROM f.t WHERE kind = 1",
+            "SELECT id + kind - id % 2 FROM f.t LIMIT 1000000")) {
+      QueryResult result = execute(sql);
+      int[] ids =
+          result.readAllRows().stream().mapToInt(row -> (int) row.getFirst()).sorted().toArray();
+
+      assertThat(Arrays.mismatch(ids, IntStream.range(0, ROW_COUNT).toArray()))
+          .as(sql)
+          .isEqualTo(-1);
+      assertThat(result.getStats().fallbackReason()).as(sql).isNull();
+      assertThat(result.getStats().resultRowCount()).isEqualTo(ROW_COUNT);
+      assertThat(engine.getMemoryBudget().getUsedBytes()).isZero();
+    }
+  }
+
+  /** Java evaluates each expression for all rows but the last. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT range, reverse(if(range = 599999, 'é', 'e')) FROM range(600000)",
+        "FROM range(600000) WHERE 7 % if(range = 599999, -1, 1) = 0",
+        "FROM range(600000) a JOIN range(1) b ON 7 % if(a.range = 599999, -1, 1) = b.range",
+        "FROM range(599999) UNION ALL SELECT min(7 % (range - 1)) FROM range(1)"
+      })
+  void returnsNoRowWhileDuckDbMayHaveToTakeOver(String sql) {
+    QueryResult result = execute(sql);
+
+    assertThat(result.readAllRows().size()).isEqualTo(600_000);
+    assertThat(result.getStats().fallbackReason()).containsAnyOf("ASCII", "remainder by -1");
+  }
+
+  @Test
+  void holdsBoundedMemoryForAStalledReaderUntilCancellation() throws InterruptedException {
+    QueryContext context = createContext();
+    QueryResult result = engine.execute(context, ENDLESS, List.of());
+    assertThat(result.getStats().getExecutor()).isEqualTo("java");
+    assertThat(engine.getMemoryBudget().getUsedBytes()).isBetween(1L, 20L << 20);
+
+    context.cancellation().cancel();
+
+    while (engine.getMemoryBudget().getUsedBytes() > 0) {
+      Thread.sleep(Duration.ofMillis(1));
+    }
+    assertThatThrownBy(result::readRow).isInstanceOf(QueryCancelledException.class);
+    assertThatThrownBy(result::readRow).isInstanceOf(QueryCancelledException.class);
+  }
+
+  @Test
+  void writesNoArrowEndMarkerAfterALateError() {
+    QueryContext context = createContext();
+    ByteArrayOutputStream output =
+        new ByteArrayOutputStream() {
+          @Override
+          public synchronized void write(byte[] bytes, int offset, int length) {
+            super.write(bytes, offset, length);
+            if (size() > 8 << 20) {
+              context.cancellation().cancel();
+            }
+          }
+        };
+
+    assertThatThrownBy(() -> engine.writeArrow(context, ENDLESS, List.of(), output))
+        .isInstanceOf(QueryCancelledException.class);
+    assertThat(HexFormat.of().formatHex(output.toByteArray(), output.size() - 8, output.size()))
+        .isNotEqualTo("ffffffff00000000");
+    assertThat(engine.getMetrics().fallbackCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      k = 1
+      (k * 255 - 383)::TINYINT
+      (-32767 - k % 2)::SMALLINT
+      -k
+      k * -4000000000000000000
+      k::HUGEINT * -4000000000000000000 * 4000000000000000000
+      -k::HUGEINT
+      (x / k)::FLOAT
+      x / (k - 1)
+      (-k)::DECIMAL(4,2)
+      k * -12345678901234567890123.456789
+      if(k = 1, '', 'longer than twelve bytes 😀')
+      document
+      id
+      content
+      day
+      day::TIMESTAMP
+      day::TIMESTAMPTZ
+      k * INTERVAL '-25 months 3 days 1 microsecond'
+      """)
+  void writesTheSameArrowAsDuckDb(String expression) throws IOException {
+    warehouse.createTable(
+        "f.v", "k INTEGER, x DOUBLE, document JSON, id UUID, content BLOB, day DATE");
+    warehouse.insert(
+        "f.v",
+        row(1, -0.1, "{}", new UUID(-1, 10), new byte[] {-1, 0}, LocalDate.of(1969, 12, 31)),
+        row(null, null, null, null, null, null),
+        row(2, -0.0, "null", new UUID(0, 0), new byte[0], LocalDate.of(2024, 3, 10)));
+    DuckDbQueryEngine reference = openEngine(config -> config.withExecutorMemoryBytes(0));
+
+    for (int limit : List.of(0, 3)) {
+      String sql = "SELECT %s AS v FROM f.v ORDER BY k LIMIT %d".formatted(expression, limit);
+      assertThat(readArrow(engine, sql)).containsExactlyElementsOf(readArrow(reference, sql));
+    }
+    assertThat(engine.getMetrics().fallbackCount()).isZero();
+  }
+
+  @Test
+  void writesTheSameArrowAsDuckDbInSeveralBatches() throws IOException {
+    String sql =
+        "SELECT nullif(range % 7, 0) AS n, n = 3, n::VARCHAR FROM range(150000) WHERE range % 11 > 0";
+
+    List<Object> expected = readArrow(openEngine(config -> config.withExecutorMemoryBytes(0)), sql);
+
+    assertThat(Arrays.mismatch(readArrow(engine, sql).toArray(), expected.toArray())).isEqualTo(-1);
+    assertThat(engine.getMetrics().fallbackCount()).isZero();
+  }
+
+  /** Returns the schema, and then the values of one row after another. */
+  private List<Object> readArrow(DuckDbQueryEngine source, String sql) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    source.writeArrow(createContext(), sql, List.of(), output);
+    try (BufferAllocator allocator = new RootAllocator();
+        ArrowReader reader =
+            new ArrowStreamReader(new ByteArrayInputStream(output.toByteArray()), allocator)) {
+      VectorSchemaRoot batch = reader.getVectorSchemaRoot();
+      List<Object> values = new ArrayList<>(List.of(batch.getSchema().toString()));
+      while (reader.loadNextBatch()) {
+        for (int index = 0; index < batch.getRowCount(); index++) {
+          for (FieldVector vector : batch.getFieldVectors()) {
+            values.add(vector.getObject(index));
+          }
+        }
+      }
+      return values;
+    }
+  }
+}
