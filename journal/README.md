@@ -110,6 +110,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [stream-positions](stream-positions.md): Stream positions in the relation tree
 - [streamed-results](streamed-results.md): Streamed results of the Java executor
 - [kafka-sink](kafka-sink.md): The Kafka Connect sink
+- [kafka-truncation](kafka-truncation.md): Detecting a Kafka log that was truncated and has grown again
 - [clones](clones.md): Clones reuse the restore
 - [online-backup](online-backup.md): Online backups from the object ledger
 - [row-policies](row-policies.md): Restricting a tenant to its rows

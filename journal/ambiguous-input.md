@@ -52,3 +52,18 @@ The costs: a function that reads the clock, or writes the rows of an unordered q
 A counter's rerun has two runs instead of one between its read and its commit.
 
 That comparison covers the runs of one call. A second call may bring corrected rows under the unused key, so it is exempt.
+
+### Why repeating items cannot be detected
+
+Take a function that always writes the row 1, and one that writes the next item of an outer iterator over 1, 1, 1, and so on. At every version, in any number of runs, both send the client the same calls.
+The guarantee of a rerun after a conflict covers the first, so the client also runs the second again, and that run consumes an item. No comparison of runs avoids this. The designs that do not compare runs:
+
+| Design | Why not |
+|---|---|
+| Rerun only if the caller declares the function repeatable | The only design without a silent loss. It withdraws the guarantee: every program that follows the manual starts to fail at its first conflict, which its tests rarely have. |
+| Resend the recorded writes, if the function has made no query | Loses updates instead. A function can read through `client.query` or from another system, and relies on the conflict on its written keys to compute them again. Functions with a query keep the loss. |
+| Search the function's closure for iterators | A new guess. It misses a queue, a cursor, an index into a list and any field or global behind a call, and refuses an iterator that only counts the runs. |
+| Take the input as an argument, which the client buffers | Safe for that input, as a list opened before the call already is. It cannot stop a function from capturing other input. |
+| Delete the comparison | It only ever refuses, and names the option that decides. Without it, distinct items are lost too. |
+
+So the clients stay as they are, and [the issue](bugs/partly-consumed-iterator-after-read.md) stays open.

@@ -9,4 +9,4 @@
 **Tests.** `OneShotInputTest.neverTakesTheNextRowsOfAnIteratorAfterARead` and `test_refuses_rerun_that_takes_the_next_item_after_read`.
 
 **Still open.** If the iterator's items repeat, as in 1, 2, 1, the extra run gives the earlier writes by coincidence, and only 2 is committed. A function that has read then behaves
-exactly like a counter. With equal items, no run differs at all. Both manuals forbid an outer iterator. `OneShotInputTest.refusesRepeatingItemsOfAnIteratorAfterARead` is expected to fail.
+exactly like a counter. With equal items, no run differs at all, so [no client that reruns can detect it](../ambiguous-input.md#why-repeating-items-cannot-be-detected). Both manuals forbid an outer iterator. `OneShotInputTest.refusesRepeatingItemsOfAnIteratorAfterARead` is expected to fail.

@@ -8,14 +8,18 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.connect.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the brokers. */
@@ -25,7 +29,7 @@ final class KafkaTopicLogs implements TopicLogs {
 
   private final Map<String, Object> consumerProperties;
   private final Admin admin;
-  private @Nullable KafkaConsumer<byte[], byte[]> consumer;
+  private @Nullable KafkaConsumer<byte[], byte[]> openedConsumer;
 
   KafkaTopicLogs(Map<String, Object> properties) {
     admin = Admin.create(properties);
@@ -42,20 +46,51 @@ final class KafkaTopicLogs implements TopicLogs {
     var topics = FutureResults.awaitResult(admin.describeTopics(names).allTopicNames());
     return Maps.toMap(
         partitions,
-        partition ->
-            new LogRange(
-                requireNonNull(topics.get(partition.topic())).topicId(),
-                FutureResults.awaitResult(starts.partitionResult(partition)).offset(),
-                FutureResults.awaitResult(ends.partitionResult(partition)).offset()));
+        partition -> {
+          var end = FutureResults.awaitResult(ends.partitionResult(partition));
+          return new LogRange(
+              requireNonNull(topics.get(partition.topic())).topicId(),
+              end.leaderEpoch().orElse(0),
+              FutureResults.awaitResult(starts.partitionResult(partition)).offset(),
+              end.offset());
+        });
+  }
+
+  @Override
+  public EpochEnd fetchEpochEnd(TopicPartition partition, int maxEpoch) {
+    KafkaConsumer<byte[], byte[]> consumer = getConsumer();
+    consumer.assign(Set.of(partition));
+    try {
+      // The consumer validates a position only once it has the leader's metadata.
+      consumer.beginningOffsets(Set.of(partition));
+      // Only the validation of a position beyond an epoch's end exposes OffsetsForLeaderEpoch.
+      consumer.seek(partition, new OffsetAndMetadata(Long.MAX_VALUE, Optional.of(maxEpoch), ""));
+      consumer.position(partition);
+    } catch (LogTruncationException e) {
+      OffsetAndMetadata end = e.divergentOffsets().get(partition);
+      if (end != null) {
+        return new EpochEnd(end.leaderEpoch().orElseThrow(), end.offset());
+      }
+    } finally {
+      consumer.unsubscribe();
+    }
+    throw new RetriableException(
+        "the leader of %s reported no end offset for leaderEpoch=%d"
+            .formatted(partition, maxEpoch));
+  }
+
+  private KafkaConsumer<byte[], byte[]> getConsumer() {
+    if (openedConsumer == null) {
+      openedConsumer =
+          new KafkaConsumer<>(
+              consumerProperties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+    return openedConsumer;
   }
 
   @Override
   public Map<TopicPartition, Long> skipGaps(Map<TopicPartition, Long> offsets) {
-    if (consumer == null) {
-      consumer =
-          new KafkaConsumer<>(
-              consumerProperties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
-    }
+    KafkaConsumer<byte[], byte[]> consumer = getConsumer();
     consumer.assign(offsets.keySet());
     offsets.forEach(consumer::seek);
     // An open transaction holds back the end offset of this consumer, and nothing would arrive.
@@ -88,8 +123,8 @@ final class KafkaTopicLogs implements TopicLogs {
   @Override
   public void close() {
     admin.close(Duration.ZERO);
-    if (consumer != null) {
-      consumer.close();
+    if (openedConsumer != null) {
+      openedConsumer.close();
     }
   }
 }

@@ -88,7 +88,7 @@ final class LoadSession implements AutoCloseable {
     this.commitStartNanos = idleCheckNanos;
     this.offsetsAtIdleCheck = Map.copyOf(positions.getOffsets());
     nextOffsets.putAll(offsetsAtIdleCheck);
-    // Without a position, the deletion of a partition's first records could not be detected.
+    // Without a position and its epoch, deleted or replaced records could not be detected.
     positions
         .getUnstoredOffsets()
         .forEach((partition, offset) -> addEntry(partition, offset, new BufferEntry.Skipped()));

@@ -7,8 +7,11 @@ import org.apache.kafka.common.Uuid;
 
 /** What the sink must know about partitions, and Connect does not tell it. */
 interface TopicLogs extends AutoCloseable {
-  /** The offsets that a partition retains. {@code endOffset} is exclusive. */
-  record LogRange(Uuid topicId, long startOffset, long endOffset) {}
+  /** The offsets that a partition's current leader retains. {@code endOffset} is exclusive. */
+  record LogRange(Uuid topicId, int leaderEpoch, long startOffset, long endOffset) {}
+
+  /** A leader epoch, and the offset at which the next one starts. */
+  record EpochEnd(int epoch, long endOffset) {}
 
   /** Thread-safe. */
   Map<TopicPartition, LogRange> fetchRanges(Set<TopicPartition> partitions);
@@ -18,6 +21,12 @@ interface TopicLogs extends AutoCloseable {
    * start at {@code offsets}. It may omit partitions. Not thread-safe.
    */
   Map<TopicPartition, Long> skipGaps(Map<TopicPartition, Long> offsets);
+
+  /**
+   * Returns the log's last epoch up to {@code maxEpoch}, which must precede the current one. If it
+   * has none, returns {@code maxEpoch} and the first retained offset. Not thread-safe.
+   */
+  EpochEnd fetchEpochEnd(TopicPartition partition, int maxEpoch);
 
   @Override
   void close();

@@ -192,6 +192,87 @@ class DeliveryTest extends SinkTestBase {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesLogThatWasTruncatedAndHasGrown(boolean skipsRecords) throws Exception {
+    addEvents(1, 2, 3);
+    startWorker().loadAllRecords();
+    log.electLeader(1);
+    addEvents(4, 5, 6);
+
+    assertThatThrownBy(startWorker()::loadAllRecords)
+        .hasMessageContainingAll("was truncated", "position=3", "start at offset=1");
+    assertThat(readIds()).containsExactly(1L, 2L, 3L);
+
+    if (skipsRecords) {
+      dataset.deleteEpochPosition();
+    } else {
+      dataset.movePosition(1L);
+    }
+    startWorker().loadAllRecords();
+    assertThat(readIds())
+        .isEqualTo(skipsRecords ? List.of(1L, 2L, 3L, 6L) : List.of(1L, 2L, 3L, 4L, 5L, 6L));
+  }
+
+  @Test
+  void refusesLogOfEarlierLeader() throws Exception {
+    log.electLeader(0);
+    addEvents(1, 2);
+    startWorker().loadAllRecords();
+    log.records.clear();
+    addEvents(3, 4, 5);
+    log.startOffsetsByEpoch.clear();
+    log.startOffsetsByEpoch.putAll(Map.of(0, 0L, 4, 3L));
+
+    assertThatThrownBy(startWorker()::loadAllRecords)
+        .hasMessageContaining("had leaderEpoch=2 and now has leaderEpoch=0");
+  }
+
+  @Test
+  void refusesTruncationThatRunningTaskHasMissed() throws Exception {
+    addEvents(1, 2);
+    FakeWorker worker = startWorker();
+    worker.loadAllRecords();
+    log.electLeader(1);
+    addEvents(3, 4);
+
+    assertThatThrownBy(worker::loadAllRecords).hasMessageContaining("start at offset=1");
+    assertThat(readIds()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void addsEpochToPositionWithoutOne() throws Exception {
+    addEvents(1, 2);
+    startWorker().loadAllRecords();
+    dataset.deleteEpochPosition();
+    log.electLeader(2);
+
+    startWorker().pollUntil(() -> !dataset.listEpochPositions().isEmpty());
+
+    log.electLeader(1);
+    addEvents(3, 4);
+    assertThatThrownBy(startWorker()::loadAllRecords).hasMessageContaining("had leaderEpoch=0");
+  }
+
+  @Test
+  void continuesAcrossCleanElectionsAndRetention() throws Exception {
+    FakeWorker worker = startWorker();
+    for (int id = 1; id <= 6; id++) {
+      log.electLeader(id - 1);
+      addEvents(id);
+      if (id % 2 == 0) {
+        log.electLeader(id);
+      }
+      worker.loadAllRecords();
+      if (id % 3 == 0) {
+        log.startOffset = id;
+      }
+    }
+
+    assertThat(readIds()).containsExactly(1L, 2L, 3L, 4L, 5L, 6L);
+    assertThat(dataset.listEpochPositions().values()).containsExactly(6L);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"{'id': 'text'}", "{'id': 1, 'unknown': 1}", "{'id'"})
   void stopsExactlyAtInvalidRecord(String value) {
     addEvents(1, 2);

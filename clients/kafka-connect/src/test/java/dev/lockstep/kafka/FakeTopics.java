@@ -5,9 +5,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.connect.data.Schema;
@@ -20,6 +22,17 @@ final class FakeTopics implements TopicLogs {
     final List<SinkRecord> records = Collections.synchronizedList(new ArrayList<>());
     volatile Uuid topicId = Uuid.randomUuid();
     volatile long startOffset;
+    final NavigableMap<Integer, Long> startOffsetsByEpoch =
+        new ConcurrentSkipListMap<>(Map.of(0, 0L));
+
+    /** Elects a replica that has the records before {@code endOffset}. */
+    void electLeader(int endOffset) {
+      // Epochs are not consecutive: a partition without a leader has one too.
+      int epoch = startOffsetsByEpoch.lastKey() + 2;
+      records.subList(endOffset, records.size()).clear();
+      startOffsetsByEpoch.put(epoch, (long) endOffset);
+      startOffsetsByEpoch.headMap(epoch).values().removeIf(offset -> offset >= endOffset);
+    }
   }
 
   final Map<TopicPartition, Log> logs = new ConcurrentHashMap<>();
@@ -49,7 +62,8 @@ final class FakeTopics implements TopicLogs {
         partitions,
         partition -> {
           Log log = logs.get(partition);
-          return new LogRange(log.topicId, log.startOffset, log.records.size());
+          return new LogRange(
+              log.topicId, log.startOffsetsByEpoch.lastKey(), log.startOffset, log.records.size());
         });
   }
 
@@ -63,6 +77,15 @@ final class FakeTopics implements TopicLogs {
                     .skip(offsets.get(partition))
                     .takeWhile(Objects::isNull)
                     .count());
+  }
+
+  @Override
+  public EpochEnd fetchEpochEnd(TopicPartition partition, int maxEpoch) {
+    Log log = logs.get(partition);
+    long endOffset = log.startOffsetsByEpoch.higherEntry(maxEpoch).getValue();
+    return endOffset <= log.startOffset
+        ? new EpochEnd(maxEpoch, log.startOffset)
+        : new EpochEnd(log.startOffsetsByEpoch.floorKey(maxEpoch), endOffset);
   }
 
   @Override

@@ -7,9 +7,12 @@ import java.time.LocalDate;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
@@ -116,6 +119,60 @@ class KafkaLogIT extends KafkaTestBase {
           .map(record -> record.value())
           .containsOnly(invalidValue);
     }
+  }
+
+  @Test
+  void acceptsCleanElectionAndRefusesUncleanOne() throws Exception {
+    TestCluster.Dataset dataset = cluster.createDataset("events (id BIGINT)");
+    String topic = dataset.name;
+    String path = "/connectors/" + topic;
+    // The worker creates its own topics while only the first broker runs.
+    kafka.createConnector(
+        dataset.createConnectorConfig(
+            "lockstep.tables=" + topic + "=events",
+            "consumer.override.metadata.max.age.ms=500",
+            "consumer.override.allow.auto.create.topics=false"));
+    kafka.startExtraBroker(2);
+    kafka.startExtraBroker(3);
+    kafka.awaitBrokers(1, 2, 3);
+    kafka
+        .getAdmin()
+        .createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(2, 3)))))
+        .all()
+        .get();
+    sendValues(topic, "{\"id\":1}");
+    TestCluster.waitUntil("rowCount=1", () -> dataset.countRows("events") == 1);
+    kafka.stopExtraBroker(2);
+    sendValues(topic, "{\"id\":2}", "{\"id\":3}");
+    TestCluster.waitUntil("rowCount=3", () -> dataset.countRows("events") == 3);
+
+    var _ = kafka.sendRequest(0, "PUT", path + "/stop", "");
+    TestCluster.waitUntil("the task stops", () -> kafka.listTasks(0, topic).isEmpty());
+    kafka.stopExtraBroker(3);
+    kafka.startExtraBroker(2);
+    kafka.awaitBrokers(1, 2);
+    kafka
+        .getAdmin()
+        .electLeaders(ElectionType.UNCLEAN, Set.of(new TopicPartition(topic, 0)))
+        .all()
+        .get();
+    sendValues(topic, "{\"id\":4}", "{\"id\":5}", "{\"id\":6}");
+    var _ = kafka.sendRequest(0, "PUT", path + "/resume", "");
+
+    awaitTaskFailure(topic, "later epochs start at offset=1.");
+    assertThat(dataset.countRows("events")).isEqualTo(3);
+
+    dataset.movePosition(1L);
+    // The broker then no longer knows the epoch before the position.
+    kafka
+        .getAdmin()
+        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
+        .all()
+        .get();
+    var _ = kafka.sendRequest(0, "POST", path + "/tasks/0/restart", "");
+    TestCluster.waitUntil("position=4", () -> dataset.listPositions().containsValue(4L));
+    assertThat(dataset.queryColumn("FROM ds.events ORDER BY id"))
+        .containsExactly(1L, 2L, 3L, 4L, 5L, 6L);
   }
 
   private void sendValues(String topic, String... values) throws Exception {

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A broker and Connect workers, as the processes of the example. */
@@ -33,7 +34,7 @@ final class KafkaProcesses {
   private static final int FIRST_WORKER_PORT_OFFSET = 2;
 
   private final Path directory;
-  private final int basePort = LoopbackPorts.findBasePort(List.of(0, 1, 2, 3), new Random());
+  private final int basePort = LoopbackPorts.findBasePort(List.of(0, 1, 2, 3, 4, 5), new Random());
   private final Map<String, Process> processes = new HashMap<>();
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -47,6 +48,28 @@ final class KafkaProcesses {
     startProcess("install", "install");
     assertThat(processes.get("install").waitFor()).as(() -> readLog("install")).isZero();
     startProcess("broker", "broker", basePort);
+  }
+
+  /** Starts a broker that is no controller. {@code brokerId} is 2 or 3. */
+  void startExtraBroker(int brokerId) throws Exception {
+    startProcess("broker" + brokerId, "broker", basePort, basePort + 2 + brokerId, brokerId);
+  }
+
+  void stopExtraBroker(int brokerId) throws InterruptedException {
+    Process broker = processes.get("broker" + brokerId);
+    broker.destroy();
+    broker.waitFor();
+  }
+
+  void awaitBrokers(Integer... brokerIds) throws Exception {
+    TestCluster.waitUntil(
+        "the brokers are " + List.of(brokerIds),
+        () ->
+            getAdmin().describeCluster().nodes().get().stream()
+                .map(Node::id)
+                .sorted()
+                .toList()
+                .equals(List.of(brokerIds)));
   }
 
   void startWorker(int index) throws IOException {
@@ -69,11 +92,11 @@ final class KafkaProcesses {
     return basePort + FIRST_WORKER_PORT_OFFSET + workerIndex;
   }
 
-  private void startProcess(String name, String role, int... ports) throws IOException {
+  private void startProcess(String name, String role, int... arguments) throws IOException {
     List<String> command =
         Lists.newArrayList(
             EXAMPLE_DIRECTORY.resolve("run-kafka").toString(), role, directory.toString());
-    IntStream.of(ports).forEach(port -> command.add(Integer.toString(port)));
+    IntStream.of(arguments).forEach(argument -> command.add(Integer.toString(argument)));
     processes.put(
         name,
         new ProcessBuilder(command)

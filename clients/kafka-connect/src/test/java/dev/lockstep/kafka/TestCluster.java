@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import dev.lockstep.cli.cluster.ClusterFile;
 import dev.lockstep.cli.cluster.ClusterOptions;
 import dev.lockstep.cli.cluster.LocalCluster;
@@ -68,7 +69,17 @@ final class TestCluster {
     }
 
     Map<String, Long> listPositions() {
-      return client.listPositions(name);
+      return Maps.filterKeys(client.listPositions(name), stream -> stream.startsWith("kafka/"));
+    }
+
+    Map<String, Long> listEpochPositions() {
+      return Maps.filterKeys(
+          client.listPositions(name), stream -> stream.startsWith("kafka-epoch/"));
+    }
+
+    void deleteEpochPosition() {
+      var position = Iterables.getOnlyElement(listEpochPositions().entrySet());
+      commitChanges(new Changes().deletePosition(name, position.getKey(), position.getValue()));
     }
 
     /** Sets the only position, or deletes it if {@code next} is null. */
