@@ -1,5 +1,6 @@
 package dev.lockstep.kafka;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -15,12 +16,16 @@ abstract class KafkaTestBase {
 
   abstract String getStoreProfile();
 
+  /** Adds plug-ins beside the sink, before the worker starts. */
+  void installPlugins(Path pluginDirectory) throws IOException {}
+
   @BeforeAll
   void startProcesses(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     kafka = new KafkaProcesses(directory);
     kafka.startBroker();
     cluster = new TestCluster(directory.resolve("cluster"), 2, getStoreProfile());
     var _ = kafka.getAdmin();
+    installPlugins(directory.resolve("plugins"));
     kafka.startWorker(0);
   }
 
