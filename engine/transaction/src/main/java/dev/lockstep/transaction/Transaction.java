@@ -230,6 +230,11 @@ public final class Transaction implements AutoCloseable {
     workspace.getReads().recordQuery(scans);
   }
 
+  /** Like {@link #recordScans}, for a read that an added column does not affect. */
+  public void recordRowRead(TableScan scan) {
+    workspace.getReads().recordScans(List.of(scan));
+  }
+
   /** Makes the commit depend on all rows that a query without a result may have read. */
   public void recordFailedQuery() {
     workspace.getReads().widenReads(workspace.getSnapshot());

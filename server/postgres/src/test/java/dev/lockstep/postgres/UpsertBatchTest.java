@@ -3,6 +3,7 @@ package dev.lockstep.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import java.math.BigDecimal;
 import java.sql.BatchUpdateException;
 import java.sql.PreparedStatement;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -134,6 +136,101 @@ class UpsertBatchTest extends EndpointTestBase {
                     .<List<?>>mapToObj(index -> List.of(values.get(index), index))
                     .toList()))
         .isGreaterThanOrEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listValues")
+  void checksSkippedValuesAndKeepsStoredOnes(String type, List<?> values) throws SQLException {
+    execute(
+        "SET TimeZone = 'Europe/Berlin'; CREATE TABLE t (id bigint PRIMARY KEY, v %s, n int)"
+            .formatted(type));
+    String insert = "INSERT INTO t (id, v) VALUES (?, ?) ON CONFLICT DO NOTHING";
+    List<Integer> ids = IntStream.range(0, values.size()).boxed().toList();
+
+    assertEquivalent(insert, Lists.transform(ids, id -> List.of(0, values.get(id))));
+    assertEquivalent(insert, Lists.transform(ids, id -> List.of(id, values.get(id))));
+    assertThat(
+            assertEquivalent(
+                "INSERT INTO t (id, n) VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET n = excluded.n",
+                Lists.transform(ids, id -> List.of(id, 7))))
+        .isEqualTo(values.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "smallint, -1, 2",
+    "int, -1, 2",
+    "bigint, -1, 2",
+    "boolean, false, true",
+    "'numeric(4,2)', 1.5, 10",
+    "text, ～, 😀",
+    "bytea, \\x7f, \\x80",
+    "uuid, 7fffffff-0000-0000-0000-000000000000, 80000000-0000-0000-0000-000000000000",
+    "date, 1969-12-31, 2026-01-01",
+    "timestamp, 2026-01-01 00:00:00.0000006, 2026-01-01 00:00:00.000002",
+    "timestamptz, 2026-01-01 01:00+02, 2026-01-01 00:00+00"
+  })
+  void comparesKeysAndLatestValuesOfEachType(String type, String low, String high)
+      throws SQLException {
+    execute(
+        "CREATE TABLE t (id %1$s, part int, ts %1$s NOT NULL, n int, PRIMARY KEY (part, id)) LATEST BY (ts)"
+            .formatted(type));
+    String sql = "INSERT INTO t VALUES (?, ?, ?, ?) ON CONFLICT (id, part) DO " + WHOLE_ROW;
+
+    assertThat(executeBatch(sql, List.of(List.of(low, 1, high, 1), List.of(high, 2, low, 2))))
+        .containsExactly(1, 1);
+    assertThat(
+            executeBatch(
+                sql,
+                List.of(
+                    List.of(low, 1, low, 3), List.of(high, 2, high, 4), List.of(low, 2, low, 5))))
+        .containsExactly(0, 1, 1);
+    assertThat(query("SELECT n FROM t ORDER BY n")).containsExactly("1", "4", "5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 9})
+  void reportsDuplicateKeyOfPlainInsert(int duplicateId) throws SQLException {
+    execute(TABLE + "; INSERT INTO t VALUES (9, 9, 9)");
+    assertThat(
+            assertEquivalent(
+                "INSERT INTO t VALUES (?, ?, ?)",
+                List.of(List.of(1, 1, 1), List.of(2, 2, 2), List.of(duplicateId, 3, 3))))
+        .isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "DELETE FROM t WHERE id = 1|true",
+        "UPDATE t SET n = 7 WHERE id = 599|true",
+        "INSERT INTO t VALUES (601, 0, 0)|true",
+        "UPDATE t SET n = 7 WHERE id = 2|false",
+        "ALTER TABLE t ADD COLUMN extra int|false"
+      })
+  void conflictsOnlyWithChangesOfItsKeys(String change, boolean conflicts) throws SQLException {
+    for (String action : List.of("NOTHING", "UPDATE SET ts = excluded.ts")) {
+      execute(
+          "DROP TABLE IF EXISTS t;"
+              + TABLE
+              + "; INSERT INTO t SELECT i, 0, 0 FROM range(600) r(i)");
+      execute("BEGIN");
+      executeBatch(
+          UPSERT + action,
+          IntStream.range(0, 310)
+              .<List<?>>mapToObj(index -> List.of(2 * index + 1, 1, 1))
+              .toList());
+      executeInEngine(change);
+
+      if (conflicts) {
+        assertSqlState("40001", () -> execute("COMMIT"));
+      } else {
+        execute("COMMIT");
+        assertThat(query("SELECT sum(ts) FROM t"))
+            .containsExactly(action.equals("NOTHING") ? "10" : "310");
+      }
+    }
   }
 
   /** In a transaction, each statement has its own {@code statement_timestamp()}. */

@@ -3,6 +3,7 @@ package dev.lockstep.postgres.session;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.sql.postgres.SessionInput;
@@ -37,12 +38,12 @@ record BatchExecutor(
    * Applies all rows or, if it throws, none. Returns the indexes of those with a row count of 0.
    */
   BitSet applyRows(List<List<Parameter>> rows) {
-    Optional<Operation> operation =
-        template.hasConflictClause()
-            ? findWholeRowUpsert(rows)
-            : Optional.of(createInsert(rows, _ -> {}));
-    if (operation.isPresent()) {
-      transaction.apply(operation.get(), cancellation);
+    Optional<BitSet> skippedIndexes = applyDirectly(rows);
+    if (skippedIndexes.isPresent()) {
+      return skippedIndexes.get();
+    }
+    if (!template.hasConflictClause()) {
+      transaction.apply(createInsert(rows, _ -> {}), cancellation);
       return new BitSet();
     }
     Transaction.Savepoint savepoint = transaction.createSavepoint();
@@ -91,8 +92,8 @@ record BatchExecutor(
         outcomeListener);
   }
 
-  private Optional<Operation> findWholeRowUpsert(List<List<Parameter>> rows) {
-    if (template.copiedColumns().isEmpty()) {
+  private Optional<BitSet> applyDirectly(List<List<Parameter>> rows) {
+    if (template.listParameterNumbers().contains(0)) {
       return Optional.empty();
     }
     QueryRunner queries = writes.queries();
@@ -107,16 +108,16 @@ record BatchExecutor(
     var insert =
         (DmlStatement.Insert)
             StatementParser.parse(sql, List.of(), writes.settings().getDefaultDataset());
+    Table table = context.snapshot().findTable(insert.target().table()).orElse(null);
     // ON CONFLICT needs the right to read, and an upsert does not.
-    if (!writes.principal().grants().canRead(insert.target().table().dataset())) {
+    if (table == null
+        || (table.getSchema().hasPrimaryKey()
+            && !writes.principal().grants().canRead(insert.target().table().dataset()))) {
       return Optional.empty();
     }
-    return context
-        .snapshot()
-        .findTable(insert.target().table())
-        .flatMap(
-            table ->
-                WholeRowUpserts.convertRows(
-                    template, insert, table.getSchema(), rows, queries.getTimeZone()));
+    StoredRows storedRows = new StoredRows(writes.services().engine(), context, transaction, table);
+    return ParameterRows.convertRows(
+            template, insert, table.getSchema(), rows, queries.getTimeZone())
+        .flatMap(new DirectBatch(storedRows, template, insert)::applyRows);
   }
 }
