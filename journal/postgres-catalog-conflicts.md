@@ -21,4 +21,22 @@ These keep the earlier behavior, `40001` after any DDL: a query that also reads 
 not read to its end; one after which a setting changed; and those after a transaction's 64th. DDL between the last comparison and
 the sequencer's check also conflicts. Closing that window needs a second submission of files that a refusal discards.
 
-With a `CREATE TABLE` every 2 s on an overloaded machine, Debezium's task still failed with `40001`. That window is the suspected cause.
+With a `CREATE TABLE` every 2 s on an overloaded machine, Debezium's task still failed with `40001`. That window was the cause.
+
+## Scopes
+
+| Option | Verdict |
+|---|---|
+| Revalidate when the sequencer refuses, and submit again | Needs an interval without DDL as long as the queries, so continuous DDL starves the sink. Each commit still makes the sequencer check every table's schema. |
+| Cache results under the digests of all definitions | A hit costs a lookup for each table of the warehouse, and any DDL empties the cache. |
+| Recognize pgjdbc's texts | They differ between 42.7.7 and 42.7.15. |
+| Prove from the query which names it can depend on | Chosen, although rejected above: the objection was the lack of a definition for a pattern, and `RelationSearch` is one. |
+
+`CatalogScope` accepts one block of inner and left joins in which every `pg_class` alias has a name condition, or is joined by OID to an alias that has, or to an always empty
+relation. Anything else, including a matching view, a tenant, an unknown function or an OID in the result, takes the path above. The query still runs on the whole catalog, so a wrong proof
+could make a result stale, but not the first answer wrong.
+
+The search's digest covers names, columns and keys. It is both the commit's read and the cache key. It has no table or schema id, because two uncommitted transactions can assign the same ids to different columns.
+Its pattern is a superset of `LIKE` that needs no backtracking, since the sequencer evaluates it.
+
+Wrong guess: that a scoped query reads no other definition. The translator looks for `pg_class` in the search path, so an entry also lists the names that must stay absent.

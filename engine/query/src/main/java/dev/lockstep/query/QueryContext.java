@@ -46,6 +46,20 @@ public record QueryContext(
         null);
   }
 
+  public QueryContext withSnapshot(Snapshot newSnapshot) {
+    return new QueryContext(
+        newSnapshot,
+        accessPolicy,
+        defaultDataset,
+        timeout,
+        cancellation,
+        localFiles,
+        yieldPoint,
+        tenantShare,
+        queryLog,
+        now);
+  }
+
   public QueryContext withDefaultDataset(@Nullable String dataset) {
     return new QueryContext(
         snapshot,

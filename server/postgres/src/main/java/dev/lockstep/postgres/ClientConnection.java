@@ -1,6 +1,7 @@
 package dev.lockstep.postgres;
 
 import dev.lockstep.postgres.dialect.Dialect;
+import dev.lockstep.postgres.session.CatalogCache;
 import dev.lockstep.postgres.session.Session;
 import dev.lockstep.postgres.wire.ConnectionFailure;
 import dev.lockstep.postgres.wire.Errors;
@@ -40,6 +41,7 @@ final class ClientConnection {
   private final @Nullable SSLContext tls;
   private final NodeServices services;
   private final Dialect dialect;
+  private final CatalogCache catalogCache;
   private final SessionRegistry sessions;
   private final RandomGenerator random;
   private final CompletableFuture<Boolean> startup = new CompletableFuture<>();
@@ -55,6 +57,7 @@ final class ClientConnection {
       @Nullable SSLContext tls,
       NodeServices services,
       Dialect dialect,
+      CatalogCache catalogCache,
       SessionRegistry sessions,
       RandomGenerator random) {
     this.socket = socket;
@@ -62,6 +65,7 @@ final class ClientConnection {
     this.tls = tls;
     this.services = services;
     this.dialect = dialect;
+    this.catalogCache = catalogCache;
     this.sessions = sessions;
     this.random = random;
   }
@@ -149,6 +153,7 @@ final class ClientConnection {
         new Session(
             services,
             dialect,
+            catalogCache,
             principal,
             key.processId(),
             request.settings(),

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.PemFiles;
 import dev.lockstep.common.TlsFiles;
 import dev.lockstep.postgres.dialect.Dialect;
+import dev.lockstep.postgres.session.CatalogCache;
 import dev.lockstep.server.NodeConfig;
 import dev.lockstep.server.NodeServices;
 import java.io.IOException;
@@ -35,6 +36,7 @@ public final class PostgresServer implements AutoCloseable {
   private final @Nullable SSLContext tls;
   private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
   private final Semaphore socketPermits = new Semaphore(MAX_SOCKETS);
+  private final CatalogCache catalogCache = new CatalogCache();
   private final SessionRegistry sessions;
   private final SecureRandom random = new SecureRandom();
 
@@ -81,7 +83,8 @@ public final class PostgresServer implements AutoCloseable {
       try {
         Socket socket = listener.accept();
         if (socketPermits.tryAcquire()) {
-          startConnection(new ClientConnection(socket, tls, services, dialect, sessions, random));
+          startConnection(
+              new ClientConnection(socket, tls, services, dialect, catalogCache, sessions, random));
         } else {
           socket.close();
         }
@@ -110,6 +113,10 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   /** Lets running statements finish, rolls back open transactions and closes all connections. */
+  CatalogCache getCatalogCache() {
+    return catalogCache;
+  }
+
   @Override
   public void close() {
     try {

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.DatabaseMetaData;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +35,34 @@ class CatalogConflictTest extends EndpointTestBase {
     connection.commit();
 
     assertThat(query("TABLE sink_rows")).containsExactly("1");
+  }
+
+  @Test
+  void commitsMetadataReadersDuringContinuousDdl() throws Exception {
+    AtomicBoolean isFinished = new AtomicBoolean();
+    AtomicInteger tableCount = new AtomicInteger();
+    CompletableFuture<?> creator =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!isFinished.get()) {
+                executeInEngine(
+                    "CREATE OR REPLACE TABLE other%d (id int)"
+                        .formatted(tableCount.incrementAndGet() % 50));
+              }
+            });
+    int rowCount = 0;
+    try {
+      for (; !creator.isDone() && (rowCount < 20 || tableCount.get() < 20); rowCount++) {
+        readDriverMetadata("sink_rows");
+        execute("INSERT INTO sink_rows VALUES (%d)".formatted(rowCount));
+        connection.commit();
+      }
+    } finally {
+      isFinished.set(true);
+      creator.get();
+    }
+
+    assertThat(query("TABLE sink_rows")).hasSize(rowCount);
   }
 
   @Test
@@ -68,12 +99,21 @@ class CatalogConflictTest extends EndpointTestBase {
         "CREATE TABLE sink2rows (id int)"
       })
   void refusesCommitAfterDdlThatChangesResult(String ddl) throws SQLException {
-    readMetadata("sink_rows");
+    readDriverMetadata("sink_rows");
     execute("INSERT INTO log VALUES (1)");
     executeInEngine(ddl);
 
     assertSqlState("40001", connection::commit);
     assertThat(query("TABLE log")).isEmpty();
+  }
+
+  @Test
+  void refusesCommitAfterDdlThatChangesResultWithoutScope() throws SQLException {
+    assertThat(query("SELECT 1 FROM pg_tables WHERE tablename = 'awaited'")).isEmpty();
+    execute("INSERT INTO log VALUES (1)");
+    executeInEngine("CREATE TABLE awaited (id int)");
+
+    assertSqlState("40001", connection::commit);
   }
 
   @Test
@@ -98,7 +138,16 @@ class CatalogConflictTest extends EndpointTestBase {
     assertSqlState("40001", connection::commit);
   }
 
+  /** The last query has no scope, and so needs revalidation. */
   private void readMetadata(String table) throws SQLException {
+    readDriverMetadata(table);
+    query(
+        "SELECT column_name FROM information_schema.columns WHERE table_schema = ? AND table_name = ? ORDER BY 1",
+        dataset,
+        table);
+  }
+
+  private void readDriverMetadata(String table) throws SQLException {
     DatabaseMetaData metadata = connection.getMetaData();
     readRows(metadata.getTables(null, dataset, table, null));
     readRows(metadata.getPrimaryKeys(null, dataset, table));

@@ -7,7 +7,6 @@ import dev.lockstep.format.FeatureSet;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.proto.ChangeProtos;
-import dev.lockstep.format.root.Definition;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import java.util.ArrayList;
@@ -57,8 +56,7 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
                     change instanceof Change.WriteRows
                         || change instanceof Change.Compact
                         || change instanceof Change.MovePosition)
-        || readSet.definitions().stream()
-            .anyMatch(read -> read.definition() instanceof Definition.ViewSearch)) {
+        || readSet.definitions().stream().anyMatch(DefinitionRead::spansDatasets)) {
       return Optional.empty();
     }
     Stream<String> tableDatasets =

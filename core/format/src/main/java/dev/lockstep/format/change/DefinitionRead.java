@@ -6,9 +6,13 @@ import dev.lockstep.format.Messages;
 import dev.lockstep.format.proto.ChangeProtos;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Definition;
+import dev.lockstep.format.root.NamePattern;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.TableSchema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -41,11 +45,20 @@ public record DefinitionRead(Definition definition, long digest) {
         isName && currentDigest == ABSENT_DIGEST ? "was dropped or renamed" : "has changed");
   }
 
+  /** Returns whether {@link #findChange} can read nodes below any dataset. */
+  boolean spansDatasets() {
+    return definition instanceof Definition.ViewSearch
+        || (definition instanceof Definition.RelationSearch search
+            && !search.dataset().isLiteral());
+  }
+
   /** Returns the only dataset below which {@link #findChange} reads nodes, if there is one. */
   Optional<String> findDataset() {
     return switch (definition) {
       case Definition.DatasetList _, Definition.DatasetName _, Definition.ViewSearch _ ->
           Optional.empty();
+      case Definition.RelationSearch(NamePattern dataset, _) ->
+          Optional.of(dataset).filter(NamePattern::isLiteral).map(NamePattern::text);
       case Definition.RelationList(String dataset) -> Optional.of(dataset);
       case Definition.TablePolicies(String dataset, _) -> Optional.of(dataset);
       case Definition.RelationName(TableName name) -> Optional.of(name.dataset());
@@ -74,10 +87,33 @@ public record DefinitionRead(Definition definition, long digest) {
       case Definition.ViewSearch(List<String> words) ->
           snapshot.searchViews(words).entrySet().stream()
               .flatMap(view -> Stream.of(view.getKey().toString(), view.getValue().sql()));
+      case Definition.RelationSearch search ->
+          snapshot.searchRelations(search).entrySet().stream()
+              .flatMap(entry -> listFields(entry.getKey(), entry.getValue(), snapshot));
       case Definition.Schema(TableName name) ->
           snapshot.findTable(name).stream()
               .map(table -> table.getId() + "/" + table.getSchema().id());
     };
+  }
+
+  /** Has no id of a table or schema, which two uncommitted transactions can both assign. */
+  private static Stream<String> listFields(TableName name, Relation relation, Snapshot snapshot) {
+    List<String> fields = new ArrayList<>(listFields(relation).toList());
+    if (relation instanceof Relation.TableLink) {
+      TableSchema schema = snapshot.withObserver(_ -> {}).getTable(name).getSchema();
+      for (Column column : schema.columns()) {
+        fields.add(
+            "%s %s %s %s %s"
+                .formatted(
+                    schema.primaryKey().indexOf(column.id()),
+                    column.nullable(),
+                    column.maxLength(),
+                    column.type(),
+                    column.name()));
+      }
+    }
+    return Stream.concat(
+        Stream.of(name.dataset(), Integer.toString(fields.size())), fields.stream());
   }
 
   private static Stream<String> listFields(Relation relation) {
@@ -105,18 +141,32 @@ public record DefinitionRead(Definition definition, long digest) {
       case Definition.RelationName(TableName name) -> proto.setRelationName(name.toProto());
       case Definition.ViewSearch(List<String> words) ->
           proto.setDatasetList(true).addAllViewWords(words);
+      case Definition.RelationSearch(NamePattern dataset, NamePattern name) ->
+          proto
+              .setDatasetList(true)
+              .getRelationSearchBuilder()
+              .setDataset(dataset.text())
+              .setName(name.text());
       case Definition.Schema(TableName name) -> proto.setSchema(name.toProto());
     }
     return proto.build();
   }
 
+  private static Definition decodeListing(ChangeProtos.DefinitionRead proto) {
+    if (proto.hasRelationSearch()) {
+      return new Definition.RelationSearch(
+          new NamePattern(proto.getRelationSearch().getDataset()),
+          new NamePattern(proto.getRelationSearch().getName()));
+    }
+    return proto.getViewWordsCount() == 0
+        ? new Definition.DatasetList()
+        : new Definition.ViewSearch(proto.getViewWordsList());
+  }
+
   static DefinitionRead fromProto(ChangeProtos.DefinitionRead proto) {
     Definition definition =
         switch (proto.getKindCase()) {
-          case DATASET_LIST ->
-              proto.getViewWordsCount() == 0
-                  ? new Definition.DatasetList()
-                  : new Definition.ViewSearch(proto.getViewWordsList());
+          case DATASET_LIST -> decodeListing(proto);
           case DATASET_NAME -> new Definition.DatasetName(proto.getDatasetName());
           case RELATION_LIST -> new Definition.RelationList(proto.getRelationList());
           case TABLE_POLICIES ->

@@ -57,6 +57,17 @@ public sealed interface Definition {
     }
   }
 
+  /**
+   * The names of the relations that {@link Snapshot#searchRelations} finds, the columns and keys of
+   * the tables among them, and the SQL of the views.
+   */
+  record RelationSearch(NamePattern dataset, NamePattern name) implements Definition {
+    @Override
+    public String toString() {
+      return "a table or view that matches " + dataset.text() + "." + name.text();
+    }
+  }
+
   /** The identity and exact schema of a table. */
   record Schema(TableName name) implements Definition {
     @Override

@@ -89,6 +89,11 @@ public final class Snapshot {
         reader, version, baseVersion, root, provisional, datasetHints, observer, rootObserver);
   }
 
+  /** Like {@link #withObserver}, but keeps the present observer too. */
+  public Snapshot withAddedObserver(Consumer<Definition> addedObserver) {
+    return withObserver(observer.andThen(addedObserver));
+  }
+
   /** Returns this snapshot, reporting each definition that is looked up to {@code newObserver}. */
   public Snapshot withObserver(Consumer<Definition> newObserver) {
     return new Snapshot(
@@ -219,6 +224,31 @@ public final class Snapshot {
       }
     }
     return views;
+  }
+
+  /**
+   * Returns the relations whose name matches, or whose primary key's name {@code NAME_pkey} would.
+   * The observer sees this search, and not the listings that it reads.
+   */
+  public Map<TableName, Relation> searchRelations(Definition.RelationSearch search) {
+    observer.accept(search);
+    Snapshot unobserved = withObserver(_ -> {});
+    List<Dataset> datasets =
+        search.dataset().isLiteral()
+            ? readDataset(search.dataset().text()).stream().toList()
+            : unobserved.listDatasets();
+    Map<TableName, Relation> relations = new LinkedHashMap<>();
+    for (Dataset dataset : datasets) {
+      if (search.dataset().matches(dataset.name())) {
+        for (Relation relation : unobserved.listRelations(dataset)) {
+          if (search.name().matches(relation.name())
+              || search.name().matches(relation.name() + "_pkey")) {
+            relations.put(new TableName(dataset.name(), relation.name()), relation);
+          }
+        }
+      }
+    }
+    return relations;
   }
 
   /** Returns the tables of {@code dataset} in name order, fetching their manifests concurrently. */

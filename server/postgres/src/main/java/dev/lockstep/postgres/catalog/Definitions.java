@@ -29,7 +29,32 @@ final class Definitions {
 
   private static final Map<String, Definition> DEFINITIONS = loadDefinitions();
 
+  private static final Set<String> CONSTANT_TABLES =
+      Set.of("lockstep_types", "lockstep_system_types", "lockstep_system_relations");
+  private static final Set<String> CONSTANT_NAMES =
+      DEFINITIONS.keySet().stream()
+          .filter(
+              name ->
+                  listRequired(Set.of(name)).stream().noneMatch(Definitions::hasVariableContent))
+          .collect(Collectors.toUnmodifiableSet());
+
   private Definitions() {}
+
+  private static boolean hasVariableContent(Definition definition) {
+    return definition.isTable()
+        ? !CONSTANT_TABLES.contains(definition.name())
+        : definition.sql().contains("$settings") || definition.sql().contains("$process_id");
+  }
+
+  /** Returns whether {@code name} is an object that depends on no snapshot and no session. */
+  static boolean isConstant(String name) {
+    return CONSTANT_NAMES.contains(name);
+  }
+
+  static boolean isAlwaysEmpty(String name) {
+    Definition definition = DEFINITIONS.get(name);
+    return definition != null && definition.sql().endsWith(" LIMIT 0");
+  }
 
   static boolean isDefined(String name) {
     Definition definition = DEFINITIONS.get(name);

@@ -1,19 +1,15 @@
 package dev.lockstep.postgres.session;
 
-import com.google.common.collect.Lists;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.postgres.catalog.CatalogEnvironment;
 import dev.lockstep.postgres.catalog.CatalogQuery;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.dialect.Constants;
 import dev.lockstep.postgres.dialect.Dialect;
 import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.query.Cancellation;
-import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
-import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.StatementDescription;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.server.NodeServices;
@@ -30,21 +26,17 @@ import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.SessionInput;
 import dev.lockstep.sql.postgres.Translation;
-import dev.lockstep.transaction.Transaction;
-import dev.lockstep.transaction.workspace.CatalogRead;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -60,12 +52,12 @@ final class QueryRunner {
   private final TransactionBlock block;
   private final ClientConnection connection;
   private final NamedObjects objects;
-  private final int processId;
-  private final SessionCalls calls;
+  private final SystemQueryRunner systemQueries;
 
   QueryRunner(
       NodeServices services,
       Dialect dialect,
+      CatalogCache catalogCache,
       Principal principal,
       Settings settings,
       TransactionBlock block,
@@ -73,14 +65,23 @@ final class QueryRunner {
       NamedObjects objects,
       int processId) {
     this.objects = objects;
-    this.processId = processId;
-    this.calls = new SessionCalls(services, principal, settings, block);
     this.services = services;
     this.dialect = dialect;
     this.principal = principal;
     this.settings = settings;
     this.block = block;
     this.connection = connection;
+    this.systemQueries =
+        new SystemQueryRunner(
+            services,
+            dialect,
+            catalogCache,
+            principal,
+            settings,
+            block,
+            this,
+            new SessionCalls(services, principal, settings, block),
+            processId);
   }
 
   ZoneId getTimeZone() {
@@ -135,7 +136,7 @@ final class QueryRunner {
   }
 
   Caller createCaller(Cancellation cancellation) {
-    return new Caller(principal, connection, cancellation, processId);
+    return new Caller(principal, connection, cancellation, systemQueries.processId());
   }
 
   /** Returns {@code sql} with the session state that determines its meaning. */
@@ -197,98 +198,15 @@ final class QueryRunner {
         block.beginImplicit();
         block.recordSelector(selector);
         try (LazyContext context = new LazyContext(new VersionSelector.Latest(), cancellation)) {
-          yield openSystemRows(query, statement, context.get(), _ -> {});
+          yield systemQueries.openCachedRows(query, statement, context.get(), _ -> {});
         }
       }
       case Command.SystemQuery(CatalogQuery query) ->
-          openCatalogRows(query, statement, block.openTransaction(selector), cancellation);
+          systemQueries.openCatalogRows(
+              query, statement, block.openTransaction(selector), cancellation);
       case Command.Fetch fetch -> openCursorRows(fetch);
       case Command.Show show -> showSettings(show.name());
     };
-  }
-
-  /** Starts {@code query}, which conflicts only with DDL that changes its result. */
-  private Rows openCatalogRows(
-      CatalogQuery query,
-      Dialect.Statement statement,
-      Transaction transaction,
-      Cancellation cancellation) {
-    block.markQueried();
-    CatalogRead read = transaction.openCatalogRead();
-    List<TableScan> scans = new ArrayList<>();
-    RowRecorder recorder;
-    try {
-      recorder =
-          new RowRecorder(
-              openSystemRows(
-                  query,
-                  statement,
-                  configureContext(read.getQueryContext(), cancellation),
-                  result -> {
-                    checkRepeatable(result);
-                    scans.addAll(result.getScans());
-                    transaction.recordScans(scans);
-                  }));
-    } catch (RuntimeException e) {
-      read.recordFailure();
-      block.recordFailedSystemQuery();
-      throw e;
-    }
-    if (scans.isEmpty() && query.sideEffectCount() == 0) {
-      setResultCheck(
-          read,
-          context ->
-              recorder.isComplete()
-                  && recorder.matchesRows(
-                      openSystemRows(
-                          query, statement, context, result -> scans.addAll(result.getScans())))
-                  && scans.isEmpty());
-    }
-    return recorder.getRows();
-  }
-
-  private void setResultCheck(CatalogRead read, Predicate<QueryContext> hasSameResult) {
-    Map<String, String> originalSettings = Map.copyOf(settings.getAllValues());
-    read.setResultCheck(
-        context -> {
-          try {
-            return originalSettings.equals(settings.getAllValues())
-                && hasSameResult.test(configureContext(context, new Cancellation()));
-          } catch (DialectException | PostgresException | LockstepException _) {
-            // The commit fails with a conflict, and the client's retry gets this error.
-            return false;
-          }
-        });
-  }
-
-  /** A system query runs only on the transaction's own rows, and not on the committed ones. */
-  private void checkRepeatable(QueryResult result) {
-    OptionalLong committedVersion = block.findVersionOfVolatileRows(result::getScans);
-    if (committedVersion.isPresent()) {
-      result.close();
-      throw KeyedWrites.createCommittedError(
-          settings.getValue(Setting.IDEMPOTENCY_KEY),
-          committedVersion.getAsLong(),
-          "a query with a system function cannot read the volatile values that the first run wrote");
-    }
-  }
-
-  private Rows openSystemRows(
-      CatalogQuery query,
-      Dialect.Statement statement,
-      QueryContext context,
-      Consumer<QueryResult> scanRecorder) {
-    InternalSession session = services.engine().openReadSession(context);
-    try {
-      query.createObjects(session, createEnvironment(context));
-      return calls.executeCalls(
-          query,
-          runSystemQuery(
-              statement.sql(), query, statement.parameters(), context, session, scanRecorder));
-    } catch (RuntimeException e) {
-      session.close();
-      throw e;
-    }
   }
 
   Rows openCursorRows(Command.Fetch fetch) {
@@ -329,50 +247,6 @@ final class QueryRunner {
     return opened.getLast();
   }
 
-  /** The query is as untrusted as any other, and reaches only the objects that it exposes. */
-  private Rows runSystemQuery(
-      String sql,
-      CatalogQuery query,
-      List<Expression> parameters,
-      QueryContext context,
-      InternalSession session,
-      Consumer<QueryResult> scanRecorder) {
-    Translation translation =
-        dialect.translateInSession(
-            createStatement(query.sql(), parameters), context, session, query.objectNames());
-    Runnable unregister =
-        services
-            .statements()
-            .registerQuery(
-                createCaller(context.cancellation()), sql, settings.getStatementTimeout());
-    try {
-      String boundSql = session.bindSelect(translation.sql(), List.of());
-      if (session.readsNow()) {
-        block.markStartTimeRead();
-      }
-      QueryResult result = session.query(boundSql);
-      scanRecorder.accept(result);
-      return new Rows(
-              Lists.transform(result.getColumns(), CatalogQuery::restoreColumn),
-              () -> {
-                List<@Nullable Object> row = result.readRow();
-                if (row == null) {
-                  unregister.run();
-                }
-                return row;
-              },
-              () -> {
-                unregister.run();
-                result.close();
-                session.close();
-              })
-          .restoreResult(translation);
-    } catch (RuntimeException e) {
-      unregister.run();
-      throw e;
-    }
-  }
-
   private Rows showSettings(@Nullable String name) {
     if (name == null) {
       return Rows.ofText(
@@ -395,10 +269,12 @@ final class QueryRunner {
           describeInContext(
               statement, cancellation, context -> describeTranslation(statement, context));
       case Command.SystemQuery(CatalogQuery query) when block.hasVersion() ->
-          describeInTransaction(statement, query, cancellation);
+          systemQueries.describeInTransaction(statement, query, cancellation);
       case Command.SystemQuery(CatalogQuery query) ->
           describeInContext(
-              statement, cancellation, context -> describeSystemQuery(statement, query, context));
+              statement,
+              cancellation,
+              context -> systemQueries.describeSystemQuery(statement, query, context));
       case Command.Fetch fetch ->
           new StatementDescription(openCursorRows(fetch).columns(), List.of(), Set.of());
       case Command.DeclareCursor declare ->
@@ -409,51 +285,7 @@ final class QueryRunner {
     };
   }
 
-  private StatementDescription describeInTransaction(
-      ParsedStatement statement, CatalogQuery query, Cancellation cancellation) {
-    CatalogRead read = block.openTransaction().openCatalogRead();
-    StatementDescription description =
-        describeSystemQuery(
-            statement, query, configureContext(read.getQueryContext(), cancellation));
-    setResultCheck(
-        read,
-        context ->
-            description.columns().equals(describeSystemQuery(statement, query, context).columns()));
-    return description;
-  }
-
-  private StatementDescription describeSystemQuery(
-      ParsedStatement statement, CatalogQuery query, QueryContext context) {
-    List<Expression> nulls =
-        statement.bindParameters(
-            Collections.nCopies(statement.getParameterCount(), Parameter.NULL));
-    try (InternalSession session = services.engine().openReadSession(context)) {
-      query.createObjects(session, createEnvironment(context));
-      List<String> parameterTypes = List.of();
-      if (statement.hasUntypedParameter()) {
-        parameterTypes =
-            listParameterTypes(
-                statement,
-                List.of(),
-                dialect.translateInSession(
-                    createStatement(query.sql(), statement.listUnboundParameters()),
-                    context,
-                    session,
-                    query.objectNames()));
-        for (var entry : query.oidParameterTypes().entrySet()) {
-          parameterTypes.set(entry.getKey() - 1, entry.getValue());
-        }
-      }
-      Rows rows = runSystemQuery(statement.getSql(), query, nulls, context, session, _ -> {});
-      rows.closer().run();
-      return new StatementDescription(
-          rows.columns().stream().map(SessionCalls::describeColumn).toList(),
-          parameterTypes,
-          Set.of());
-    }
-  }
-
-  private static List<String> listParameterTypes(
+  static List<String> listParameterTypes(
       ParsedStatement statement, List<String> engineTypes, Translation translation) {
     List<String> types = new ArrayList<>(engineTypes);
     types.addAll(Collections.nCopies(statement.getParameterCount() - types.size(), "VARCHAR"));
@@ -503,23 +335,12 @@ final class QueryRunner {
     return configureContext(block.openTransaction().getQueryContext(), cancellation);
   }
 
-  private QueryContext configureContext(QueryContext context, Cancellation cancellation) {
+  QueryContext configureContext(QueryContext context, Cancellation cancellation) {
     return context
         .withDefaultDataset(settings.getDefaultDataset())
         .withTimeout(settings.getStatementTimeout())
         .withNow(block.getStartTime())
         .withCancellation(cancellation);
-  }
-
-  private CatalogEnvironment createEnvironment(QueryContext context) {
-    return new CatalogEnvironment(
-        services.engine(),
-        context,
-        principal.grants(),
-        settings.getAllValues(),
-        settings.getSearchPath(),
-        processId,
-        calls::listStatements);
   }
 
   /** Opens the selected version at the first use, so that a warm translation reads nothing. */

@@ -1,20 +1,33 @@
 package dev.lockstep.postgres.session;
 
 import dev.lockstep.duckdb.RowBatch;
+import dev.lockstep.sql.ResultColumn;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Retains a small result while it is read, to compare it with another. Not thread-safe. */
+/** Retains a small result while it is read, to compare or repeat it. Not thread-safe. */
 final class RowRecorder {
   private static final int MAX_BYTES = 1 << 20;
 
+  /** A complete result. */
+  record Recording(List<ResultColumn> columns, List<List<@Nullable Object>> rows, long byteCount) {
+    Rows openRows() {
+      Iterator<List<@Nullable Object>> iterator = rows.iterator();
+      return new Rows(columns, () -> iterator.hasNext() ? iterator.next() : null, () -> {});
+    }
+  }
+
   private final Rows source;
+  private final Consumer<Recording> completionListener;
   private final List<List<@Nullable Object>> recordedRows = new ArrayList<>();
   private long byteCount;
   private boolean isComplete;
 
-  RowRecorder(Rows source) {
+  RowRecorder(Rows source, Consumer<Recording> completionListener) {
+    this.completionListener = completionListener;
     this.source = source;
   }
 
@@ -42,6 +55,10 @@ final class RowRecorder {
     List<@Nullable Object> row = source.reader().get();
     if (row == null) {
       isComplete = byteCount <= MAX_BYTES;
+      if (isComplete) {
+        completionListener.accept(
+            new Recording(List.copyOf(source.columns()), List.copyOf(recordedRows), byteCount));
+      }
     } else if (byteCount <= MAX_BYTES) {
       byteCount += RowBatch.estimateBytes(row);
       recordedRows.add(row);

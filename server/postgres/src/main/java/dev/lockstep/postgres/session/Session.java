@@ -50,6 +50,7 @@ public final class Session implements AutoCloseable {
   public Session(
       NodeServices services,
       Dialect dialect,
+      CatalogCache catalogCache,
       Principal principal,
       int processId,
       Map<String, String> startupSettings,
@@ -69,6 +70,7 @@ public final class Session implements AutoCloseable {
         new QueryRunner(
             services,
             dialect,
+            catalogCache,
             principal,
             settings,
             block,
