@@ -20,7 +20,7 @@ are compared and dropped, and the reader continues with the rest. The reader so 
 repetition uses the shared process, because a slow reader would block the isolated one. The statement may itself be the cause, so it is
 repeated after only one crash.
 
-A result that starts differently the second time [still ends](duckdb-restart-breaks-unordered-streams.md).
+A result that starts differently the second time [needs a spool](duckdb-restart-breaks-unordered-streams.md).
 
 ## Failed attempts
 

@@ -1,10 +1,9 @@
-# A restart of DuckDB's process breaks streams that cannot be repeated
+# A restart of DuckDB's process broke streams that cannot be repeated
 
 - Ids: N16
 - Rank: 2
-- Status: open
+- Status: fixed
 - Finder: an independent tester (a model), testing the known issues
-- Known issue: A statement that crashes or exhausts DuckDB, or times out inside one of its functions, ends another client's streaming DuckDB result with a retryable error if it has random values, or is a large join, an aggregation or a scan of over 2 million rows with pending deletes or upserts, without a total `ORDER BY`, or after a second crash.
 
 ## Symptom
 
@@ -18,21 +17,30 @@ A tester of that fix (a model) found that this includes a plain scan of over 2 m
 
 ## Fix
 
-Each of these was rejected without a trial, because it costs more than a retryable error:
+Only a serial statement without volatile values or equal scans streams at once. `RemoteSession` first copies any other result of several parts to a
+`ResultSpool`, an unlinked file with a checksum per part. It does the same for a result that is resumed or isolated. No row has left by then, so a crash
+restarts the statement like any other. Afterwards DuckDB holds nothing for it, however slow the reader is.
 
-- Letting the old process drain after a timeout keeps the cancelled statement on a core for as long as the slowest reader takes, and does not help after a crash.
-- A process for each long stream takes about 100 MiB and its own share of the query memory.
-- Running every scan with deleted rows on one thread would slow all selective queries of large keyed tables.
-- Storing the rest of a result on disk would read a whole table for a client that stops early.
+A result that is not complete after 2 s retires its process: a new process takes all later statements, and the stream starts once the earlier ones have ended,
+or after 10 s. So a client that stops early does not wait for a whole table. A stream that lacks the memory of other statements is now resumed too.
+
+[One case remains](duckdb-restart-breaks-long-streams.md).
 
 ## Failed attempts
 
-None.
+Each of these was rejected without a trial:
+
+- Letting the old process drain after a timeout keeps the cancelled statement on a core, and does not help after a crash.
+- A process for every stream takes about 100 MiB and 1.1 s.
+- Running every scan with deleted rows on one thread would slow all selective queries of large keyed tables.
+- A spool without a time limit would read a whole table before the first row.
 
 ## Cost
 
-None.
+Such a result's first row waits for the spool, and sending no longer overlaps computing; see [streamed-results.md](../streamed-results.md).
+All spools of a node take at most twice `query-memory` of disk.
 
 ## Tests
 
-`NeighborIsolationTest.keepsAnUnrepeatableStreamWhileAnotherStatementEndsTheProcess` is expected to fail. `ParallelScanRestartTest` aborts when it shows the bug.
+`NeighborIsolationTest.keepsAnUnrepeatableStreamWhileAnotherStatementEndsTheProcess` failed without the fix. `keepsAnEndlessUnrepeatableStreamWhileAnotherStatementEndsTheProcess`,
+`continuesRowsWithoutAGapAfterEachCrash` and `ParallelScanRestartTest` cover retirement, a second crash and parallel order.

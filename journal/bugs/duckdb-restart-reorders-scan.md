@@ -16,7 +16,7 @@ A stream [continues](duckdb-restart-breaks-streams.md) only if its repetition st
 ## Fix
 
 Each pass that DuckDB makes over a scan records its segments in a `ReadOrder`. The repetition of a result reads those in the same order, and then the others.
-Random values and the order of parallel operators [remain open](duckdb-restart-breaks-unordered-streams.md).
+Random values and the order of parallel operators [need a spool](duckdb-restart-breaks-unordered-streams.md).
 
 ## Failed attempts
 

@@ -28,6 +28,8 @@ public final class Database implements AutoCloseable {
   /** With less than this for each thread, DuckDB's operators fail instead of spilling. */
   private static final long MIN_BYTES_PER_THREAD = 96 << 20;
 
+  private static final int SPOOL_BYTES_PER_MEMORY_BYTE = 2;
+
   private final MemoryBudget memoryBudget = MemoryBudget.createForHeap();
   private final QueryPermits queryPermits;
   private final Supervisor supervisor = Supervisor.getInstance();
@@ -41,6 +43,7 @@ public final class Database implements AutoCloseable {
   private final Path directory;
   private final int threadCount;
   private final long memoryLimitBytes;
+  private final AtomicLong freeSpoolBytes;
   private final long id;
 
   /** SQL can read and write files only below {@code directory}, which must be absolute. */
@@ -49,6 +52,7 @@ public final class Database implements AutoCloseable {
     this.threadCount = threadCount;
     this.queryPermits = new QueryPermits(threadCount, MonotonicClock.SYSTEM);
     this.memoryLimitBytes = memoryLimitBytes;
+    this.freeSpoolBytes = new AtomicLong(SPOOL_BYTES_PER_MEMORY_BYTE * memoryLimitBytes);
     this.id =
         supervisor.addDatabase(
             Maps.toMap(
@@ -82,6 +86,10 @@ public final class Database implements AutoCloseable {
         directory,
         parallel ? Math.clamp(memoryBytes / MIN_BYTES_PER_THREAD, 1, threadCount) : 1,
         memoryBytes);
+  }
+
+  ResultSpool createSpool() {
+    return new ResultSpool(directory, freeSpoolBytes);
   }
 
   ConnectionPool getIdleConnections() {

@@ -74,6 +74,7 @@ public final class Execution implements AutoCloseable {
   private @Nullable RemoteSession session;
   private volatile @Nullable Integer shapeHash;
   private long cpuNanos;
+  private boolean isRepeatable;
   private volatile boolean isHeapLimited;
 
   Execution(Database database, long id, Duration timeout) {
@@ -106,6 +107,18 @@ public final class Execution implements AutoCloseable {
     if (shapeHash == null) {
       shapeHash = shape.hashCode();
     }
+  }
+
+  /**
+   * Declares that a second run of a query returns the same rows in the same order. Its result then
+   * streams at once, where any other is first protected from the failures of other statements.
+   */
+  public void markRepeatable() {
+    isRepeatable = true;
+  }
+
+  boolean isRepeatable() {
+    return isRepeatable;
   }
 
   Optional<Quarantine.Shape> findShape(Workload target) {

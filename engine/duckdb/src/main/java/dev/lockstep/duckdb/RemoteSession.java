@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <p>When a shared process fails, the responsible statement is unknown. So each of its statements
  * is repeated in the isolated process, where only the responsible one fails again. One that has
  * returned rows is repeated in a new shared process, because its reader may be slow, and continues
- * if the same rows come again.
+ * if the same rows come again. A result that may differ the second time is spooled instead; see
+ * journal/bugs/duckdb-restart-breaks-unordered-streams.md.
  */
 final class RemoteSession {
   private static final int MAX_ATTEMPTS = 5;
@@ -40,6 +41,12 @@ final class RemoteSession {
   /** After this wait behind other statements, a first repetition uses the shared process again. */
   private static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(3);
 
+  /** A result that takes longer is worth the start of a process, which takes about a second. */
+  private static final Duration RETIREMENT_DELAY = Duration.ofSeconds(2);
+
+  /** Bounds the delay of the first row while other statements still run in a retired process. */
+  private static final Duration SPOOL_TIMEOUT = Duration.ofSeconds(10);
+
   private final Database database;
   private final Execution execution;
   private final Workload workload;
@@ -51,6 +58,7 @@ final class RemoteSession {
 
   private @Nullable Message currentRequest;
   private ResultPrefix prefix = new ResultPrefix();
+  private @Nullable ResultSpool spool;
   private boolean isResuming;
   private int resumptionCount;
   private boolean hasResumedAfterFailure;
@@ -86,6 +94,7 @@ final class RemoteSession {
     }
     for (int attempt = 1; ; attempt++) {
       try {
+        closeSpool();
         Message result = checkResult(sendWithPermit(request));
         if (request.getType() == MessageType.EXECUTE) {
           stateRequests.add(request);
@@ -93,12 +102,61 @@ final class RemoteSession {
           // Already at the first rows, since their reader may keep the isolated process for long.
           execution.findShape(workload).ifPresent(database.getQuarantine()::recordSuccess);
         }
+        if (result.getType() == MessageType.PART
+            && workload == Workload.QUERIES
+            && (!execution.isRepeatable() || isResuming || isIsolated())) {
+          spoolResult();
+        }
         return result;
       } catch (SharedMemoryException e) {
         handleSharedMemoryError(e, !stateObserved && attempt < MAX_ATTEMPTS);
       } catch (IOException e) {
         handleLostConnection(!stateObserved && attempt < MAX_ATTEMPTS);
       }
+    }
+  }
+
+  /**
+   * Stores the later parts of the result until no other statement can end it: until it is complete,
+   * or its process runs nothing else.
+   */
+  private void spoolResult() throws IOException {
+    ResultSpool parts = database.createSpool();
+    spool = parts;
+    execution.register(parts::close);
+    long startNanos = MonotonicClock.SYSTEM.getNanos();
+    while (true) {
+      Message part = receiveFromProcess();
+      parts.addMessage(part);
+      if (part.getType() != MessageType.PART) {
+        if (stateRequests.isEmpty()) {
+          disconnect();
+        }
+        return;
+      }
+      boolean mustStream =
+          parts.isFull() || MonotonicClock.SYSTEM.hasElapsed(startNanos, SPOOL_TIMEOUT);
+      boolean isLong = mustStream || MonotonicClock.SYSTEM.hasElapsed(startNanos, RETIREMENT_DELAY);
+      if ((isLong && retireProcess()) || mustStream) {
+        return;
+      }
+    }
+  }
+
+  /** Keeps new statements out of this session's process. Returns whether it has no other user. */
+  private boolean retireProcess() {
+    ChildProcess current = requireNonNull(process);
+    if (!processes.retireProcess(current)) {
+      return false;
+    }
+    releaseIsolation();
+    return current.getUsage().getUserCount() == 1;
+  }
+
+  private void closeSpool() {
+    if (spool != null) {
+      spool.close();
+      spool = null;
     }
   }
 
@@ -141,6 +199,10 @@ final class RemoteSession {
       } catch (LostConnectionException _) {
         cause = prepareResumption();
         isResuming = true;
+      } catch (SharedMemoryException e) {
+        handleSharedMemoryError(e, !stateObserved && ++resumptionCount < MAX_ATTEMPTS);
+        cause = ExitCause.MEMORY;
+        isResuming = true;
       }
     }
   }
@@ -151,16 +213,19 @@ final class RemoteSession {
   }
 
   private Message readPart() {
-    Lease current = getLease();
     execution.checkActive();
+    Message spooled = spool == null ? null : spool.pollMessage();
     try {
-      return checkResult(requireNonNull(current).receiveResult(MessageType.CONTINUE));
-    } catch (SharedMemoryException e) {
-      handleSharedMemoryError(e, false);
-      throw e;
+      return spooled != null ? spooled : receiveFromProcess();
     } catch (IOException e) {
       throw new LostConnectionException(e);
     }
+  }
+
+  private Message receiveFromProcess() throws IOException {
+    Lease current = getLease();
+    execution.checkActive();
+    return checkResult(requireNonNull(current).receiveResult(MessageType.CONTINUE));
   }
 
   /** Returns why the process of a started result ended, if the request may be repeated. */
@@ -344,6 +409,10 @@ final class RemoteSession {
       lease.close();
       lease = null;
     }
+    releaseIsolation();
+  }
+
+  private synchronized void releaseIsolation() {
     if (isolated) {
       isolated = false;
       processes.getIsolationPermit().release();

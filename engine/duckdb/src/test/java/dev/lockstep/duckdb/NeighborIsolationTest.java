@@ -33,6 +33,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class NeighborIsolationTest {
   private static final String STREAM = "FROM range(2000000)";
   private static final String RANDOM_STREAM = "SELECT random() FROM range(2000000)";
+  private static final String ENDLESS_RANDOM_STREAM =
+      "SELECT repeat(uuid()::TEXT, 1000) FROM range(1000000000000)";
 
   private final ProcessGroup processes = Supervisor.getInstance().getGroup(Workload.QUERIES);
   private Database database;
@@ -108,7 +110,7 @@ final class NeighborIsolationTest {
 
   @Test
   void refusesAStatementThatLacksMemoryAlone() {
-    openExecution("stream").startQuery(STREAM);
+    openRepeatable("stream").startQuery(STREAM);
 
     assertThatThrownBy(() -> query("large", "SELECT median(range) FROM range(100000000)"))
         .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
@@ -126,9 +128,6 @@ final class NeighborIsolationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/duckdb-restart-breaks-unordered-streams.md",
-      withExceptions = LockstepException.class)
   void keepsAnUnrepeatableStreamWhileAnotherStatementEndsTheProcess() {
     Execution stream = openExecution("stream");
     stream.startQuery(RANDOM_STREAM);
@@ -139,8 +138,37 @@ final class NeighborIsolationTest {
   }
 
   @Test
-  void keepsAStreamWhileAnotherStatementEndsTheProcess() {
+  void keepsAnEndlessUnrepeatableStreamWhileAnotherStatementEndsTheProcess() {
+    ChildProcess original = processes.getSharedProcess();
     Execution stream = openExecution("stream");
+    stream.startQuery(ENDLESS_RANDOM_STREAM);
+    waitUntil(() -> !processes.getSharedProcess().equals(original));
+
+    expireUnstoppableStatement();
+
+    readBeyondSpool(stream);
+    assertThat(original.isRunning()).isTrue();
+    stream.close();
+    waitUntil(() -> !original.isRunning());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/duckdb-restart-breaks-long-streams.md",
+      withExceptions = LockstepException.class)
+  void keepsAnEndlessUnrepeatableStreamWhoseOwnProcessEnds() {
+    ChildProcess original = processes.getSharedProcess();
+    Execution stream = openExecution("stream");
+    stream.startQuery(ENDLESS_RANDOM_STREAM);
+
+    original.kill(ExitCause.STOPPED);
+
+    readBeyondSpool(stream);
+  }
+
+  @Test
+  void keepsAStreamWhileAnotherStatementEndsTheProcess() {
+    Execution stream = openRepeatable("stream");
     RowBatch firstBatch = stream.startQuery(STREAM);
 
     expireUnstoppableStatement();
@@ -149,8 +177,8 @@ final class NeighborIsolationTest {
   }
 
   @Test
-  void continuesRowsWithoutAGapAfterACrash() {
-    Execution stream = openExecution("stream");
+  void continuesRowsWithoutAGapAfterEachCrash() {
+    Execution stream = openRepeatable("stream");
     long expectedValue = 0;
 
     for (RowBatch batch = stream.startQuery(STREAM); ; batch = stream.readBatch()) {
@@ -158,8 +186,8 @@ final class NeighborIsolationTest {
       for (var row : batch.rows()) {
         assertThat(row.getFirst()).isEqualTo(expectedValue++);
       }
-      if (firstValue <= 500_000 && expectedValue > 500_000) {
-        killProcesses();
+      if (firstValue / 700_000 < expectedValue / 700_000) {
+        processes.getSharedProcess().kill(ExitCause.CRASH);
       }
       if (batch.last()) {
         break;
@@ -185,7 +213,7 @@ final class NeighborIsolationTest {
           }
         };
 
-    openExecution("export").startArrowQuery(sql).writeTo(actual);
+    openRepeatable("export").startArrowQuery(sql).writeTo(actual);
 
     assertThat(Arrays.mismatch(actual.toByteArray(), expected.toByteArray())).isEqualTo(-1);
   }
@@ -225,7 +253,7 @@ final class NeighborIsolationTest {
 
   @Test
   void runsAShapeWhileItsInterruptedReaderStreamsAgain() {
-    Execution interrupted = openExecution("export");
+    Execution interrupted = openRepeatable("export");
     interrupted.startQuery(RANDOM_STREAM);
     killProcesses();
     assertThatThrownBy(() -> countRemainingRows(interrupted))
@@ -291,6 +319,12 @@ final class NeighborIsolationTest {
     return execution;
   }
 
+  private Execution openRepeatable(String shape) {
+    Execution execution = openExecution(shape);
+    execution.markRepeatable();
+    return execution;
+  }
+
   private Object query(String shape, String sql) {
     try (Execution execution = openExecution(shape)) {
       return execution.startQuery(sql).getScalar();
@@ -307,6 +341,13 @@ final class NeighborIsolationTest {
               onScan.run();
               return List.of(List.<Object>of(7)).iterator();
             }));
+  }
+
+  /** The spool holds at most 6,600 rows of {@link #ENDLESS_RANDOM_STREAM}. */
+  private static void readBeyondSpool(Execution stream) {
+    for (int rowCount = 0; rowCount < 8_000; ) {
+      rowCount += stream.readBatch().rows().size();
+    }
   }
 
   private static int countRemainingRows(Execution execution) {

@@ -59,6 +59,7 @@ final class ProcessFailureTest {
     session.execute("CREATE TEMP TABLE t AS SELECT random() AS r");
     Object stored = session.startQuery("FROM t").getScalar();
     Execution streaming = openExecution("streaming");
+    streaming.markRepeatable(); // Without a spool, the stream shows which process has crashed.
     streaming.startQuery("SELECT random() FROM range(200000)");
     CompletableFuture<Void> resumption = new CompletableFuture<>();
     CompletableFuture<Object> paused = startPausedQuery(openExecution("paused"), "", resumption);
@@ -71,6 +72,7 @@ final class ProcessFailureTest {
     assertFails(ErrorCode.UNAVAILABLE, "retry the statement", () -> readRemainingRows(streaming));
 
     Execution later = openExecution("later");
+    later.markRepeatable();
     later.startQuery("SELECT random() FROM range(200000)");
     crashProcess();
     readRemainingRows(later);

@@ -79,7 +79,7 @@ public final class Supervisor {
     while (true) {
       Uninterruptibles.sleepUninterruptibly(CHECK_INTERVAL);
       try {
-        groups.values().forEach(ProcessGroup::stopIdleProcess);
+        groups.values().forEach(ProcessGroup::stopIdleProcesses);
         enforceMemoryLimit();
       } catch (RuntimeException e) {
         LOG.error("Checking the DuckDB processes failed", e);

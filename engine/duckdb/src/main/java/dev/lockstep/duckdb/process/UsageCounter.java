@@ -18,6 +18,10 @@ public final class UsageCounter {
     activeCount--;
   }
 
+  public synchronized int getUserCount() {
+    return activeCount;
+  }
+
   private synchronized long getStartCount() {
     return startCount;
   }

@@ -3,15 +3,12 @@ package dev.lockstep.query.engine;
 import static dev.lockstep.query.engine.TestWarehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Workload;
 import dev.lockstep.duckdb.process.ExitCause;
 import dev.lockstep.duckdb.process.Supervisor;
 import dev.lockstep.query.QueryResult;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /** A restart of DuckDB's process during a scan that its own threads read from Parquet files. */
@@ -19,7 +16,7 @@ class ParallelScanRestartTest extends EngineTestBase {
   private static final int FILE_ROW_COUNT = 100_000;
   private static final int ROW_COUNT = 8 * FILE_ROW_COUNT;
 
-  /** The order depends on thread scheduling, so the open bug only aborts this test. */
+  /** The order depends on thread scheduling. */
   @Test
   void continuesAScanWithDeletedRows() {
     engine = openEngine(config -> config.withMaxSerialRows(0).withThreadCount(4));
@@ -43,9 +40,6 @@ class ParallelScanRestartTest extends EngineTestBase {
               .kill(ExitCause.STOPPED);
         }
       }
-    } catch (LockstepException e) {
-      assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
-      Assumptions.abort("journal/bugs/duckdb-restart-breaks-unordered-streams.md");
     }
 
     assertThat(ids.build().sorted().toArray()).isEqualTo(IntStream.range(1, ROW_COUNT).toArray());
