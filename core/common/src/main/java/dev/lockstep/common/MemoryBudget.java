@@ -283,9 +283,9 @@ public final class MemoryBudget {
       return !isClosed && newBytes <= maxBytes && tryResize(newBytes);
     }
 
-    /** Returns bytes of {@link #retainBytes}. */
+    /** Returns bytes of the lease, unless a refusal has emptied it already. */
     public synchronized void releaseBytes(long byteCount) {
-      var _ = tryResize(reservedBytes - byteCount);
+      var _ = tryResize(Math.max(0, reservedBytes - byteCount));
     }
 
     private LockstepException createRefusal(long newBytes) {

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * @param decodedFileBytes heap for small files and for everything decoded from files
  * @param executorMemoryBytes the most heap for one statement of the Java executor; 0 leaves all
  *     statements to DuckDB
- * @param rowsPerWorker the fewest rows for which an aggregation starts a further thread
+ * @param rowsPerWorker the fewest rows for which an operator starts a further thread
  * @param maxSerialRows above this many rows of a scan, DuckDB's Parquet reader and threads outweigh
  *     their fixed costs
  * @param pruningEnabled false reads every file; only for checking that pruning changes no result

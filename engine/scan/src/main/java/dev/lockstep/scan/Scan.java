@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /** The rows of a {@link ScanRequest}, in no defined order. Only {@link #narrow} is thread-safe. */
-public interface Scan extends BatchSource {
+public interface Scan extends ScanReader {
   /**
    * Returns an upper bound of the row count, rows already read included. It fetches no data file.
    */
@@ -36,8 +36,19 @@ public interface Scan extends BatchSource {
   /** Withdraws {@link #expectFullRead}, and releases what was decoded too far ahead. */
   void limitReadAhead();
 
-  /** Returns a source for another thread. Each remaining row reaches exactly one of the sources. */
-  BatchSource fork();
+  /**
+   * Returns a reader for another thread. Each remaining row reaches exactly one of the readers.
+   *
+   * @param separatesSegments whether no later batch of any reader may span segments, so that {@link
+   *     #getSegmentIndex} orders the batches
+   */
+  ScanReader fork(boolean separatesSegments);
+
+  /** {@code listener} runs before this reader takes a segment, and may call {@link #fork}. */
+  void setSegmentListener(Runnable listener);
+
+  /** Returns about how many rows this reader has tested against the filter or returned. */
+  long getTestedRowCount();
 
   /**
    * Returns a new pass over all rows except those of {@link #extractParquetSplits}, with other
@@ -50,9 +61,6 @@ public interface Scan extends BatchSource {
    * that pass came. Otherwise the order depends on what is cached, and on the store's latencies.
    */
   BatchSource repeatPass(List<Column> columns);
-
-  /** Consumes the scan and returns its row count, from manifests and footers where they suffice. */
-  long countRows();
 
   /**
    * Returns two scans that replace this one, or empty if no file has usable partial aggregates. It

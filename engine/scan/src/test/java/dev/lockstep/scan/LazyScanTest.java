@@ -151,7 +151,7 @@ class LazyScanTest extends ScanTestBase {
       assertThat(scan.computeBounds(1).max()).isEqualTo(Value.ofLong(199_999));
       List<List<List<Object>>> parts =
           Futures.mapConcurrently(
-              List.of(scan.fork(), scan.fork(), scan.fork()),
+              List.of(scan.fork(false), scan.fork(false), scan.fork(false)),
               ScanTestBase::readRows,
               Futures.VIRTUAL_THREADS);
       assertThat(

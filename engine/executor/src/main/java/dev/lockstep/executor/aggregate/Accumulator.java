@@ -17,10 +17,12 @@ public interface Accumulator {
   void addRows(List<Vector> inputs, int[] groups, int start, int end);
 
   /**
-   * Adds each group below {@code groupCount} of {@code other}, an accumulator of the same call, to
-   * the group {@code targets[group]}.
+   * For each {@code index} below {@code groupCount}, adds the group {@code sources[index]} of
+   * {@code other}, an accumulator of the same call, to the group {@code targets[index]}.
+   *
+   * @param sources in ascending order
    */
-  void addGroups(Accumulator other, int[] targets, int groupCount);
+  void addGroups(Accumulator other, int[] sources, int[] targets, int groupCount);
 
   /** Returns the result so far, in the form of {@link Vector#getValue}. */
   @Nullable Object getResult(int group);

@@ -26,9 +26,10 @@ final class BignumSumAccumulator implements Accumulator {
   }
 
   @Override
-  public void addGroups(Accumulator other, int[] targets, int groupCount) {
-    for (int group = 0; group < groupCount; group++) {
-      addValue(targets[group], ((BignumSumAccumulator) other).sums.get(group));
+  public void addGroups(Accumulator other, int[] sources, int[] targets, int groupCount) {
+    for (int index = 0; index < groupCount; index++) {
+      int group = sources[index];
+      addValue(targets[index], ((BignumSumAccumulator) other).sums.get(group));
     }
   }
 

@@ -82,6 +82,10 @@ final class ChoiceAccumulator implements Accumulator {
         offerRow(groups[i], value, key, i);
       }
     }
+    reserveTextBytes();
+  }
+
+  private void reserveTextBytes() {
     long textBytes = maxTextLength * values.getSize();
     if (textBytes > reservedBytes) {
       memory.reserveBytes(textBytes - reservedBytes);
@@ -128,10 +132,14 @@ final class ChoiceAccumulator implements Accumulator {
   }
 
   @Override
-  public void addGroups(Accumulator other, int[] targets, int groupCount) {
+  public void addGroups(Accumulator other, int[] sources, int[] targets, int groupCount) {
     ChoiceAccumulator source = (ChoiceAccumulator) other;
-    source.filledGroups.stream()
-        .forEach(group -> offerRow(targets[group], source.values, source.keys, group));
+    for (int index = 0; index < groupCount; index++) {
+      if (source.filledGroups.get(sources[index])) {
+        offerRow(targets[index], source.values, source.keys, sources[index]);
+      }
+    }
+    reserveTextBytes();
   }
 
   @Override

@@ -31,9 +31,10 @@ final class CountAccumulator implements Accumulator {
   }
 
   @Override
-  public void addGroups(Accumulator other, int[] targets, int groupCount) {
-    for (int group = 0; group < groupCount; group++) {
-      counts[targets[group]] += ((CountAccumulator) other).counts[group];
+  public void addGroups(Accumulator other, int[] sources, int[] targets, int groupCount) {
+    for (int index = 0; index < groupCount; index++) {
+      int group = sources[index];
+      counts[targets[index]] += ((CountAccumulator) other).counts[group];
     }
   }
 

@@ -7,7 +7,6 @@ import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -50,13 +49,13 @@ final class DistinctAccumulator extends ForwardingAccumulator {
   }
 
   @Override
-  public void addGroups(Accumulator other, int[] targets, int groupCount) {
+  public void addGroups(Accumulator other, int[] sources, int[] targets, int groupCount) {
     Batch keys = ((DistinctAccumulator) other).seen.getKeys();
     if (keys.rowCount() > 0) {
       long[] sourceGroups = keys.vectors().getLast().getLongs();
-      int[] groups = new int[keys.rowCount()];
-      Arrays.setAll(groups, i -> targets[(int) sourceGroups[i]]);
-      addRows(keys.vectors().subList(0, keys.vectors().size() - 1), groups, 0, groups.length);
+      Batch inputs =
+          new Batch(keys.vectors().subList(0, keys.vectors().size() - 1), keys.rowCount());
+      addRowsOfGroups(inputs, row -> (int) sourceGroups[row], sources, targets, groupCount);
     }
   }
 }

@@ -113,9 +113,10 @@ final class DistinctCountAccumulator implements Accumulator {
   }
 
   @Override
-  public void addGroups(Accumulator other, int[] targets, int groupCount) {
-    for (int group = 0; group < groupCount; group++) {
-      sets.get(targets[group]).addAll(((DistinctCountAccumulator) other).sets.get(group));
+  public void addGroups(Accumulator other, int[] sources, int[] targets, int groupCount) {
+    for (int index = 0; index < groupCount; index++) {
+      int group = sources[index];
+      sets.get(targets[index]).addAll(((DistinctCountAccumulator) other).sets.get(group));
     }
   }
 

@@ -37,11 +37,12 @@ final class DoubleSumAccumulator implements Accumulator {
   }
 
   @Override
-  public void addGroups(Accumulator other, int[] targets, int groupCount) {
+  public void addGroups(Accumulator other, int[] sources, int[] targets, int groupCount) {
     DoubleSumAccumulator source = (DoubleSumAccumulator) other;
-    for (int group = 0; group < groupCount; group++) {
-      sums[targets[group]] += source.sums[group];
-      counts[targets[group]] += source.counts[group];
+    for (int index = 0; index < groupCount; index++) {
+      int group = sources[index];
+      sums[targets[index]] += source.sums[group];
+      counts[targets[index]] += source.counts[group];
     }
   }
 

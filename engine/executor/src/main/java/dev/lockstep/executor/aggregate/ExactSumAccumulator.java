@@ -114,12 +114,17 @@ final class ExactSumAccumulator implements Accumulator {
   }
 
   @Override
-  public void addGroups(Accumulator other, int[] targets, int groupCount) {
+  public void addGroups(Accumulator other, int[] sources, int[] targets, int groupCount) {
     ExactSumAccumulator source = (ExactSumAccumulator) other;
-    source.overflows.forEach((group, value) -> addOverflow(targets[group], value));
-    for (int group = 0; group < groupCount; group++) {
-      addValue(targets[group], source.sums[group]);
-      counts[targets[group]] += source.counts[group];
+
+    for (int index = 0; index < groupCount; index++) {
+      int group = sources[index];
+      BigInteger overflow = source.overflows.isEmpty() ? null : source.overflows.get(group);
+      if (overflow != null) {
+        addOverflow(targets[index], overflow);
+      }
+      addValue(targets[index], source.sums[group]);
+      counts[targets[index]] += source.counts[group];
     }
   }
 

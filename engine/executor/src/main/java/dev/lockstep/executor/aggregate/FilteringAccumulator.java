@@ -18,7 +18,7 @@ final class FilteringAccumulator extends ForwardingAccumulator {
   }
 
   @Override
-  public void addGroups(Accumulator other, int[] targets, int groupCount) {
-    delegate.addGroups(((FilteringAccumulator) other).delegate, targets, groupCount);
+  public void addGroups(Accumulator other, int[] sources, int[] targets, int groupCount) {
+    delegate.addGroups(((FilteringAccumulator) other).delegate, sources, targets, groupCount);
   }
 }

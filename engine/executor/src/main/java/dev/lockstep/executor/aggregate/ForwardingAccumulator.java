@@ -2,9 +2,12 @@ package dev.lockstep.executor.aggregate;
 
 import dev.lockstep.executor.rows.Batches;
 import dev.lockstep.executor.rows.Capacity;
+import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.Vector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Selects or reorders the rows of another accumulator. */
@@ -47,5 +50,30 @@ abstract class ForwardingAccumulator implements Accumulator {
   @Override
   public @Nullable Object getResult(int group) {
     return delegate.getResult(group);
+  }
+
+  /** Implements {@link #addGroups} for another accumulator that has kept its {@code inputs}. */
+  final void addRowsOfGroups(
+      Batch inputs, IntUnaryOperator rowGroups, int[] sources, int[] targets, int groupCount) {
+    int[] targetsBySource = new int[sources[groupCount - 1] + 1];
+    Arrays.fill(targetsBySource, -1);
+    for (int index = 0; index < groupCount; index++) {
+      targetsBySource[sources[index]] = targets[index];
+    }
+    int[] rows = {};
+    int[] groups = {};
+    int count = 0;
+    for (int row = 0; row < inputs.rowCount(); row++) {
+      int source = rowGroups.applyAsInt(row);
+      if (source < targetsBySource.length && targetsBySource[source] >= 0) {
+        rows = Capacity.ensureLength(rows, count + 1);
+        groups = Capacity.ensureLength(groups, count + 1);
+        rows[count] = row;
+        groups[count++] = targetsBySource[source];
+      }
+    }
+    if (count > 0) {
+      addRows(Batches.copyRows(inputs, rows, count).vectors(), groups, 0, count);
+    }
   }
 }

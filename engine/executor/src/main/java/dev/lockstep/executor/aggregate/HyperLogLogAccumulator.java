@@ -91,11 +91,12 @@ final class HyperLogLogAccumulator implements Accumulator {
   }
 
   @Override
-  public void addGroups(Accumulator other, int[] targets, int groupCount) {
-    for (int group = 0; group < groupCount; group++) {
+  public void addGroups(Accumulator other, int[] sources, int[] targets, int groupCount) {
+    for (int index = 0; index < groupCount; index++) {
+      int group = sources[index];
       byte[] registers = ((HyperLogLogAccumulator) other).registersByGroup.get(group);
       for (int i = 0; i < REGISTER_COUNT; i++) {
-        raiseRegister(targets[group], i, registers[i]);
+        raiseRegister(targets[index], i, registers[i]);
       }
     }
   }

@@ -25,10 +25,10 @@ record MergedAverageAccumulator(
   }
 
   @Override
-  public void addGroups(Accumulator other, int[] targets, int groupCount) {
+  public void addGroups(Accumulator other, int[] sources, int[] targets, int groupCount) {
     MergedAverageAccumulator source = (MergedAverageAccumulator) other;
-    sums.addGroups(source.sums, targets, groupCount);
-    counts.addGroups(source.counts, targets, groupCount);
+    sums.addGroups(source.sums, sources, targets, groupCount);
+    counts.addGroups(source.counts, sources, targets, groupCount);
   }
 
   @Override

@@ -15,17 +15,16 @@ final class MergedCountAccumulator implements Accumulator {
 
   @Override
   public void addRows(List<Vector> inputs, int[] groups, int start, int end) {
-    addCounts(inputs.getFirst().getLongs(), groups, start, end);
+    long[] values = inputs.getFirst().getLongs();
+    for (int i = start; i < end; i++) {
+      counts[groups[i]] += values[i];
+    }
   }
 
   @Override
-  public void addGroups(Accumulator other, int[] targets, int groupCount) {
-    addCounts(((MergedCountAccumulator) other).counts, targets, 0, groupCount);
-  }
-
-  private void addCounts(long[] values, int[] groups, int start, int end) {
-    for (int i = start; i < end; i++) {
-      counts[groups[i]] += values[i];
+  public void addGroups(Accumulator other, int[] sources, int[] targets, int groupCount) {
+    for (int index = 0; index < groupCount; index++) {
+      counts[targets[index]] += ((MergedCountAccumulator) other).counts[sources[index]];
     }
   }
 

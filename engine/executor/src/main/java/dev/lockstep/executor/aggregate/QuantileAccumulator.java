@@ -75,11 +75,12 @@ final class QuantileAccumulator implements Accumulator {
   }
 
   @Override
-  public void addGroups(Accumulator other, int[] targets, int groupCount) {
+  public void addGroups(Accumulator other, int[] sources, int[] targets, int groupCount) {
     QuantileAccumulator source = (QuantileAccumulator) other;
-    for (int group = 0; group < groupCount; group++) {
+    for (int index = 0; index < groupCount; index++) {
+      int group = sources[index];
       for (int i = 0; i < source.counts[group]; i++) {
-        addValue(targets[group], source.valuesByGroup.get(group)[i]);
+        addValue(targets[index], source.valuesByGroup.get(group)[i]);
       }
     }
   }

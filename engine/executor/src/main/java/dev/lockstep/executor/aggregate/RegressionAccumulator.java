@@ -97,9 +97,10 @@ final class RegressionAccumulator implements Accumulator {
   }
 
   @Override
-  public void addGroups(Accumulator other, int[] targets, int groupCount) {
-    for (int group = 0; group < groupCount; group++) {
-      moments.get(targets[group]).addMoments(((RegressionAccumulator) other).moments.get(group));
+  public void addGroups(Accumulator other, int[] sources, int[] targets, int groupCount) {
+    for (int index = 0; index < groupCount; index++) {
+      int group = sources[index];
+      moments.get(targets[index]).addMoments(((RegressionAccumulator) other).moments.get(group));
     }
   }
 

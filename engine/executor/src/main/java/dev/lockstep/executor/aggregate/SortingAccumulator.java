@@ -6,7 +6,6 @@ import dev.lockstep.executor.rows.MemoryAccount;
 import dev.lockstep.executor.rows.RowBuffer;
 import dev.lockstep.executor.rows.RowSorter;
 import dev.lockstep.scan.vector.Vector;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +30,10 @@ final class SortingAccumulator extends ForwardingAccumulator {
   }
 
   @Override
-  public void addGroups(Accumulator other, int[] targets, int groupCount) {
+  public void addGroups(Accumulator other, int[] sources, int[] targets, int groupCount) {
     SortingAccumulator source = (SortingAccumulator) other;
-    int[] groups = new int[source.rows.getRowCount()];
-    Arrays.setAll(groups, i -> targets[source.rowGroups[i]]);
-    addRows(source.rows.getVectors(), groups, 0, groups.length);
+    addRowsOfGroups(
+        source.rows.getRows(), row -> source.rowGroups[row], sources, targets, groupCount);
   }
 
   @Override

@@ -39,9 +39,13 @@ final class StringAccumulator implements Accumulator {
   }
 
   @Override
-  public void addGroups(Accumulator other, int[] targets, int groupCount) {
-    ((StringAccumulator) other)
-        .textsByGroup.forEach((group, text) -> appendText(targets[group], text));
+  public void addGroups(Accumulator other, int[] sources, int[] targets, int groupCount) {
+    for (int index = 0; index < groupCount; index++) {
+      StringBuilder text = ((StringAccumulator) other).textsByGroup.get(sources[index]);
+      if (text != null) {
+        appendText(targets[index], text);
+      }
+    }
   }
 
   @Override

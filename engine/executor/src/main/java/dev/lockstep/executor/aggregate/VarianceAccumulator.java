@@ -46,12 +46,13 @@ final class VarianceAccumulator implements Accumulator {
   }
 
   @Override
-  public void addGroups(Accumulator other, int[] targets, int groupCount) {
+  public void addGroups(Accumulator other, int[] sources, int[] targets, int groupCount) {
     VarianceAccumulator source = (VarianceAccumulator) other;
-    for (int group = 0; group < groupCount; group++) {
+    for (int index = 0; index < groupCount; index++) {
+      int group = sources[index];
       if (source.counts[group] > 0) {
         addSummary(
-            targets[group],
+            targets[index],
             source.counts[group],
             source.means[group],
             source.squaredDeviations[group]);

@@ -1,6 +1,7 @@
 package dev.lockstep.executor.operator;
 
-import dev.lockstep.common.Futures;
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.plan.AggregateCall;
@@ -9,32 +10,35 @@ import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Hash aggregation. Once its input proves large, idle cores aggregate parts of the rest. */
 final class AggregateOperator extends BlockingOperator {
   private static final int ASSUMED_ROWS_PER_GROUP = 16;
 
-  /** With fewer rows per group, merging the workers' tables costs what they save. */
-  private static final int MIN_ROWS_PER_GROUP = 4;
+  /** In units of the rows per worker: a thread's table of more bytes would miss the CPU caches. */
+  private static final int MAX_TABLE_BYTES_PER_ROW = 512;
 
-  private record Worker(GroupTable table, CompletableFuture<Void> completion) {}
+  /** Limits a thread's table to this fraction of the statement's memory. */
+  private static final int MAX_TABLES_IN_MEMORY = 64;
+
+  /** Merging this many bytes of a table takes about as long as aggregating one row. */
+  private static final int MERGED_BYTES_PER_ROW = 16;
 
   private final PlanNode.Aggregate node;
   private final PlanExecution execution;
   private final Operator input;
-  private final List<Worker> workers = new ArrayList<>();
-  private final GroupTable table;
+  private final GroupPartitions partitions;
+
+  /** Created early, so that an unsupported call fails before data is read. Null once it is used. */
+  private @Nullable GroupTable firstTable;
 
   /** The only call of an aggregation without keys, or else null. */
   private final @Nullable AggregateCall onlyCall;
 
-  private volatile boolean isAborted;
+  private volatile boolean hasWorkers;
 
   AggregateOperator(PlanNode.Aggregate node, PlanExecution execution) {
     super(execution.getContext());
@@ -51,7 +55,8 @@ final class AggregateOperator extends BlockingOperator {
     if (onlyCall != null && onlyCall.isColumnBound()) {
       input.preferOrder(onlyCall.arguments().getFirst(), onlyCall.name().equals("max"));
     }
-    this.table = new GroupTable(node, execution);
+    this.firstTable = new GroupTable(node, execution);
+    this.partitions = new GroupPartitions(node, execution);
   }
 
   static long estimateGroupCount(Operator input) {
@@ -59,95 +64,103 @@ final class AggregateOperator extends BlockingOperator {
   }
 
   @Override
-  Batch computeRows() {
+  List<Batch> computeChunks() {
     if (onlyCall != null && onlyCall.isRowCount()) {
+      long rowCount = 0;
+      for (long part :
+          new ParallelReader(input, context, ParallelReader.Mode.UNORDERED)
+              .consumeInput(Operator::countRows)) {
+        rowCount += part;
+      }
       Vector count = new Vector(Layout.LONGS);
-      count.appendValue(input.countRows());
-      return new Batch(List.of(count), 1);
+      count.appendValue(rowCount);
+      return List.of(new Batch(List.of(count), 1));
     }
     if (onlyCall != null && onlyCall.isColumnBound()) {
-      findBound(onlyCall);
-    } else {
-      aggregateInput();
+      return mergeTables(
+          new ParallelReader(input, context, ParallelReader.Mode.NARROWING)
+              .consumeInput(source -> findBound(source, requireNonNull(onlyCall))));
     }
-    return table.computeRows();
+    input.expectFullRead();
+    return mergeTables(
+        new ParallelReader(input, context, ParallelReader.Mode.UNORDERED)
+            .consumeInput(this::aggregateRows));
+  }
+
+  private GroupTable takeTable(Operator source) {
+    if (!source.equals(input)) {
+      hasWorkers = true;
+      return new GroupTable(node, execution);
+    }
+    GroupTable table = requireNonNull(firstTable);
+    firstTable = null;
+    table.addGrandTotals();
+    return table;
   }
 
   /** Narrows the input to the rows that can improve on the minimum or maximum so far. */
-  private void findBound(AggregateCall call) {
+  private GroupTable findBound(Operator source, AggregateCall call) {
+    GroupTable table = takeTable(source);
     Object bound = null;
-    for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
+    for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
       table.addBatch(batch);
       if (!Objects.equals(bound, table.getOnlyResult())) {
         bound = table.getOnlyResult();
-        input.narrowRows(
+        source.narrowRows(
             Expression.createPredicate(
                 call.name().equals("max") ? ">" : "<",
                 call.arguments().getFirst(),
                 new Constant(bound, call.type())));
       }
     }
+    return table;
   }
 
-  private void aggregateInput() {
-    input.expectFullRead();
-    long rowCount = 0;
-    long nextAttemptRowCount = context.getRowsPerWorker() / 2;
-    try {
-      for (Batch batch = input.readBatch();
-          batch != null && !isAborted;
-          batch = input.readBatch()) {
-        table.addBatch(batch);
-        rowCount += batch.rowCount();
-        if (rowCount >= nextAttemptRowCount
-            && rowCount >= (long) MIN_ROWS_PER_GROUP * table.countGroups()) {
-          nextAttemptRowCount = 4 * rowCount;
-          startWorkers(
-              (input.estimateRowCount() - rowCount * (workers.size() + 1))
-                      / context.getRowsPerWorker()
-                  - 1);
-        }
+  private GroupTable aggregateRows(Operator source) {
+    long maxBytes =
+        Math.min(
+            (long) MAX_TABLE_BYTES_PER_ROW * context.getRowsPerWorker(),
+            context.getMemoryLimitBytes() / MAX_TABLES_IN_MEMORY);
+    GroupTable table = takeTable(source);
+    for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
+      table.addBatch(batch);
+      // With few groups, the threads would wait for the same partitions.
+      if (hasWorkers
+          && table.getReservedBytes() > maxBytes
+          && table.countGroups() >= GroupPartitions.PARTITION_COUNT) {
+        partitions.moveGroups(table);
+        table = new GroupTable(node, execution);
       }
-      for (Worker worker : workers) {
-        Futures.await(worker.completion);
-        context.checkActive();
-        table.addTable(worker.table);
-      }
-    } finally {
-      // The scans must stay open until no worker reads them.
-      isAborted = true;
-      workers.forEach(worker -> worker.completion.handle((_, _) -> true).join());
     }
+    return table;
   }
 
-  private void startWorkers(long maxWorkerCount) {
-    while (workers.size() < maxWorkerCount) {
-      // A fork takes no row until it is read, so one that gets no core can be dropped.
-      Operator source = input.fork();
-      if (source == null) {
-        return;
-      }
-      GroupTable partial = new GroupTable(node, execution);
-      Optional<CompletableFuture<Void>> completion =
-          context.startWorker(() -> aggregatePart(source, partial));
-      if (completion.isEmpty()) {
-        return;
-      }
-      workers.add(new Worker(partial, completion.get()));
+  private List<Batch> mergeTables(List<GroupTable> tables) {
+    GroupTable first = tables.getFirst();
+    if (tables.size() == 1) {
+      return first.computeChunks();
     }
-  }
-
-  private void aggregatePart(Operator source, GroupTable partial) {
-    try {
-      for (Batch batch = source.readBatch();
-          batch != null && !isAborted;
-          batch = source.readBatch()) {
-        partial.addBatch(batch);
+    long work =
+        tables.stream().mapToLong(GroupTable::getReservedBytes).sum() / MERGED_BYTES_PER_ROW;
+    if (partitions.isEmpty() && (node.keys().isEmpty() || work < 2L * context.getRowsPerWorker())) {
+      for (GroupTable table : tables.subList(1, tables.size())) {
+        first.addGroups(table, table.partitionGroups(1).getFirst());
+        table.releaseMemory();
       }
-    } catch (RuntimeException | Error e) {
-      isAborted = true;
-      throw e;
+      return first.computeChunks();
     }
+    WorkerGroup.runAll(
+        context, tables.size(), work, index -> partitions.moveGroups(tables.get(index)));
+    tables.clear();
+    List<GroupTable> merged = partitions.removeTables();
+    return WorkerGroup.computeAll(
+            context,
+            merged.size(),
+            merged.stream().mapToLong(GroupTable::getReservedBytes).sum() / MERGED_BYTES_PER_ROW,
+            index -> merged.get(index).computeChunks())
+        .stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   @Override

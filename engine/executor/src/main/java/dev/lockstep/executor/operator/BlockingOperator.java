@@ -1,44 +1,60 @@
 package dev.lockstep.executor.operator;
 
-import dev.lockstep.executor.rows.Batches;
-import dev.lockstep.executor.rows.MemoryAccount;
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.scan.vector.Batch;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An operator that computes all its rows before it returns the first. */
 abstract class BlockingOperator implements Operator {
   final ExecutionContext context;
-  private @Nullable Batch rows;
-  private int position;
+  private ProgressListener listener = ProgressListener.NONE;
+  private @Nullable ChunkReader reader;
 
   BlockingOperator(ExecutionContext context) {
     this.context = context;
   }
 
-  /** Called once. The result may be empty, and its memory must be accounted for. */
-  abstract Batch computeRows();
+  /** Called once. Chunks may be empty, and their memory must be accounted for. */
+  abstract List<Batch> computeChunks();
 
-  @Override
-  public final @Nullable Batch readBatch() {
-    if (rows == null) {
-      rows = computeRows();
-    }
-    int count = Math.min(Batch.TARGET_ROW_COUNT, rows.rowCount() - position);
-    if (count == 0) {
-      return null;
-    }
-    context.checkActive();
-    position += count;
-    return count == rows.rowCount() ? rows : Batches.copyRange(rows, position - count, count);
+  /** Returns whether a consumer may depend on the order of the rows. */
+  boolean isOrdered() {
+    return false;
   }
 
   @Override
-  public final Batch readAllRows(MemoryAccount memory) {
-    return computeRows();
+  public final @Nullable Batch readBatch() {
+    if (reader == null) {
+      reader = new ChunkReader(computeChunks(), context);
+    }
+    listener.addProgress(Batch.TARGET_ROW_COUNT, reader::estimateRowCount);
+    return reader.readBatch();
+  }
+
+  @Override
+  public final Batch readAllRows(ExecutionContext callerContext) {
+    return RowChunks.concatenateChunks(computeChunks(), callerContext);
+  }
+
+  @Override
+  public final void setProgressListener(ProgressListener newListener) {
+    listener = newListener;
+  }
+
+  @Override
+  public final @Nullable Operator fork(boolean tracksPositions) {
+    return isOrdered() && !tracksPositions ? null : requireNonNull(reader).fork(tracksPositions);
+  }
+
+  @Override
+  public final long getPosition() {
+    return requireNonNull(reader).getPosition();
   }
 
   @Override
   public boolean startStreaming() {
-    return rows != null;
+    return reader != null;
   }
 }

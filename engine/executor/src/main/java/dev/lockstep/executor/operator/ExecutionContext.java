@@ -3,8 +3,6 @@ package dev.lockstep.executor.operator;
 import dev.lockstep.executor.expression.EvaluationContext;
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanRequest;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 
 /** What the engine provides to one running plan. Thread-safe. */
 public interface ExecutionContext extends EvaluationContext {
@@ -18,6 +16,11 @@ public interface ExecutionContext extends EvaluationContext {
   /** Returns the fewest rows that justify a worker. */
   int getRowsPerWorker();
 
-  /** Runs {@code task} on another thread, or returns empty if no core is idle. */
-  Optional<CompletableFuture<Void>> startWorker(Runnable task);
+  Workers getWorkers();
+
+  /** Returns the most that the statement may reserve. */
+  long getMemoryLimitBytes();
+
+  /** Returns bytes of {@link #reserveBytes} before the statement ends. */
+  void releaseBytes(long byteCount);
 }

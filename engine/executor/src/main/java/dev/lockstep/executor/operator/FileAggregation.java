@@ -5,8 +5,6 @@ import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSup
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanRequest;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
@@ -37,8 +35,18 @@ final class FileAggregation implements ExecutionContext {
   }
 
   @Override
-  public Optional<CompletableFuture<Void>> startWorker(Runnable task) {
-    return Optional.empty();
+  public Workers getWorkers() {
+    return Workers.NONE;
+  }
+
+  @Override
+  public long getMemoryLimitBytes() {
+    return maxHeapBytes;
+  }
+
+  @Override
+  public void releaseBytes(long byteCount) {
+    reservedBytes -= byteCount;
   }
 
   @Override

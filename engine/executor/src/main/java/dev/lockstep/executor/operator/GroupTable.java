@@ -8,13 +8,13 @@ import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.executor.plan.AggregateCall;
 import dev.lockstep.executor.plan.PlanNode;
+import dev.lockstep.executor.rows.Batches;
 import dev.lockstep.executor.rows.KeyTable;
-import dev.lockstep.executor.rows.MemoryAccount;
-import dev.lockstep.executor.rows.RowBuffer;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The groups of all grouping sets of an aggregation, and their accumulators, for one thread. */
@@ -26,7 +26,8 @@ final class GroupTable {
       List<Integer> keyIndexes, KeyTable groups, List<Accumulator> accumulators) {}
 
   private final PlanNode.Aggregate node;
-  private final MemoryAccount memory;
+  private final ExecutionContext context;
+  private final MemoryScope memory;
   private final Projection keyProjection;
   private final List<Projection> inputProjections = new ArrayList<>();
   private final List<GroupingSet> sets = new ArrayList<>();
@@ -34,22 +35,38 @@ final class GroupTable {
 
   GroupTable(PlanNode.Aggregate node, PlanExecution execution) {
     this.node = node;
-    this.memory = execution.getContext();
-    this.keyProjection = execution.createProjection(node.keys());
+    this.context = execution.getContext();
+    this.memory = new MemoryScope(context);
+    this.keyProjection = new Projection(execution.bindExpressions(node.keys()), memory);
     this.groupIds = new int[node.groupingSets().size()][];
     for (AggregateCall call : node.calls()) {
-      inputProjections.add(execution.createProjection(call.listInputs()));
+      inputProjections.add(new Projection(execution.bindExpressions(call.listInputs()), memory));
     }
     for (List<Integer> keyIndexes : node.groupingSets()) {
       GroupingSet set = new GroupingSet(keyIndexes, new KeyTable(memory), new ArrayList<>());
       for (AggregateCall call : node.calls()) {
         set.accumulators.add(Accumulators.create(call, memory));
       }
-      if (keyIndexes.isEmpty()) {
-        var _ = insertGroups(set, new Batch(List.of(), 1)); // It has a row even without input.
-      }
       sets.add(set);
     }
+  }
+
+  /** Adds the group of each grouping set without keys, which has a row even without input. */
+  void addGrandTotals() {
+    for (GroupingSet set : sets) {
+      if (set.keyIndexes.isEmpty()) {
+        var _ = insertGroups(set, new Batch(List.of(), 1));
+      }
+    }
+  }
+
+  long getReservedBytes() {
+    return memory.getReservedBytes();
+  }
+
+  /** Call it once the table is no longer used. */
+  void releaseMemory() {
+    memory.close();
   }
 
   int countGroups() {
@@ -95,29 +112,50 @@ final class GroupTable {
     return ids;
   }
 
-  /** Adds the groups of another thread's table. */
-  void addTable(GroupTable other) {
+  /** Returns for each hash partition and each grouping set the ids of its groups. */
+  List<int[][]> partitionGroups(int partitionCount) {
+    List<int[][]> idsBySet =
+        sets.stream()
+            .map(
+                set ->
+                    RowChunks.groupIndexes(
+                        KeyTable.partitionKeys(set.groups.getKeys(), partitionCount),
+                        partitionCount))
+            .toList();
+    return IntStream.range(0, partitionCount)
+        .mapToObj(partition -> idsBySet.stream().map(ids -> ids[partition]).toArray(int[][]::new))
+        .toList();
+  }
+
+  /** Adds one element of the {@link #partitionGroups} of {@code other}. */
+  void addGroups(GroupTable other, int[][] idsBySet) {
     for (int i = 0; i < sets.size(); i++) {
       GroupingSet source = other.sets.get(i);
-      if (source.groups.getSize() > 0) {
-        int[] targets = insertGroups(sets.get(i), source.groups.getKeys());
+      int[] ids = idsBySet[i];
+      if (ids.length > 0) {
+        int[] targets =
+            insertGroups(sets.get(i), Batches.copyRows(source.groups.getKeys(), ids, ids.length));
         for (int callIndex = 0; callIndex < source.accumulators.size(); callIndex++) {
           sets.get(i)
               .accumulators
               .get(callIndex)
-              .addGroups(source.accumulators.get(callIndex), targets, source.groups.getSize());
+              .addGroups(source.accumulators.get(callIndex), ids, targets, ids.length);
         }
       }
     }
   }
 
-  Batch computeRows() {
-    if (sets.size() == 1) {
-      return computeRows(sets.getFirst());
+  /** Returns the result, whose memory replaces that of the table. */
+  List<Batch> computeChunks() {
+    List<Batch> chunks = new ArrayList<>(sets.size());
+    long byteCount = 0;
+    for (GroupingSet set : sets) {
+      chunks.add(computeRows(set));
+      byteCount += Batches.estimateBytes(chunks.getLast());
     }
-    RowBuffer rows = new RowBuffer(memory);
-    sets.forEach(set -> rows.appendBatch(computeRows(set)));
-    return rows.getRows();
+    releaseMemory();
+    context.reserveBytes(byteCount);
+    return chunks;
   }
 
   private Batch computeRows(GroupingSet set) {

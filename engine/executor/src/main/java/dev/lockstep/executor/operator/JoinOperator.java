@@ -36,6 +36,7 @@ final class JoinOperator implements Operator {
   private final JoinSide right;
   private final List<Expression> conditions;
   private @Nullable Operator probe;
+  private ProgressListener progressListener = ProgressListener.NONE;
 
   JoinOperator(PlanNode.Join node, PlanExecution execution) {
     this.node = node;
@@ -64,6 +65,7 @@ final class JoinOperator implements Operator {
           !node.type().isAsOf()
               && left.input().estimateRowCount() < right.input().estimateRowCount();
       probe = buildsLeft ? startProbe(left, right) : startProbe(right, left);
+      probe.setProgressListener(progressListener);
     }
     return probe.readBatch();
   }
@@ -172,8 +174,8 @@ final class JoinOperator implements Operator {
   }
 
   @Override
-  public @Nullable Operator fork() {
-    return requireNonNull(probe).fork();
+  public @Nullable Operator fork(boolean tracksPositions) {
+    return requireNonNull(probe).fork(tracksPositions);
   }
 
   @Override
@@ -185,5 +187,15 @@ final class JoinOperator implements Operator {
   @Override
   public boolean startStreaming() {
     return probe != null && probe.startStreaming();
+  }
+
+  @Override
+  public void setProgressListener(ProgressListener listener) {
+    progressListener = listener;
+  }
+
+  @Override
+  public long getPosition() {
+    return requireNonNull(probe).getPosition();
   }
 }

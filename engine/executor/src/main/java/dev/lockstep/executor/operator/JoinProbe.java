@@ -8,6 +8,7 @@ import dev.lockstep.executor.expression.Expression.ColumnRef;
 import dev.lockstep.executor.plan.JoinType;
 import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.executor.rows.Capacity;
+import dev.lockstep.executor.rows.KeyIds;
 import dev.lockstep.executor.rows.KeyTable;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.Layout;
@@ -15,6 +16,7 @@ import dev.lockstep.scan.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,9 @@ final class JoinProbe implements Operator {
   private static final int PAIRS_PER_INPUT_ROW = 32;
   private static final Batch NO_ROWS = new Batch(List.of(), 0);
 
+  /** Places the unpaired build rows after those of any input. */
+  private static final long UNPAIRED_POSITION_BITS = UnionOperator.POSITIONS_PER_INPUT - 1;
+
   private final PlanNode.Join node;
   private final List<Expression> conditions;
   private final JoinTable table;
@@ -34,7 +39,7 @@ final class JoinProbe implements Operator {
   private final Operator input;
   private final ExecutionContext context;
   private final Projection keyProjection;
-  private final KeyTable.Lookup lookup;
+  private final KeyIds.Lookup lookup;
   private final List<Vector> outputBuffers = new ArrayList<>();
 
   /** The conditions, evaluated on a batch of only their columns. */
@@ -46,10 +51,14 @@ final class JoinProbe implements Operator {
   /** Whether each probe row has one pair, which may have the table's row of NULLs. */
   private final boolean pairsEveryRow;
 
+  // Forks share these two. They only ever set flags, and the last to finish reads them.
   private final boolean[] matchedBuildRows;
+  private final AtomicInteger unfinishedProbeCount;
+
   private boolean[] matchedProbeRows = {};
   private long remainingPairCount;
   private boolean isFinished;
+  private long position;
   private boolean isStreaming;
 
   // The current probe batch, and the position of its next pair.
@@ -73,6 +82,18 @@ final class JoinProbe implements Operator {
       JoinSide probeSide,
       Operator input,
       ExecutionContext context) {
+    this(node, conditions, table, buildSide, probeSide, input, context, /* origin= */ null);
+  }
+
+  private JoinProbe(
+      PlanNode.Join node,
+      List<Expression> conditions,
+      JoinTable table,
+      JoinSide buildSide,
+      JoinSide probeSide,
+      Operator input,
+      ExecutionContext context,
+      @Nullable JoinProbe origin) {
     this.node = node;
     this.conditions = conditions;
     this.table = table;
@@ -90,7 +111,12 @@ final class JoinProbe implements Operator {
             && conditions.isEmpty()
             && table.hasUniqueKeys()
             && table.rows.rowCount() > 0;
-    matchedBuildRows = new boolean[buildSide.tracksMatches() ? table.rows.rowCount() : 0];
+    matchedBuildRows =
+        origin == null
+            ? new boolean[buildSide.tracksMatches() ? table.rows.rowCount() : 0]
+            : origin.matchedBuildRows;
+    unfinishedProbeCount = origin == null ? new AtomicInteger() : origin.unfinishedProbeCount;
+    unfinishedProbeCount.incrementAndGet();
     remainingPairCount = FREE_PAIR_COUNT + (long) PAIRS_PER_INPUT_ROW * table.rows.rowCount();
     conditionEvaluator =
         conditions.isEmpty()
@@ -118,7 +144,8 @@ final class JoinProbe implements Operator {
         result = selectUnpairedRows(probeSide, batch, matchedProbeRows);
       } else if (!startNextBatch()) {
         isFinished = true;
-        if (buildSide.tracksMatches()) {
+        if (unfinishedProbeCount.decrementAndGet() == 0 && buildSide.tracksMatches()) {
+          position |= UNPAIRED_POSITION_BITS;
           result = selectUnpairedRows(buildSide, table.rows, matchedBuildRows);
         }
       }
@@ -135,6 +162,7 @@ final class JoinProbe implements Operator {
       return false;
     }
     batch = next;
+    position = input.getPosition();
     batchKeys = keyProjection.evaluate(batch);
     keyIds = lookup.findKeys(table.selectEqualityKeys(batchKeys));
     for (int i = 0; i < node.keys().size(); i++) {
@@ -214,8 +242,12 @@ final class JoinProbe implements Operator {
     if (side.tracksMatches()) {
       boolean allowsSeveral = node.type() != JoinType.SINGLE;
       for (int i = 0; i < count; i++) {
-        checkSupported(allowsSeveral || !matched[rows[i]], "scalar subquery with several rows");
-        matched[rows[i]] = true;
+        // Writing a flag again would invalidate its cache line on the other cores.
+        if (matched[rows[i]]) {
+          checkSupported(allowsSeveral, "scalar subquery with several rows");
+        } else {
+          matched[rows[i]] = true;
+        }
       }
     }
   }
@@ -345,11 +377,15 @@ final class JoinProbe implements Operator {
   }
 
   @Override
-  public @Nullable Operator fork() {
-    Operator forked = buildSide.tracksMatches() ? null : input.fork();
+  public @Nullable Operator fork(boolean tracksPositions) {
+    // Two threads could each see the first match of a row that may have only one.
+    Operator forked =
+        buildSide.tracksMatches() && node.type() == JoinType.SINGLE
+            ? null
+            : input.fork(tracksPositions);
     return forked == null
         ? null
-        : new JoinProbe(node, conditions, table, buildSide, probeSide, forked, context);
+        : new JoinProbe(node, conditions, table, buildSide, probeSide, forked, context, this);
   }
 
   /** Without conditions every pair is a row of the result, so their number needs no limit. */
@@ -362,5 +398,15 @@ final class JoinProbe implements Operator {
                 .noneMatch(Expression::canNeedDuckDb)
             && input.startStreaming();
     return isStreaming;
+  }
+
+  @Override
+  public void setProgressListener(ProgressListener listener) {
+    input.setProgressListener(listener);
+  }
+
+  @Override
+  public long getPosition() {
+    return position;
   }
 }

@@ -5,6 +5,7 @@ import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSup
 import com.google.common.collect.Lists;
 import dev.lockstep.executor.plan.JoinKey;
 import dev.lockstep.executor.plan.PlanNode;
+import dev.lockstep.executor.rows.KeyIds;
 import dev.lockstep.executor.rows.KeyTable;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.Layout;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * keys of IN correlate the subquery, and so select the group of right rows that it searches.
  */
 final class MarkJoinOperator implements Operator {
+  private final PlanNode.Join node;
+  private final PlanExecution execution;
   private final Operator left;
   private final Operator right;
   private final Projection leftKeys;
@@ -32,33 +35,69 @@ final class MarkJoinOperator implements Operator {
 
   private final KeyTable keys;
   private final KeyTable groups;
-  private final KeyTable.Lookup keyLookup;
-  private final KeyTable.Lookup groupLookup;
-  private final BitSet groupsWithNull = new BitSet();
+  private final KeyIds.Lookup keyLookup;
+  private final KeyIds.Lookup groupLookup;
+  private final BitSet groupsWithNull;
   private final Vector marks = new Vector(Layout.LONGS);
   private boolean isBuilt;
 
   MarkJoinOperator(PlanNode.Join node, PlanExecution execution) {
-    left = execution.createOperator(node.left());
-    right = execution.createOperator(node.right());
+    this(node, execution, execution.createOperator(node.left()), /* origin= */ null);
+  }
+
+  /** A fork shares the built tables of its {@code origin}. */
+  private MarkJoinOperator(
+      PlanNode.Join node,
+      PlanExecution execution,
+      Operator left,
+      @Nullable MarkJoinOperator origin) {
+    this.node = node;
+    this.execution = execution;
+    this.left = left;
+    right = origin == null ? execution.createOperator(node.right()) : origin.right;
     leftKeys = execution.createProjection(Lists.transform(node.keys(), JoinKey::left));
-    rightKeys = execution.createProjection(Lists.transform(node.keys(), JoinKey::right));
+    rightKeys = createRightKeys();
     outputs = new Projection(node.outputs(), execution.getContext());
     rowKeyIndexes =
         IntStream.range(0, node.keys().size())
             .filter(i -> !node.keys().get(i).isNullSafe())
             .toArray();
     isInPredicate = !node.keys().isEmpty() && !node.keys().getLast().isNullSafe();
-    keys = new KeyTable(execution.getContext());
-    groups = new KeyTable(execution.getContext());
+    keys = origin == null ? new KeyTable(execution.getContext()) : origin.keys;
+    groups = origin == null ? new KeyTable(execution.getContext()) : origin.groups;
+    groupsWithNull = origin == null ? new BitSet() : origin.groupsWithNull;
+    isBuilt = origin != null;
     keyLookup = keys.createLookup();
     groupLookup = groups.createLookup();
   }
 
+  private Projection createRightKeys() {
+    return execution.createProjection(Lists.transform(node.keys(), JoinKey::right));
+  }
+
+  private KeyTable insertKeys(Operator source, Projection projection, KeyTable target) {
+    for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
+      var _ = target.insertKeys(checkRowOperand(projection.evaluate(batch)));
+    }
+    return target;
+  }
+
   private void buildTables() {
     right.expectFullRead();
-    for (Batch batch = right.readBatch(); batch != null; batch = right.readBatch()) {
-      var _ = keys.insertKeys(checkRowOperand(rightKeys.evaluate(batch)));
+    try (MemoryScope scope = new MemoryScope(execution.getContext())) {
+      List<KeyTable> tables =
+          new ParallelReader(right, scope, ParallelReader.Mode.UNORDERED)
+              .consumeInput(
+                  source ->
+                      source.equals(right)
+                          ? insertKeys(source, rightKeys, keys)
+                          : insertKeys(source, createRightKeys(), new KeyTable(scope)));
+      for (KeyTable table : tables.subList(1, tables.size())) {
+        if (table.getSize() > 0) {
+          var _ = keys.insertKeys(table.getKeys());
+        }
+        scope.checkActive();
+      }
     }
     if (isInPredicate && keys.getSize() > 0) {
       Batch distinctKeys = keys.getKeys();
@@ -128,5 +167,24 @@ final class MarkJoinOperator implements Operator {
   @Override
   public void expectFullRead() {
     left.expectFullRead();
+  }
+
+  @Override
+  public void setProgressListener(ProgressListener listener) {
+    left.setProgressListener(listener);
+  }
+
+  @Override
+  public long getPosition() {
+    return left.getPosition();
+  }
+
+  @Override
+  public @Nullable Operator fork(boolean tracksPositions) {
+    if (!isBuilt) {
+      buildTables();
+    }
+    Operator forked = left.fork(tracksPositions);
+    return forked == null ? null : new MarkJoinOperator(node, execution, forked, this);
   }
 }

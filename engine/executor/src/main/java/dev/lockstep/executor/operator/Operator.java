@@ -1,8 +1,6 @@
 package dev.lockstep.executor.operator;
 
 import dev.lockstep.executor.expression.Expression;
-import dev.lockstep.executor.rows.MemoryAccount;
-import dev.lockstep.executor.rows.RowBuffer;
 import dev.lockstep.scan.vector.Batch;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +21,26 @@ interface Operator {
   /** Promises, before the first batch, that the caller will read all rows. */
   default void expectFullRead() {}
 
+  /** Has the source of this pipeline report to {@code listener}. Call it before the first batch. */
+  default void setProgressListener(ProgressListener listener) {}
+
   /**
    * Returns an operator for another thread, or null if this one cannot be split. Each remaining row
-   * reaches exactly one of them. Call it after the first batch.
+   * reaches exactly one of them, if all are read to their end. Only a progress listener may call
+   * it.
+   *
+   * @param tracksPositions whether the caller needs {@link #getPosition}
    */
-  default @Nullable Operator fork() {
+  default @Nullable Operator fork(boolean tracksPositions) {
     return null;
+  }
+
+  /**
+   * Returns a number for the last batch that never decreases. A stable sort by it gives the batches
+   * of all forks the order that they would have without forks.
+   */
+  default long getPosition() {
+    return 0;
   }
 
   /**
@@ -50,12 +62,7 @@ interface Operator {
   }
 
   /** Consumes all rows and returns a copy, which has no vectors if it has no rows. */
-  default Batch readAllRows(MemoryAccount memory) {
-    expectFullRead();
-    RowBuffer rows = new RowBuffer(memory);
-    for (Batch batch = readBatch(); batch != null; batch = readBatch()) {
-      rows.appendBatch(batch);
-    }
-    return rows.getRows();
+  default Batch readAllRows(ExecutionContext context) {
+    return RowChunks.concatenateChunks(RowChunks.readChunks(this, context), context);
   }
 }

@@ -18,6 +18,7 @@ import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
+import dev.lockstep.scan.vector.Vector;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +30,10 @@ import org.jspecify.annotations.Nullable;
 public final class PlanExecution implements BatchSource {
   /** A CTE, which is evaluated when it is first read. */
   private record SharedRows(
-      List<Integer> columnIndexes, Supplier<Long> estimatedRowCount, Supplier<Batch> rows) {}
+      List<Integer> columnIndexes,
+      boolean isOrdered,
+      Supplier<Long> estimatedRowCount,
+      Supplier<Batch> rows) {}
 
   private final ExecutionContext context;
   private final List<Table> tables;
@@ -175,7 +179,8 @@ public final class PlanExecution implements BatchSource {
   private Operator createUnprofiledOperator(PlanNode node) {
     return switch (node) {
       case PlanNode.TableScan scan -> createScan(scan);
-      case PlanNode.OneRow _ -> createSource(() -> 1L, () -> new Batch(List.of(), 1));
+      case PlanNode.OneRow _ ->
+          createSource(/* isOrdered= */ false, () -> 1L, () -> new Batch(List.of(), 1));
       case PlanNode.Filter filter ->
           new FilterOperator(
               createOperator(filter.input()),
@@ -209,12 +214,19 @@ public final class PlanExecution implements BatchSource {
             with.id(),
             new SharedRows(
                 with.columnIndexes(),
+                mayBeOrdered(with.definition()),
                 Suppliers.memoize(definition::estimateRowCount),
                 Suppliers.memoize(() -> definition.readAllRows(context))));
         yield createOperator(with.body());
       }
       case PlanNode.CteScan scan -> createCteScan(scan, requireNonNull(ctes.get(scan.id())));
     };
+  }
+
+  private static boolean mayBeOrdered(PlanNode node) {
+    return node instanceof PlanNode.Sort
+        || node instanceof PlanNode.CteScan
+        || Iterables.any(node.listInputs(), PlanExecution::mayBeOrdered);
   }
 
   private Operator createScan(PlanNode.TableScan node) {
@@ -238,6 +250,7 @@ public final class PlanExecution implements BatchSource {
 
   private Operator createCteScan(PlanNode.CteScan node, SharedRows cte) {
     return createSource(
+        cte.isOrdered(),
         cte.estimatedRowCount(),
         () -> {
           Batch rows = cte.rows().get();
@@ -251,11 +264,19 @@ public final class PlanExecution implements BatchSource {
         });
   }
 
-  private Operator createSource(Supplier<Long> estimatedRowCount, Supplier<Batch> rows) {
+  private Operator createSource(
+      boolean isOrdered, Supplier<Long> estimatedRowCount, Supplier<Batch> rows) {
     return new BlockingOperator(context) {
       @Override
-      Batch computeRows() {
-        return rows.get();
+      List<Batch> computeChunks() {
+        Batch batch = rows.get();
+        batch.vectors().forEach(Vector::decodeValues); // The scans of a CTE share them.
+        return List.of(batch);
+      }
+
+      @Override
+      boolean isOrdered() {
+        return isOrdered;
       }
 
       @Override

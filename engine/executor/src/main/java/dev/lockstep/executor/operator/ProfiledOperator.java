@@ -1,7 +1,6 @@
 package dev.lockstep.executor.operator;
 
 import dev.lockstep.executor.expression.Expression;
-import dev.lockstep.executor.rows.MemoryAccount;
 import dev.lockstep.scan.vector.Batch;
 import org.jspecify.annotations.Nullable;
 
@@ -41,9 +40,9 @@ final class ProfiledOperator implements Operator {
   }
 
   @Override
-  public Batch readAllRows(MemoryAccount memory) {
+  public Batch readAllRows(ExecutionContext context) {
     long startNanos = System.nanoTime();
-    Batch rows = delegate.readAllRows(memory);
+    Batch rows = delegate.readAllRows(context);
     recordCall(startNanos, rows.rowCount());
     return rows;
   }
@@ -64,18 +63,28 @@ final class ProfiledOperator implements Operator {
   }
 
   @Override
-  public boolean startStreaming() {
-    return delegate.startStreaming();
-  }
-
-  @Override
   public void expectFullRead() {
     delegate.expectFullRead();
   }
 
   @Override
-  public @Nullable Operator fork() {
-    Operator forked = delegate.fork();
+  public @Nullable Operator fork(boolean tracksPositions) {
+    Operator forked = delegate.fork(tracksPositions);
     return forked == null ? null : new ProfiledOperator(forked, profile, /* isFork= */ true);
+  }
+
+  @Override
+  public void setProgressListener(ProgressListener listener) {
+    delegate.setProgressListener(listener);
+  }
+
+  @Override
+  public long getPosition() {
+    return delegate.getPosition();
+  }
+
+  @Override
+  public boolean startStreaming() {
+    return delegate.startStreaming();
   }
 }

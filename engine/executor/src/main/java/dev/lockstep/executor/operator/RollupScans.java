@@ -191,7 +191,7 @@ final class RollupScans {
     if (edgeRows != null) {
       inputs.add(execution.createOperator(edgeRows.createPlan(candidate.schema)));
     }
-    return UnionOperator.ofScans(inputs);
+    return new UnionOperator(inputs);
   }
 
   void close() {

@@ -5,15 +5,20 @@ import dev.lockstep.executor.expression.Expression.ColumnRef;
 import dev.lockstep.executor.expression.ScanFilters;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.scan.Scan;
+import dev.lockstep.scan.ScanReader;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a table. It opens the scan on first use. */
 final class ScanOperator implements Operator {
+  /** Testing this many rows in the scan costs about as much as one row in the operators. */
+  private static final int TESTED_ROWS_PER_ROW = 8;
+
   private final int tableIndex;
   private final ExecutionContext context;
   private final List<BatchSource> forks = new ArrayList<>();
@@ -24,6 +29,12 @@ final class ScanOperator implements Operator {
   private Filter initialFilter;
   private boolean isStarted;
   private Runnable startListener = () -> {};
+  private ProgressListener progressListener = ProgressListener.NONE;
+  private final LongSupplier remainingWork = this::estimateRemainingWork;
+  private long returnedRowCount;
+  private long reportedWork;
+  private long testableRowCount = -1;
+  private volatile boolean hasFinishedFork;
 
   ScanOperator(
       int tableIndex, ScanRequest request, @Nullable Scan openedScan, ExecutionContext context) {
@@ -60,6 +71,7 @@ final class ScanOperator implements Operator {
     if (!isStarted) {
       isStarted = true;
       startListener.run();
+      getScan().setSegmentListener(this::reportProgress);
     }
     return getScan();
   }
@@ -75,7 +87,33 @@ final class ScanOperator implements Operator {
   public @Nullable Batch readBatch() {
     context.checkActive();
 
-    return startScan().readBatch();
+    Batch batch = startScan().readBatch();
+    if (batch != null) {
+      returnedRowCount += batch.rowCount();
+      reportProgress();
+    }
+    return batch;
+  }
+
+  private void reportProgress() {
+    long addedWork =
+        returnedRowCount + getScan().getTestedRowCount() / TESTED_ROWS_PER_ROW - reportedWork;
+    reportedWork += addedWork;
+    progressListener.addProgress(addedWork, remainingWork);
+  }
+
+  /** Assumes that the filter stays as selective, and that each fork is as fast as this reader. */
+  private long estimateRemainingWork() {
+    if (hasFinishedFork) {
+      return 0;
+    }
+    if (testableRowCount < 0) {
+      testableRowCount = getScan().estimateRowCount();
+    }
+    long testedRowCount = getScan().getTestedRowCount();
+    return (long)
+        ((testableRowCount - testedRowCount * (forks.size() + 1))
+            * Math.min(1, (reportedWork + 1.0) / (testedRowCount + 1)));
   }
 
   @Override
@@ -119,14 +157,40 @@ final class ScanOperator implements Operator {
   }
 
   @Override
-  public Operator fork() {
-    BatchSource source = startScan().fork();
+  public void setProgressListener(ProgressListener listener) {
+    progressListener = listener;
+  }
+
+  @Override
+  public long getPosition() {
+    return getScan().getSegmentIndex();
+  }
+
+  @Override
+  public Operator fork(boolean tracksPositions) {
+    ScanReader source = getScan().fork(tracksPositions);
     forks.add(source);
     return new Operator() {
       @Override
       public @Nullable Batch readBatch() {
         context.checkActive();
-        return source.readBatch();
+        Batch batch = source.readBatch();
+        if (batch == null) {
+          hasFinishedFork = true;
+        }
+        return batch;
+      }
+
+      @Override
+      public long countRows() {
+        long rowCount = source.countRows();
+        hasFinishedFork = true;
+        return rowCount;
+      }
+
+      @Override
+      public long getPosition() {
+        return source.getSegmentIndex();
       }
 
       @Override

@@ -37,13 +37,23 @@ abstract class StreamingOperator implements Operator {
   }
 
   @Override
-  public final @Nullable Operator fork() {
-    Operator forked = input.fork();
+  public final @Nullable Operator fork(boolean tracksPositions) {
+    Operator forked = input.fork(tracksPositions);
     return forked == null ? null : copyWithInput(forked);
   }
 
   @Override
   public final void expectFullRead() {
     input.expectFullRead();
+  }
+
+  @Override
+  public final void setProgressListener(ProgressListener listener) {
+    input.setProgressListener(listener);
+  }
+
+  @Override
+  public final long getPosition() {
+    return input.getPosition();
   }
 }

@@ -2,175 +2,122 @@ package dev.lockstep.executor.operator;
 
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Constant;
+import dev.lockstep.executor.plan.Expressions;
 import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.executor.plan.SortKey;
-import dev.lockstep.executor.rows.Capacity;
+import dev.lockstep.executor.rows.Batches;
 import dev.lockstep.executor.rows.KeyTable;
-import dev.lockstep.executor.rows.RowBuffer;
+import dev.lockstep.executor.rows.MemoryAccount;
 import dev.lockstep.executor.rows.RowSorter;
 import dev.lockstep.scan.vector.Batch;
-import dev.lockstep.scan.vector.Vector;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the first rows of each partition in a heap whose root is the last of them. Without
- * partitions, that row also narrows the input, so a scan in the order of its bounds can stop early.
+ * Returns the first rows of each partition. Without partitions, the last of them also narrows the
+ * input, so a scan in the order of its bounds can stop early.
  */
 final class TopRowsOperator extends BlockingOperator {
-  private static final int[] EMPTY_HEAP = {};
 
   private final Operator input;
   private final List<SortKey> sortKeys;
   private final int maxCount;
   private final boolean isPartitioned;
-  private final Projection partitionProjection;
+  private final int partitionKeyCount;
   private final List<Expression> keyExpressions;
-  private final KeyTable partitions;
+  private final KeyedInput keyed;
 
-  /** The candidates and their sort keys. The heaps hold indexes into both. */
-  private final RowBuffer rows;
-
-  private final RowBuffer keys;
-  private final List<int[]> heaps = new ArrayList<>();
-  private int[] heapSizes = {};
-  private IntBinaryOperator keyOrder = (_, _) -> 0;
-  private int keptCount;
-  private int[] candidates = {};
   private @Nullable Object threshold;
 
   TopRowsOperator(PlanNode.TopRows node, PlanExecution execution) {
     super(execution.getContext());
     input = execution.createOperator(node.input());
-    sortKeys = node.sortKeys();
+    // DISTINCT ON repeats its keys in ORDER BY, where they decide nothing.
+    sortKeys = new ArrayList<>(node.sortKeys());
+    sortKeys.removeIf(key -> node.partitionKeys().contains(key.expression()));
     maxCount = (int) Math.min(Integer.MAX_VALUE, execution.evaluateRowCount(node.count()));
     isPartitioned = !node.partitionKeys().isEmpty();
-    partitionProjection = execution.createProjection(node.partitionKeys());
+    partitionKeyCount = node.partitionKeys().size();
     keyExpressions = execution.bindExpressions(SortKey.listExpressions(sortKeys));
-    partitions = new KeyTable(context);
-    rows = new RowBuffer(context);
-    keys = new RowBuffer(context);
+    keyed =
+        new KeyedInput(
+            node.input(),
+            input,
+            Expressions.concat(execution.bindExpressions(node.partitionKeys()), keyExpressions),
+            context);
     if (!isPartitioned && !sortKeys.isEmpty()) {
       input.preferOrder(keyExpressions.getFirst(), sortKeys.getFirst().descending());
     }
   }
 
   @Override
-  Batch computeRows() {
+  List<Batch> computeChunks() {
     if (maxCount == 0) {
-      return rows.getRows();
+      return List.of();
     }
     input.expectFullRead();
-    Projection keyProjection = new Projection(keyExpressions, context);
-    for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
-      addBatch(batch, keyProjection.evaluate(batch).vectors());
-      if (rows.getRowCount() > 2L * keptCount + Batch.TARGET_ROW_COUNT) {
-        removeEvictedRows();
-      }
-      if (!isPartitioned && !sortKeys.isEmpty() && keptCount == maxCount) {
-        narrowInput();
-      }
+    MemoryScope heapMemory = new MemoryScope(context);
+    ParallelReader reader =
+        new ParallelReader(
+            keyed.operator,
+            context,
+            isPartitioned ? ParallelReader.Mode.ORDERED : ParallelReader.Mode.NARROWING);
+    List<Batch> parts = reader.consumeInput(source -> selectRows(source, reader, heapMemory));
+    if (parts.size() == 1) {
+      return List.of(removeHiddenColumns(parts.getFirst()));
     }
-    if (rows.getRowCount() > keptCount) {
-      removeEvictedRows();
-    }
-    return rows.getRows();
-  }
-
-  private void addBatch(Batch batch, List<Vector> batchKeys) {
-    int[] ids = partitions.insertKeys(partitionProjection.evaluate(batch));
-    heapSizes = Capacity.ensureLength(heapSizes, partitions.getSize());
-    while (heaps.size() < partitions.getSize()) {
-      heaps.add(EMPTY_HEAP);
-    }
-    candidates = Capacity.ensureLength(candidates, batch.rowCount());
-    IntBinaryOperator batchOrder =
-        RowSorter.createComparator(sortKeys, batchKeys, keys.getVectors());
-    int count = 0;
-    for (int i = 0; i < batch.rowCount(); i++) {
-      if (heapSizes[ids[i]] < maxCount || batchOrder.applyAsInt(i, heaps.get(ids[i])[0]) < 0) {
-        candidates[count++] = i;
-      }
-    }
-    int firstRow = rows.getRowCount();
-    rows.appendSelected(batch.vectors(), candidates, count);
-    keys.appendSelected(batchKeys, candidates, count);
-    keyOrder = RowSorter.createComparator(sortKeys, keys.getVectors(), keys.getVectors());
-    // In input that is sorted the opposite way, each row would evict the previous one.
-    boolean isReversed = count > 1 && compareRows(firstRow, firstRow + count - 1) > 0;
-    for (int i = 0; i < count; i++) {
-      int index = isReversed ? count - 1 - i : i;
-      offerRow(ids[candidates[index]], firstRow + index);
+    try (heapMemory) {
+      int hashCount = isPartitioned ? RowChunks.countPartitions(parts, context) : 1;
+      return RowChunks.mapPartitions(
+          parts.stream().filter(part -> part.rowCount() > 0).toList(),
+          hashCount,
+          part -> KeyTable.partitionKeys(keyed.selectKeys(part, 0, partitionKeyCount), hashCount),
+          context,
+          this::mergeRows);
     }
   }
 
-  /** Of two rows that tie, the earlier comes first, so pages of one version do not overlap. */
-  private int compareRows(int left, int right) {
-    int order = keyOrder.applyAsInt(left, right);
-    return order != 0 ? order : Integer.compare(left, right);
+  /** Returns the first rows of one thread, with their positions. */
+  private Batch selectRows(Operator source, ParallelReader reader, MemoryAccount memory) {
+    TopRowHeaps heaps = new TopRowHeaps(keyed, partitionKeyCount, sortKeys, maxCount, memory);
+    boolean narrows = !isPartitioned && !sortKeys.isEmpty() && source.equals(keyed.operator);
+    for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
+      heaps.addBatch(batch, source.getPosition());
+      if (narrows) {
+        // A fork may be reading earlier rows, which win a tie.
+        narrowInput(heaps.findThreshold(), sortKeys.size() > 1 || reader.hasForks());
+      }
+    }
+    return heaps.getRowsWithPositions();
   }
 
-  private void offerRow(int partition, int row) {
-    int[] heap = heaps.get(partition);
-    if (heapSizes[partition] < maxCount) {
-      int index = heapSizes[partition]++;
-      keptCount++;
-      heap = Capacity.ensureLength(heap, index + 1);
-      heaps.set(partition, heap);
-      for (; index > 0 && compareRows(heap[(index - 1) / 2], row) < 0; index = (index - 1) / 2) {
-        heap[index] = heap[(index - 1) / 2];
-      }
-      heap[index] = row;
-    } else if (compareRows(row, heap[0]) < 0) {
-      int index = 0;
-      for (int child = 1; child < maxCount; child = 2 * index + 1) {
-        if (child + 1 < maxCount && compareRows(heap[child + 1], heap[child]) > 0) {
-          child++;
-        }
-        if (compareRows(heap[child], row) < 0) {
-          break;
-        }
-        heap[index] = heap[child];
-        index = child;
-      }
-      heap[index] = row;
-    }
+  /**
+   * Offers the rows in the order of their positions, so that the same rows win ties as on one
+   * thread.
+   */
+  private Batch mergeRows(Batch rows, MemoryAccount memory) {
+    memory.reserveBytes(Batches.estimateBytes(rows));
+    int[] order =
+        new RowSorter(rows.rowCount()).addCodes(rows.vectors().getLast().getLongs()).sortRows();
+    TopRowHeaps heaps = new TopRowHeaps(keyed, partitionKeyCount, sortKeys, maxCount, memory);
+    heaps.addBatch(Batches.copyRows(rows, order, order.length), 0);
+    return removeHiddenColumns(heaps.getRows());
   }
 
-  private void removeEvictedRows() {
-    BitSet keptRows = new BitSet();
-    for (int partition = 0; partition < heaps.size(); partition++) {
-      for (int i = 0; i < heapSizes[partition]; i++) {
-        keptRows.set(heaps.get(partition)[i]);
-      }
-    }
-    int[] oldIndexes = keptRows.stream().toArray();
-    int[] newIndexes = new int[rows.getRowCount()];
-    for (int i = 0; i < oldIndexes.length; i++) {
-      newIndexes[oldIndexes[i]] = i;
-    }
-    for (int partition = 0; partition < heaps.size(); partition++) {
-      int[] heap = heaps.get(partition);
-      for (int i = 0; i < heapSizes[partition]; i++) {
-        heap[i] = newIndexes[heap[i]];
-      }
-    }
-    rows.retainRows(oldIndexes);
-    keys.retainRows(oldIndexes);
+  private Batch removeHiddenColumns(Batch rows) {
+    return keyed.removeAddedColumns(
+        new Batch(rows.vectors().subList(0, rows.vectors().size() - 1), rows.rowCount()));
   }
 
-  private void narrowInput() {
-    Object value = keys.getVectors().getFirst().getValue(heaps.getFirst()[0]);
+  private void narrowInput(@Nullable Object value, boolean keepsTies) {
     if (value == null || value.equals(threshold)) {
       return;
     }
     threshold = value;
     SortKey order = sortKeys.getFirst();
     Expression key = keyExpressions.getFirst();
-    String operator = (order.descending() ? ">" : "<") + (sortKeys.size() > 1 ? "=" : "");
+    String operator = (order.descending() ? ">" : "<") + (keepsTies ? "=" : "");
     Expression range = Expression.createPredicate(operator, key, new Constant(value, key.type()));
     input.narrowRows(
         order.nullsFirst()

@@ -1,7 +1,5 @@
 package dev.lockstep.executor.operator;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.scan.vector.Batch;
 import java.util.ArrayDeque;
@@ -11,31 +9,38 @@ import org.jspecify.annotations.Nullable;
 
 /** Returns the rows of each input in turn. */
 final class UnionOperator implements Operator {
-  private final Deque<Operator> inputs;
+  /** Exceeds the positions within an input, unless that has a union too. */
+  static final long POSITIONS_PER_INPUT = 1L << 40;
 
-  private final boolean canFork;
+  private final Deque<Operator> inputs;
+  private long firstPosition;
+  private long position;
 
   UnionOperator(List<Operator> inputs) {
-    this(inputs, /* canFork= */ false);
+    this(inputs, 0);
   }
 
-  private UnionOperator(List<Operator> inputs, boolean canFork) {
+  /** Adds {@code firstPosition} to the positions of the first input. */
+  UnionOperator(List<Operator> inputs, long firstPosition) {
     this.inputs = new ArrayDeque<>(inputs);
-    this.canFork = canFork;
-  }
-
-  /**
-   * Returns the union of filtered or projected scans, which can fork even before their first batch.
-   */
-  static UnionOperator ofScans(List<Operator> inputs) {
-    return new UnionOperator(inputs, /* canFork= */ true);
+    this.firstPosition = firstPosition;
   }
 
   @Override
-  public @Nullable Operator fork() {
-    return canFork
-        ? ofScans(inputs.stream().map(input -> requireNonNull(input.fork())).toList())
-        : null;
+  public void setProgressListener(ProgressListener listener) {
+    inputs.forEach(input -> input.setProgressListener(listener));
+  }
+
+  /** The fork ends with the current input. The next input's progress leads to new forks. */
+  @Override
+  public @Nullable Operator fork(boolean tracksPositions) {
+    Operator forked = inputs.getFirst().fork(tracksPositions);
+    return forked == null ? null : new UnionOperator(List.of(forked), firstPosition);
+  }
+
+  @Override
+  public long getPosition() {
+    return position;
   }
 
   @Override
@@ -43,9 +48,12 @@ final class UnionOperator implements Operator {
     while (!inputs.isEmpty()) {
       Batch batch = inputs.getFirst().readBatch();
       if (batch != null) {
+        position = firstPosition + inputs.getFirst().getPosition();
         return batch;
       }
       inputs.removeFirst();
+      firstPosition =
+          (Math.max(firstPosition, position) / POSITIONS_PER_INPUT + 1) * POSITIONS_PER_INPUT;
     }
     return null;
   }
@@ -57,7 +65,11 @@ final class UnionOperator implements Operator {
 
   @Override
   public long countRows() {
-    return inputs.stream().mapToLong(Operator::countRows).sum();
+    long rowCount = 0;
+    for (; !inputs.isEmpty(); inputs.removeFirst()) {
+      rowCount += inputs.getFirst().countRows();
+    }
+    return rowCount;
   }
 
   @Override

@@ -15,7 +15,7 @@ import java.util.function.BiFunction;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Computes one window call for all rows. */
+/** Computes one window call for all rows. Thread-safe. */
 final class WindowFunction {
   /** The window functions that are not aggregates. */
   static final Set<String> NAMES =
@@ -47,7 +47,7 @@ final class WindowFunction {
 
   private final WindowCall call;
   private final PlanExecution execution;
-  private final Projection inputProjection;
+  private final List<Expression> inputExpressions;
   private final BiFunction<WindowRows, List<Vector>, RowFunction> factory;
 
   WindowFunction(WindowCall call, PlanExecution execution) {
@@ -60,7 +60,9 @@ final class WindowFunction {
         && !inputs.getLast().type().equals(call.function().type())) {
       inputs.set(2, new Call("cast", List.of(inputs.getLast()), call.function().type()));
     }
-    this.inputProjection = execution.createProjection(inputs);
+    this.inputExpressions = execution.bindExpressions(inputs);
+    // An unsupported expression must fail before data is read.
+    var _ = new Projection(inputExpressions, execution.getContext());
     this.factory =
         switch (name) {
           case "row_number" -> (window, _) -> row -> row - window.partitions.getStart(row) + 1L;
@@ -88,8 +90,10 @@ final class WindowFunction {
         };
   }
 
-  Vector evaluate(WindowRows window) {
-    RowFunction function = factory.apply(window, inputProjection.evaluate(window.rows).vectors());
+  Vector evaluate(WindowRows window, ExecutionContext context) {
+    RowFunction function =
+        factory.apply(
+            window, new Projection(inputExpressions, context).evaluate(window.rows).vectors());
     Vector results = new Vector(call.function().type().getLayout());
     results.resize(window.rows.rowCount());
     for (int row = 0; row < results.getSize(); row++) {

@@ -1,5 +1,6 @@
 package dev.lockstep.executor.operator;
 
+import dev.lockstep.executor.plan.Expressions;
 import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.executor.plan.SortKey;
 import dev.lockstep.executor.rows.Batches;
@@ -10,45 +11,74 @@ import dev.lockstep.scan.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Sorts all rows by partition and order, and appends the results of the window's calls. */
+/**
+ * Sorts all rows by partition and order, and appends the results of the window's calls. Many rows
+ * are first divided by the hashes of their partition keys.
+ */
 final class WindowOperator extends BlockingOperator {
   /** A sorted copy or a result, and the arrays of frame bounds. */
   private static final int BYTES_PER_VALUE = 24;
 
   private final PlanNode.Window node;
   private final Operator input;
-  private final Projection partitionProjection;
-  private final Projection keyProjection;
+
+  /** Has the partition keys, and then the sort keys. */
+  private final KeyedInput keyed;
+
   private final List<WindowFunction> functions = new ArrayList<>();
 
   WindowOperator(PlanNode.Window node, PlanExecution execution) {
     super(execution.getContext());
     this.node = node;
     this.input = execution.createOperator(node.input());
-    this.partitionProjection = execution.createProjection(node.partitionKeys());
-    this.keyProjection = execution.createProjection(SortKey.listExpressions(node.sortKeys()));
+    this.keyed =
+        new KeyedInput(
+            node.input(),
+            input,
+            execution.bindExpressions(
+                Expressions.concat(node.partitionKeys(), SortKey.listExpressions(node.sortKeys()))),
+            context);
     node.calls().forEach(call -> functions.add(new WindowFunction(call, execution)));
   }
 
   @Override
-  Batch computeRows() {
-    Batch rows = input.readAllRows(context);
-    int rowCount = rows.rowCount();
-    if (rowCount == 0) {
-      return rows;
+  List<Batch> computeChunks() {
+    try (MemoryScope inputMemory = new MemoryScope(context)) {
+      List<Batch> chunks = RowChunks.readChunks(keyed.operator, inputMemory);
+      int hashCount =
+          node.partitionKeys().isEmpty() ? 1 : RowChunks.countPartitions(chunks, context);
+      return RowChunks.mapPartitions(
+          chunks,
+          hashCount,
+          chunk -> KeyTable.partitionKeys(selectPartitionKeys(chunk), hashCount),
+          context,
+          this::evaluateCalls);
     }
-    context.reserveBytes(
+  }
+
+  @Override
+  boolean isOrdered() {
+    return node.partitionKeys().isEmpty();
+  }
+
+  private Batch selectPartitionKeys(Batch rows) {
+    return keyed.selectKeys(rows, 0, node.partitionKeys().size());
+  }
+
+  private Batch evaluateCalls(Batch rows, ExecutionContext scope) {
+    int rowCount = rows.rowCount();
+    scope.reserveBytes(
         (long) BYTES_PER_VALUE
             * rowCount
             * (rows.vectors().size() + node.sortKeys().size() + functions.size()));
-    int[] partitionIds = new KeyTable(context).insertKeys(partitionProjection.evaluate(rows));
-    Batch keys = keyProjection.evaluate(rows);
+    int[] partitionIds = new KeyTable(scope).insertKeys(selectPartitionKeys(rows));
+    Batch keys = new Batch(keyed.selectKeysFrom(rows, node.partitionKeys().size()), rowCount);
     int[] order =
         new RowSorter(rowCount)
             .addIds(partitionIds)
             .addKeys(node.sortKeys(), keys.vectors())
             .sortRows();
-    Batch sorted = Batches.copyRows(rows, order, rowCount);
+    Batch sorted = Batches.copyRows(keyed.removeAddedColumns(rows), order, rowCount);
     WindowRows window =
         new WindowRows(
             sorted,
@@ -56,7 +86,7 @@ final class WindowOperator extends BlockingOperator {
             Batches.copyRows(keys, order, rowCount).vectors(),
             row -> partitionIds[order[row]] != partitionIds[order[row - 1]]);
     List<Vector> vectors = new ArrayList<>(sorted.vectors());
-    functions.forEach(function -> vectors.add(function.evaluate(window)));
+    functions.forEach(function -> vectors.add(function.evaluate(window, scope)));
     return new Batch(vectors, rowCount);
   }
 

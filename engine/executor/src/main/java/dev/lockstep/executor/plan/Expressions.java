@@ -97,7 +97,7 @@ public final class Expressions {
     return expressions.stream().map(rewriter).toList();
   }
 
-  static <T> List<T> concat(List<? extends T> first, List<? extends T> second) {
+  public static <T> List<T> concat(List<? extends T> first, List<? extends T> second) {
     return Stream.<T>concat(first.stream(), second.stream()).toList();
   }
 

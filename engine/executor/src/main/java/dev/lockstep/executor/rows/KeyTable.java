@@ -4,9 +4,14 @@ import dev.lockstep.executor.expression.Ordering;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +21,8 @@ import org.jspecify.annotations.Nullable;
  * one column at a time. Only the rows that fail verification compare whole keys. A {@link
  * DenseIndex} spares most rows of large batches all that.
  */
-public final class KeyTable {
-  /** The id of a key that the table lacks. */
-  public static final int ABSENT = -1;
+public final class KeyTable implements KeyIds {
+  private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(int[].class);
 
   private static final long NULL_CODE = 0x5851F42D4C957F2DL;
 
@@ -28,7 +32,7 @@ public final class KeyTable {
   private static final int MIN_DENSE_ROW_COUNT = 128;
 
   private final RowBuffer keys;
-  private final Lookup insertion = new Lookup(/* inserts= */ true);
+  private final HashLookup insertion = new HashLookup(/* inserts= */ true);
 
   /** Open addressing with linear probing. Each slot holds an id plus one, or 0. */
   private int[] slots = new int[64];
@@ -41,11 +45,12 @@ public final class KeyTable {
     this.keys = new RowBuffer(memory);
   }
 
+  @Override
   public int getSize() {
     return size;
   }
 
-  /** Returns the keys in the order of their ids. */
+  @Override
   public Batch getKeys() {
     return keys.getRows();
   }
@@ -83,13 +88,71 @@ public final class KeyTable {
     return ids;
   }
 
-  /** Returns a reader of this table, which must get no further keys. */
-  public Lookup createLookup() {
-    return new Lookup(/* inserts= */ false);
+  /** Returns the partition of each row, which is the same for equal keys. */
+  public static int[] partitionKeys(Batch batch, int partitionCount) {
+    long[] hashes = computeHashes(batch);
+    int[] partitions = new int[hashes.length];
+    for (int row = 0; row < hashes.length; row++) {
+      // Mixing again keeps the partition independent of the slot.
+      partitions[row] =
+          (int) (((mixBits(hashes[row]) >>> Integer.SIZE) * partitionCount) >>> Integer.SIZE);
+    }
+    return partitions;
   }
 
-  /** The buffers of one thread that reads the table. */
-  public final class Lookup {
+  private static long[] computeHashes(Batch batch) {
+    long[] hashes = new long[batch.rowCount()];
+    batch.vectors().forEach(vector -> addToHashes(vector, hashes, hashes.length));
+    return hashes;
+  }
+
+  /**
+   * Fills an empty table so that each row's index is its id. If two rows have the same hash, it
+   * returns false and leaves the table empty.
+   *
+   * @param taskRunner runs a task for each index below a count, on any threads
+   */
+  public boolean tryInsertDistinctKeys(Batch batch, BiConsumer<Integer, IntConsumer> taskRunner) {
+    long[] hashes = computeHashes(batch);
+    int[] newSlots = new int[4 * Integer.highestOneBit(hashes.length)];
+    AtomicBoolean hasDuplicate = new AtomicBoolean();
+    taskRunner.accept(
+        Math.ceilDiv(hashes.length, Batch.TARGET_ROW_COUNT),
+        task -> {
+          int end = Math.min(hashes.length, (task + 1) * Batch.TARGET_ROW_COUNT);
+          for (int row = task * Batch.TARGET_ROW_COUNT; row < end && !hasDuplicate.get(); row++) {
+            if (!tryClaimSlot(newSlots, hashes, row)) {
+              hasDuplicate.set(true);
+            }
+          }
+        });
+    if (hasDuplicate.get()) {
+      return false;
+    }
+    keys.appendBatch(batch);
+    slots = newSlots;
+    hashesById = hashes;
+    size = hashes.length;
+    return true;
+  }
+
+  private static boolean tryClaimSlot(int[] slots, long[] hashes, int row) {
+    for (int slot = getFirstSlot(hashes[row], slots.length);
+        ;
+        slot = (slot + 1) & (slots.length - 1)) {
+      int previous = (int) SLOT.compareAndExchange(slots, slot, 0, row + 1);
+      if (previous == 0 || hashes[previous - 1] == hashes[row]) {
+        return previous == 0;
+      }
+    }
+  }
+
+  @Override
+  public Lookup createLookup() {
+    return new HashLookup(/* inserts= */ false);
+  }
+
+  private final class HashLookup implements Lookup {
     private long[] hashes = {};
     private int[] ids = {};
     private boolean hasAbsentRows;
@@ -97,13 +160,11 @@ public final class KeyTable {
     private @Nullable DenseIndex denseIndex;
     private final boolean inserts;
 
-    private Lookup(boolean inserts) {
+    private HashLookup(boolean inserts) {
       this.inserts = inserts;
     }
 
-    /**
-     * Returns the id of each row or {@link #ABSENT}. The caller may modify it until the next call.
-     */
+    @Override
     public int[] findKeys(Batch batch) {
       if (batch.rowCount() >= MIN_DENSE_ROW_COUNT && !batch.vectors().isEmpty()) {
         denseIndex = denseIndex == null ? new DenseIndex(this::findByHashes) : denseIndex;

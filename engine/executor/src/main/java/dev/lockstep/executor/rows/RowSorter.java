@@ -84,6 +84,11 @@ public final class RowSorter {
     for (int i = 0; i < rowCount; i++) {
       codes[i] = ids[i];
     }
+    return addCodes(codes);
+  }
+
+  /** Adds ascending {@code codes} as the next key. */
+  public RowSorter addCodes(long[] codes) {
     levels.add(codes);
     return this;
   }

@@ -20,7 +20,8 @@ final class DistinctCountAccumulatorTest {
         Accumulator first = createAccumulator(random, firstRange, expected);
         assertThat(first.getResult(0)).isEqualTo((long) expected.cardinality());
 
-        first.addGroups(createAccumulator(random, secondRange, expected), new int[1], 1);
+        first.addGroups(
+            createAccumulator(random, secondRange, expected), new int[1], new int[1], 1);
         assertThat(first.getResult(0)).isEqualTo((long) expected.cardinality());
       }
     }

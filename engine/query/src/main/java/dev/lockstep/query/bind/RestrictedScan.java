@@ -7,6 +7,7 @@ import dev.lockstep.scan.ParquetSplit;
 import dev.lockstep.scan.RollupRequest;
 import dev.lockstep.scan.RollupSplit;
 import dev.lockstep.scan.Scan;
+import dev.lockstep.scan.ScanReader;
 import dev.lockstep.scan.file.RecentCopies;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
@@ -80,8 +81,23 @@ record RestrictedScan(Scan filtered, Filter rowFilter) implements Scan {
   }
 
   @Override
-  public BatchSource fork() {
-    return filtered.fork();
+  public ScanReader fork(boolean separatesSegments) {
+    return filtered.fork(separatesSegments);
+  }
+
+  @Override
+  public void setSegmentListener(Runnable listener) {
+    filtered.setSegmentListener(listener);
+  }
+
+  @Override
+  public long getTestedRowCount() {
+    return filtered.getTestedRowCount();
+  }
+
+  @Override
+  public long getSegmentIndex() {
+    return filtered.getSegmentIndex();
   }
 
   @Override

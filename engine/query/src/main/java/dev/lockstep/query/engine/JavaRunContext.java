@@ -6,6 +6,7 @@ import dev.lockstep.common.Futures;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.duckdb.LegacyPredicates;
 import dev.lockstep.executor.operator.ExecutionContext;
+import dev.lockstep.executor.operator.Workers;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.query.QueryContext;
@@ -21,7 +22,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Gives one statement of the Java executor its scans, memory and workers, and times its waits. */
 final class JavaRunContext implements ExecutionContext, ScanContext {
@@ -38,7 +38,7 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
   private final MemoryBudget.Lease memory;
   private final ScanCounters counters = new ScanCounters();
   private final Thread owner = Thread.currentThread();
-  private final AtomicLong workerNanos = new AtomicLong();
+  private final StatementWorkers workers;
   private List<AuthorizedTable> sources = List.of();
   private long fetchNanos;
   private long queueNanos;
@@ -58,6 +58,7 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
     this.memory = components.database().getMemoryBudget().openLease();
     memory.setTenant(context.tenantShare());
     this.resources = resources;
+    this.workers = new StatementWorkers(resources, context.tenantShare());
     this.execution = execution;
     this.context = context;
   }
@@ -83,21 +84,19 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
         "the statement has not resolved table=" + request.table().getName());
   }
 
-  @SuppressWarnings("ThreadPriorityCheck")
   @Override
   public void checkActive() {
     long startNanos = System.nanoTime();
     execution.checkActive(startNanos);
     context.runCheckpoint();
-    boolean isOwner = owner.equals(Thread.currentThread());
-    if (!isOwner) {
-      Thread.yield(); // Nothing preempts a virtual thread.
+    if (!owner.equals(Thread.currentThread())) {
+      workers.runCheckpoint(startNanos);
+      return;
     }
+    workers.checkFailure();
     long waitNanos = System.nanoTime() - startNanos;
-    if (waitNanos >= MIN_YIELD_NANOS && isOwner) {
+    if (waitNanos >= MIN_YIELD_NANOS) {
       queueNanos += waitNanos;
-    } else if (waitNanos >= MIN_YIELD_NANOS) {
-      workerNanos.addAndGet(-waitNanos);
     }
   }
 
@@ -112,7 +111,7 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
     if (owner.equals(Thread.currentThread())) {
       fetchNanos += waitNanos;
     } else {
-      workerNanos.addAndGet(-waitNanos);
+      workers.recordWait(waitNanos);
     }
     checkActive();
     return result;
@@ -148,23 +147,13 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
   }
 
   @Override
-  public Optional<CompletableFuture<Void>> startWorker(Runnable task) {
-    if (resources.threadCount.incrementAndGet() > resources.coreCount) {
-      resources.threadCount.decrementAndGet();
-      return Optional.empty();
-    }
-    return Optional.of(
-        CompletableFuture.runAsync(
-            () -> {
-              long startNanos = System.nanoTime();
-              try {
-                task.run();
-              } finally {
-                workerNanos.addAndGet(System.nanoTime() - startNanos);
-                resources.threadCount.decrementAndGet();
-              }
-            },
-            Futures.VIRTUAL_THREADS));
+  public Workers getWorkers() {
+    return workers;
+  }
+
+  @Override
+  public long getMemoryLimitBytes() {
+    return resources.maxStatementBytes;
   }
 
   /** DuckDB, which can spill, runs a statement that gets no memory here. */
@@ -183,6 +172,15 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
   /** Leaves only the limits of the node's budget, because DuckDB can no longer take over. */
   synchronized void removeStatementLimit() {
     hasStatementLimit = false;
+  }
+
+  @Override
+  public synchronized void releaseBytes(long byteCount) {
+    usedBytes -= byteCount;
+    if (usedBytes + RESERVATION_BYTES < reservedBytes) {
+      memory.releaseBytes(reservedBytes - usedBytes);
+      reservedBytes = usedBytes;
+    }
   }
 
   void releaseMemory() {
@@ -207,7 +205,7 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
             Duration.ofNanos(fetchNanos),
             Duration.ofNanos(queueNanos),
             Duration.ofNanos(executeNanos),
-            Duration.ofNanos(executeNanos + Math.max(0, workerNanos.get()))),
+            Duration.ofNanos(executeNanos + workers.getUsedNanos())),
         null);
   }
 }

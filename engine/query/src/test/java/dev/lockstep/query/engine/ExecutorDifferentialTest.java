@@ -25,6 +25,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -107,6 +111,12 @@ final class ExecutorDifferentialTest {
   /** Runs every statement in DuckDB, as it does those on large tables. */
   private QueryEngine parquetEngine;
 
+  /** Starts workers and partitions rows even for the smallest tables. */
+  private QueryEngine parallelEngine;
+
+  private final AtomicLong workerCheckpointCount = new AtomicLong();
+  private final Multiset<String> parallelOutcomes = TreeMultiset.create();
+
   private ReferenceResults reference;
   private GeneratedTables tables;
   private UnaryOperator<QueryContext> rights = UnaryOperator.identity();
@@ -144,9 +154,16 @@ final class ExecutorDifferentialTest {
                     .withExecutorMemoryBytes(0)
                     .withMaxSerialRows(0),
                 warehouse.store);
+        var openedParallelEngine =
+            new DuckDbQueryEngine(
+                QueryConfig.createDefault(directory.resolve("parallel"))
+                    .withThreadCount(4)
+                    .withRowsPerWorker(1 << Math.floorMod(seed - 1, 4)),
+                warehouse.store);
         var openedReference = new ReferenceResults(fingerprintFile)) {
       engine = openedEngine;
       parquetEngine = openedParquetEngine;
+      parallelEngine = openedParallelEngine;
       reference = openedReference;
       Random random = new Random(seed);
       tables = new GeneratedTables(warehouse, engine, reference, random);
@@ -164,16 +181,19 @@ final class ExecutorDifferentialTest {
       runRound(random, shapeCount);
     }
     System.out.printf(
-        "seed=%d executions=%d shapes=%d differences=%d outcomes=%s forcedOutcomes=%s%n",
+        "seed=%d executions=%d shapes=%d differences=%d outcomes=%s forcedOutcomes=%s parallelOutcomes=%s%n",
         seed,
         outcomes.count(EQUAL),
         comparedShapes.size(),
         differences.size(),
         outcomes,
-        forcedOutcomes);
+        forcedOutcomes,
+        parallelOutcomes);
     assertThat(differences.stream().sorted(Comparator.comparingInt(String::length))).isEmpty();
     assertThat(comparedShapes).hasSizeGreaterThan(shapeCount * 3 / 4);
     assertThat(outcomes.count(EQUAL)).isGreaterThan(outcomes.size() * 3 / 4);
+    assertThat(parallelOutcomes.count(EQUAL)).isGreaterThan(parallelOutcomes.size() * 99 / 100);
+    assertThat(workerCheckpointCount).hasValueGreaterThan(parallelOutcomes.size());
     assertThat(outcomes.count(AVOIDED_ERROR)).isLessThan(outcomes.size() / 100);
     assertThat(forcedOutcomes.count(EQUAL_IN_DUCKDB)).isGreaterThan(forcedOutcomes.size() * 3 / 4);
   }
@@ -232,6 +252,10 @@ final class ExecutorDifferentialTest {
           break;
         }
         comparedShapes.add(template);
+        if (context.equals(contexts.get(Math.floorMod(formSeed + run, contexts.size())))) {
+          parallelOutcomes.add(
+              runStatement("parallel", statement, context, version, this::executeInParallel));
+        }
       }
       if (run == 0) {
         compareInDuckDb(statement, contexts.get(Math.floorMod(formSeed, contexts.size())), version);
@@ -243,6 +267,21 @@ final class ExecutorDifferentialTest {
             runStatement("Parquet", statement, padded, version, parquetEngine::execute));
       }
     }
+  }
+
+  /** Delays threads at their first checkpoints, since one would otherwise take all rows. */
+  private QueryResult executeInParallel(QueryContext context, String sql, List<Object> parameters) {
+    Thread owner = Thread.currentThread();
+    AtomicInteger checkpointCount = new AtomicInteger();
+    Runnable checkpoint =
+        () -> {
+          workerCheckpointCount.addAndGet(owner.equals(Thread.currentThread()) ? 0 : 1);
+          if (ThreadLocalRandom.current().nextInt(2 + checkpointCount.incrementAndGet() / 4) == 0) {
+            LockSupport.parkNanos(1);
+          }
+        };
+    return parallelEngine.execute(
+        context.withScheduling(context.tenantShare(), checkpoint), sql, parameters);
   }
 
   /** {@code forms} chooses how each value is written, and so whether the cached plan is reused. */

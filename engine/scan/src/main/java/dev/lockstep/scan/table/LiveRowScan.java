@@ -16,6 +16,7 @@ import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.scan.ScanCounters.Counter;
+import dev.lockstep.scan.ScanReader;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.column.PackedCodes;
 import dev.lockstep.scan.file.ColumnRef;
@@ -228,10 +229,30 @@ public final class LiveRowScan implements Scan {
   }
 
   @Override
-  public BatchSource fork() {
+  public ScanReader fork(boolean separatesSegments) {
     isStarted = true;
     hasForks = true;
-    return new SegmentReader(context, queue, deletions, request);
+    SegmentReader forked = new SegmentReader(context, queue, deletions, request);
+    if (separatesSegments) {
+      reader.separateSegments();
+      forked.separateSegments();
+    }
+    return forked;
+  }
+
+  @Override
+  public void setSegmentListener(Runnable listener) {
+    reader.setSegmentListener(listener);
+  }
+
+  @Override
+  public long getTestedRowCount() {
+    return reader.getTestedRowCount();
+  }
+
+  @Override
+  public long getSegmentIndex() {
+    return reader.getSegmentIndex();
   }
 
   @Override
@@ -311,7 +332,7 @@ public final class LiveRowScan implements Scan {
           provenCount.addAndGet(isProven ? split.getRowCount() : 0);
           return isProven;
         });
-    return reader.countRemainingRows() + provenCount.get();
+    return reader.countRows() + provenCount.get();
   }
 
   @Override

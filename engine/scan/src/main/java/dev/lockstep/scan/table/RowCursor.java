@@ -17,6 +17,7 @@ final class RowCursor {
   private RowMatcher matcher;
   private RowSet excludedRows = RowSet.EMPTY;
   private int block = -1;
+  private int skippedGroupCount;
 
   /** The matching rows of {@code block} that have not been returned. */
   private long mask;
@@ -42,6 +43,7 @@ final class RowCursor {
       if (block % PackedCodes.GROUP_BLOCKS == 0
           && !matcher.mayMatchGroup(block / PackedCodes.GROUP_BLOCKS)) {
         block += PackedCodes.GROUP_BLOCKS - 1;
+        skippedGroupCount++;
       } else {
         mask =
             matcher.matchBlock(
@@ -88,6 +90,13 @@ final class RowCursor {
     }
     mask = remaining;
     return index;
+  }
+
+  /** Returns about how many rows it has passed, except those of the groups that it skipped. */
+  int countTestedRows() {
+    return Math.min(
+        rowCount,
+        (block + 1 - skippedGroupCount * PackedCodes.GROUP_BLOCKS) * PackedCodes.BLOCK_ROWS);
   }
 
   int countRemainingRows() {

@@ -3,17 +3,17 @@ package dev.lockstep.scan.table;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.ScanReader;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.filter.CompiledFilter;
 import dev.lockstep.scan.vector.Batch;
-import dev.lockstep.scan.vector.BatchSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the segments that it takes from a queue into batches of live rows. Not thread-safe. */
-final class SegmentReader implements BatchSource {
+final class SegmentReader implements ScanReader {
   private final ScanContext context;
   private final SplitQueue queue;
   private final DeletionVectors deletions;
@@ -26,6 +26,15 @@ final class SegmentReader implements BatchSource {
   private @Nullable OpenSegment current;
   private boolean isFirstBatch = true;
   private long reservedBytes;
+  private Runnable segmentListener = () -> {};
+  private boolean separatesSegments;
+  private int openSegmentIndex;
+  private int batchSegmentIndex;
+
+  private @Nullable RowCursor lastCursor;
+
+  /** Excludes the rows of {@link #lastCursor}. */
+  private long testedRowCount;
 
   private record OpenSegment(Segment segment, CompiledFilter filter, RowCursor cursor) {}
 
@@ -60,7 +69,11 @@ final class SegmentReader implements BatchSource {
           break;
         }
         builder.openSegment(current.segment());
+        if (separatesSegments && !builder.isEmpty()) {
+          break;
+        }
       }
+      batchSegmentIndex = openSegmentIndex;
       builder.appendRuns(current.cursor());
     }
     isFirstBatch = false;
@@ -82,14 +95,14 @@ final class SegmentReader implements BatchSource {
 
   /** Returns the next segment with a live row. One without a match needs no deletion vector. */
   private @Nullable OpenSegment openNextSegment(boolean mayBlock) {
-    for (SegmentSplit split = queue.pollSegment(mayBlock);
-        split != null;
-        split = queue.pollSegment(mayBlock)) {
+    for (SegmentSplit split = pollSegment(mayBlock); split != null; split = pollSegment(mayBlock)) {
       context.checkActive();
       Segment segment = split.segment();
       reserveDecodingBytes(segment);
       CompiledFilter filter = queue.getFilter();
       RowCursor cursor = new RowCursor(segment.getRowCount(), filter.bindSegment(context, segment));
+      testedRowCount = getTestedRowCount();
+      lastCursor = cursor;
       if (cursor.hasRows()) {
         cursor.excludeRows(deletions.findDeletedRows(split.entry(), segment, filter));
         if (cursor.hasRows()) {
@@ -98,6 +111,11 @@ final class SegmentReader implements BatchSource {
       }
     }
     return null;
+  }
+
+  private @Nullable SegmentSplit pollSegment(boolean mayBlock) {
+    segmentListener.run();
+    return queue.pollSegment(mayBlock, index -> openSegmentIndex = index);
   }
 
   /** A reader retains the columns of one segment, even if the cache has evicted them. */
@@ -109,7 +127,26 @@ final class SegmentReader implements BatchSource {
     }
   }
 
-  long countRemainingRows() {
+  void setSegmentListener(Runnable listener) {
+    segmentListener = listener;
+  }
+
+  /** Ends each later batch with its segment. */
+  void separateSegments() {
+    separatesSegments = true;
+  }
+
+  long getTestedRowCount() {
+    return testedRowCount + (lastCursor == null ? 0 : lastCursor.countTestedRows());
+  }
+
+  @Override
+  public long getSegmentIndex() {
+    return batchSegmentIndex;
+  }
+
+  @Override
+  public long countRows() {
     long count = current == null ? 0 : current.cursor().countRemainingRows();
     for (current = openNextSegment(true); current != null; current = openNextSegment(true)) {
       count += current.cursor().countRemainingRows();

@@ -20,6 +20,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,7 @@ final class SplitQueue {
 
   private long fileCount;
   private long hitCount;
+  private int polledCount;
 
   SplitQueue(ScanContext context, TableView view, DeletionVectors deletions, ScanRequest request) {
     ScanRequest.OrderHint hint = request.orderHint();
@@ -153,10 +155,18 @@ final class SplitQueue {
    * node.
    */
   @Nullable SegmentSplit pollSegment(boolean mayBlock) {
+    return pollSegment(mayBlock, _ -> {});
+  }
+
+  /** Also gives {@code indexConsumer} the number of segments that were returned before. */
+  @Nullable SegmentSplit pollSegment(boolean mayBlock, IntConsumer indexConsumer) {
     while (true) {
       CompletableFuture<Boolean> completion;
       synchronized (this) {
         SegmentSplit split = findLocalSegment(mayBlock);
+        if (split != null) {
+          indexConsumer.accept(polledCount++);
+        }
         if (split != null && readOrder != null) {
           readOrder.addSegment(split);
         }

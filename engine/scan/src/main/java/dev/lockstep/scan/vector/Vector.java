@@ -95,7 +95,8 @@ public final class Vector {
     needsDecoding = true;
   }
 
-  private void decodeValues() {
+  /** Fills the arrays of an encoded vector. Several threads may then read it. */
+  public void decodeValues() {
     if (needsDecoding) {
       copyDictionaryEntries();
     }

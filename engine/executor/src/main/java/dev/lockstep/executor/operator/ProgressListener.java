@@ -1,0 +1,16 @@
+package dev.lockstep.executor.operator;
+
+import java.util.function.LongSupplier;
+
+/** Learns how much the source of a pipeline has read, on the thread that reads it. */
+@FunctionalInterface
+interface ProgressListener {
+  ProgressListener NONE = (_, _) -> {};
+
+  /**
+   * Reports the work for another {@code rowCount} rows. The listener may fork the pipeline.
+   *
+   * @param remainingRowCount estimates the work that forks could share, in the same unit
+   */
+  void addProgress(long rowCount, LongSupplier remainingRowCount);
+}

@@ -1,0 +1,168 @@
+package dev.lockstep.query.engine;
+
+import dev.lockstep.common.Futures;
+import dev.lockstep.common.TenantShare;
+import dev.lockstep.executor.operator.Workers;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The workers of one statement. They use only the statement's part of the idle cores, and pause
+ * when that shrinks. See journal/parallel-operators.md. Thread-safe.
+ */
+final class StatementWorkers implements Workers {
+  /** A pause ends by itself, because the worker may hold a lock that another statement needs. */
+  private static final long PAUSE_NANOS = 10_000_000;
+
+  /** A worker runs for this long before it offers its core to others. */
+  private static final long QUANTUM_NANOS = 100_000;
+
+  private static final ScopedValue<Worker> CURRENT = ScopedValue.newInstance();
+
+  /** The time of one worker. */
+  private final class Worker {
+    /** The start of the time that has not been charged, moved forward by each wait. */
+    long startNanos = System.nanoTime();
+
+    StatementWorkers getStatement() {
+      return StatementWorkers.this;
+    }
+
+    void chargeTime(long nowNanos) {
+      long nanos = Math.max(0, nowNanos - startNanos);
+      usedNanos.addAndGet(nanos);
+      tenant.addUsedNanos(nanos);
+      startNanos = nowNanos;
+    }
+  }
+
+  private final ExecutorResources resources;
+  private final TenantShare tenant;
+  private final AtomicInteger workerCount = new AtomicInteger();
+  private final AtomicInteger unpausedCount = new AtomicInteger();
+  private final Queue<Thread> pausedThreads = new ConcurrentLinkedQueue<>();
+  private final AtomicLong usedNanos = new AtomicLong();
+  private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+  private volatile boolean isOwnerWaiting;
+
+  StatementWorkers(ExecutorResources resources, TenantShare tenant) {
+    this.resources = resources;
+    this.tenant = tenant;
+  }
+
+  @Override
+  public int countIdleCores() {
+    int count = workerCount.get();
+    return Math.max(0, resources.computeWorkerLimit(tenant, count > 0) - count);
+  }
+
+  @Override
+  public CompletableFuture<?> startWorker(Runnable task) {
+    addWorkers(1);
+    return CompletableFuture.runAsync(() -> runWorker(task), Futures.VIRTUAL_THREADS);
+  }
+
+  private synchronized void addWorkers(int count) {
+    unpausedCount.addAndGet(count);
+    int oldCount = workerCount.getAndAdd(count);
+    if (oldCount == 0 || oldCount + count == 0) {
+      resources.addParallelStatements(tenant, count);
+    }
+  }
+
+  private void runWorker(Runnable task) {
+    Worker worker = new Worker();
+    try {
+      ScopedValue.where(CURRENT, worker).run(task);
+    } catch (RuntimeException e) {
+      failure.compareAndSet(null, e);
+      throw e;
+    } finally {
+      worker.chargeTime(System.nanoTime());
+      addWorkers(-1);
+      LockSupport.unpark(pausedThreads.poll());
+    }
+  }
+
+  @Override
+  public void awaitWorkers(List<CompletableFuture<?>> workers) {
+    isOwnerWaiting = true;
+    LockSupport.unpark(pausedThreads.poll());
+    try {
+      workers.forEach(Futures::await);
+    } finally {
+      isOwnerWaiting = false;
+    }
+  }
+
+  @Override
+  public void abortWorkers(List<CompletableFuture<?>> workers) {
+    failure.compareAndSet(null, new IllegalStateException("the worker's statement has failed"));
+    pausedThreads.forEach(LockSupport::unpark);
+    workers.forEach(worker -> worker.handle((_, _) -> true).join());
+    failure.set(null);
+  }
+
+  /** Throws the exception of a worker that has failed. */
+  void checkFailure() {
+    RuntimeException exception = failure.get();
+    if (exception != null) {
+      throw exception;
+    }
+  }
+
+  private @Nullable Worker findCurrentWorker() {
+    return CURRENT.isBound() && CURRENT.get().getStatement().equals(this) ? CURRENT.get() : null;
+  }
+
+  /** Lets other work run. Any thread but the statement's own may call it. */
+  @SuppressWarnings("ThreadPriorityCheck")
+  void runCheckpoint(long nowNanos) {
+    Worker worker = findCurrentWorker();
+    if (worker == null) {
+      Thread.yield(); // Nothing preempts a virtual thread.
+      return;
+    }
+    checkFailure();
+    if (nowNanos - worker.startNanos >= QUANTUM_NANOS) {
+      worker.chargeTime(nowNanos);
+      if (!pauseIfOverLimit()) {
+        Thread.yield();
+      }
+      worker.startNanos = System.nanoTime();
+    }
+  }
+
+  private boolean pauseIfOverLimit() {
+    int count = unpausedCount.get();
+    int limit =
+        resources.computeWorkerLimit(tenant, /* hasWorkers= */ true) + (isOwnerWaiting ? 1 : 0);
+    if (count <= limit || !unpausedCount.compareAndSet(count, count - 1)) {
+      return false;
+    }
+    pausedThreads.add(Thread.currentThread());
+    LockSupport.parkNanos(PAUSE_NANOS);
+    pausedThreads.remove(Thread.currentThread());
+    unpausedCount.incrementAndGet();
+    return true;
+  }
+
+  /** Excludes a wait of the current thread from the used time. */
+  void recordWait(long waitNanos) {
+    Worker worker = findCurrentWorker();
+    if (worker != null) {
+      worker.startNanos += waitNanos;
+    }
+  }
+
+  long getUsedNanos() {
+    return usedNanos.get();
+  }
+}
