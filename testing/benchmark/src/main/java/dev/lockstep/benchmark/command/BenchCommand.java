@@ -33,7 +33,12 @@ import picocli.CommandLine.Option;
     name = "bench",
     sortOptions = false,
     abbreviateSynopsis = true,
-    subcommands = {BenchCommitsCommand.class, BenchMergeCommand.class, BenchVolumeCommand.class},
+    subcommands = {
+      BenchCommitsCommand.class,
+      BenchFloodCommand.class,
+      BenchMergeCommand.class,
+      BenchVolumeCommand.class
+    },
     description =
         "Run ingest and dashboards at fixed rates, check every answer, and report latencies and costs."
             + " Exits with 1 if an answer was wrong, and with 3 if a request failed.")

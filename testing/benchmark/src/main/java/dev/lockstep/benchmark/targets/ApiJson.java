@@ -31,7 +31,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Encodes requests and decodes responses of Lockstep's HTTP API. */
-final class ApiJson {
+public final class ApiJson {
   private static final ObjectMapper JSON =
       new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
   private static final JsonFactory ROW_FACTORY =
@@ -58,7 +58,7 @@ final class ApiJson {
         Map.of("operations", statements.map(sql -> Map.of("op", "sql", "sql", sql)).toList()));
   }
 
-  static byte[] encodeQuery(List<Statement> statements, Map<String, Object> options) {
+  public static byte[] encodeQuery(List<Statement> statements, Map<String, Object> options) {
     Map<String, Object> request = new HashMap<>(options);
     request.put(
         "statements",

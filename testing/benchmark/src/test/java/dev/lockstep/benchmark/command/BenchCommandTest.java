@@ -14,6 +14,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -67,13 +68,14 @@ class BenchCommandTest {
       exitCode =
           execute(
               "bench --datasets 2 --tables 16 --writers 4 --commit-interval 1s --rows-per-commit 100 --query-rate 10 --history-rows 20000 --history-days 2"
-                  + " --warm-up 0s --duration 50s --pin-at 30s --pin-read-at 37s --dir",
+                  + " --warm-up 0s --duration 50s --dataset-prefix soak --pin-at 30s --pin-read-at 37s --dir",
               clusterDirectory.toString(),
               "--json",
               json.toString());
       for (String protocol : List.of("arrow", "postgresql")) {
         checkDashboards(clusterDirectory, protocol);
       }
+      checkFlood(clusterDirectory);
     } finally {
       cluster.stopAll();
     }
@@ -133,6 +135,23 @@ class BenchCommandTest {
             "--dir=" + clusterDirectory,
             "--protocol=" + protocol);
     assertThat(exitCode).as(output.toString()).isZero();
+  }
+
+  private void checkFlood(Path clusterDirectory) {
+    String command =
+        "bench flood 100:1s max:2s 2x:1s --datasets 2 --tables 16 --writers 4 --start-at "
+            + Instant.now();
+
+    assertThat(execute(command, "--dir=" + clusterDirectory, "--dataset-prefix=soak"))
+        .as(output.toString())
+        .isZero();
+    assertThat(output.toString()).containsPattern("load=max answers_per_s=[1-9].*\\nload=2x ");
+    assertThat(
+            execute(
+                command.replace("100:1s max:2s 2x", "20"),
+                "--dir=" + clusterDirectory,
+                "--dataset-prefix=absent"))
+        .isEqualTo(3);
   }
 
   private int execute(String command, String... otherArguments) {
