@@ -1,5 +1,6 @@
 package dev.lockstep.commit;
 
+import com.google.common.collect.Iterables;
 import dev.lockstep.commit.witness.ConfirmedRoot;
 import dev.lockstep.commit.witness.PendingRead;
 import dev.lockstep.common.MonotonicClock;
@@ -28,7 +29,10 @@ public final class FeedReceiver {
 
   private record RecentDataset(RootPointer pointer, Dataset dataset, long arrivalNanos) {}
 
+  private record Confirmation(RootPointer pointer, long startNanos) {}
+
   private final Map<String, RecentDataset> recentDatasets = new ConcurrentHashMap<>();
+  private final Map<String, Confirmation> confirmationsByDataset = new ConcurrentHashMap<>();
   private final MonotonicClock clock;
   private final HeadTracker heads;
   private final NodeCache nodeCache;
@@ -65,20 +69,42 @@ public final class FeedReceiver {
    * Like {@link HeadTracker#readLatest}, and caches what the witnesses know of {@code datasets}.
    */
   public RootPointer readLatest(List<String> datasets) {
-    return applyConfirmation(heads.readLatest(datasets));
+    long startNanos = clock.getNanos();
+    return applyConfirmation(heads.readLatest(datasets), startNanos);
   }
 
   /** Like {@link #readLatest}, without blocking. Empty if the catalog has no witnesses. */
   public Optional<PendingRead<RootPointer>> startLatestRead(List<String> datasets) {
-    return heads.startLatestRead(datasets).map(read -> read.mapResult(this::applyConfirmation));
+    long startNanos = clock.getNanos();
+    return heads
+        .startLatestRead(datasets)
+        .map(read -> read.mapResult(root -> applyConfirmation(root, startNanos)));
   }
 
-  private RootPointer applyConfirmation(ConfirmedRoot root) {
+  /**
+   * Returns the result of another caller's {@link #readLatest} of {@code datasets} that began after
+   * {@code receivedNanos}. A request that has waited since then could have made that read itself.
+   */
+  public Optional<RootPointer> findLatestSince(long receivedNanos, List<String> datasets) {
+    Confirmation last = datasets.isEmpty() ? null : confirmationsByDataset.get(datasets.getFirst());
+    return last != null
+            && last.startNanos() - receivedNanos > 0
+            && Iterables.all(datasets, key -> hints.findHint(last.pointer().root(), key) != null)
+        ? Optional.of(last.pointer())
+        : Optional.empty();
+  }
+
+  private RootPointer applyConfirmation(ConfirmedRoot root, long startNanos) {
+    Confirmation confirmation = new Confirmation(root.pointer(), startNanos);
     root.datasets()
         .forEach(
             (key, dataset) -> {
               hints.addHint(root.pointer().root(), key, dataset);
               addRecentDataset(root.pointer(), key, dataset);
+              confirmationsByDataset.merge(
+                  key,
+                  confirmation,
+                  (known, added) -> known.startNanos() - startNanos > 0 ? known : added);
             });
     return root.pointer();
   }
@@ -86,6 +112,7 @@ public final class FeedReceiver {
   private void addRecentDataset(RootPointer pointer, String key, Dataset dataset) {
     if (recentDatasets.size() >= MAX_RECENT_DATASET_COUNT) {
       recentDatasets.clear();
+      confirmationsByDataset.clear();
     }
     recentDatasets.merge(
         key,

@@ -41,7 +41,12 @@ public final class Node implements AutoCloseable {
         shutdown.add(
             HttpServer.start(network.bindPort(network.httpPort()), network.security().tls()));
     NodeAssembly assembly =
-        new NodeAssembly(config, backends, network.getUrl(httpServer.getPort()), shutdown);
+        new NodeAssembly(
+            config,
+            backends,
+            network.getUrl(httpServer.getPort()),
+            httpServer.getEventLoops(),
+            shutdown);
     services = assembly.startServices();
     routes = HttpApi.createRoutes(services);
     httpServer.serveRoutes(

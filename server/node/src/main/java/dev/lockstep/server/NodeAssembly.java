@@ -88,6 +88,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -104,6 +105,7 @@ final class NodeAssembly {
   private final NodeConfig config;
   private final Backends backends;
   private final ShutdownSequence shutdown;
+  private final ScheduledExecutorService eventLoops;
   private final NodeMetrics metrics;
   private final RpcServer rpcServer;
   private final RpcClient rpcClient;
@@ -121,7 +123,13 @@ final class NodeAssembly {
   private final SlowQueryLog slowQueryLog;
 
   /** Opens the warehouse, and starts the parts that need no sequencer. */
-  NodeAssembly(NodeConfig config, Backends backends, URI url, ShutdownSequence shutdown) {
+  NodeAssembly(
+      NodeConfig config,
+      Backends backends,
+      URI url,
+      ScheduledExecutorService eventLoops,
+      ShutdownSequence shutdown) {
+    this.eventLoops = eventLoops;
     this.config = config;
     this.backends = backends;
     this.shutdown = shutdown;
@@ -212,7 +220,7 @@ final class NodeAssembly {
     Admission admission =
         new Admission(
             engine.getMemoryBudget(),
-            shutdown.add(QueryQueue.start(scheduler, Futures.VIRTUAL_THREADS)),
+            shutdown.add(QueryQueue.start(scheduler, Futures.VIRTUAL_THREADS, eventLoops)),
             tenantShares);
 
     TokenStore tokens =

@@ -62,6 +62,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -94,13 +96,17 @@ class ForwardingTest extends SingleNodeTest {
   private final AtomicInteger cancelCount = new AtomicInteger();
   private volatile CompletableFuture<Boolean> carriers = CompletableFuture.completedFuture(true);
 
+  @AutoClose("shutdownNow")
+  private final ScheduledExecutorService eventLoop = Executors.newSingleThreadScheduledExecutor();
+
   @AutoClose
   private final QueryQueue queryQueue =
       QueryQueue.start(
           new SlotScheduler(1, MonotonicClock.SYSTEM),
           task -> {
             var _ = carriers.thenRunAsync(task, Futures.VIRTUAL_THREADS);
-          });
+          },
+          eventLoop);
 
   private final List<FreezableProxy> proxies = new ArrayList<>();
   private final List<RpcServer> servers = new ArrayList<>();

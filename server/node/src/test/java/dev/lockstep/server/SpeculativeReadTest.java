@@ -1,11 +1,26 @@
 package dev.lockstep.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.cluster.membership.Duty;
+import dev.lockstep.commit.ClientConnection;
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.query.Cancellation;
+import dev.lockstep.server.auth.Grants;
+import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.proto.ResultFormat;
+import dev.lockstep.server.query.Caller;
+import dev.lockstep.server.query.ExpectedSchemas;
+import dev.lockstep.server.query.Page;
+import dev.lockstep.server.query.QueryRequest;
+import dev.lockstep.server.query.ReadSource;
+import dev.lockstep.server.query.SqlStatement;
+import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -68,6 +83,65 @@ class SpeculativeReadTest {
     ApiResponse response = entry.query(sql);
     assertThat(response.expectRows()).isEqualTo("[[2]]");
     assertThat(response.expectVersion()).isEqualTo(version);
+  }
+
+  @Test
+  void sharesOnlyAVersionCheckThatBeganAfterTheRequestArrived() {
+    String sql = "SELECT count(*) FROM %s.events".formatted(dataset);
+    repeatUntilSpeculative(replica, () -> replica.query(sql));
+    // A pause of the test makes the check too old to share.
+    TestCluster.waitUntil(
+        () -> {
+          long earlyNanos = System.nanoTime();
+          long checkedVersion = replica.query(sql).expectVersion();
+          long lateNanos = System.nanoTime();
+          long version = commitSql("INSERT INTO %s.events VALUES (2)");
+
+          boolean isShared = readVersion(sql, earlyNanos) == checkedVersion;
+          assertThat(readVersion(sql, lateNanos)).isEqualTo(version);
+          return isShared;
+        });
+  }
+
+  @Test
+  void seesACommitBetweenTheHeadersAndTheBody() throws IOException {
+    String sql = "SELECT count(*) FROM %s.events".formatted(dataset);
+    String body = "{\"sql\": \"%s\"}".formatted(sql);
+    String headers =
+        "POST /v1/query HTTP/1.1\r\nHost: test\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+            .formatted(TestCluster.ADMIN_TOKEN, body.length());
+    try (Socket socket = new Socket(replica.url().getHost(), replica.url().getPort())) {
+      socket.getOutputStream().write(headers.getBytes(UTF_8));
+      repeatUntilSpeculative(replica, () -> replica.query(sql));
+      commitSql("INSERT INTO %s.events VALUES (2)");
+
+      socket.getOutputStream().write(body.getBytes(UTF_8));
+
+      assertThat(socket.getInputStream()).asString(UTF_8).contains("[[2]]");
+    }
+  }
+
+  private long readVersion(String sql, long receivedNanos) {
+    Caller caller =
+        new Caller(
+            new Principal("admin", Grants.ADMIN), ClientConnection.ALWAYS_OPEN, new Cancellation());
+    QueryRequest request =
+        new QueryRequest(
+            List.of(SqlStatement.of(sql)),
+            new ReadSource.Selected(new VersionSelector.Latest()),
+            ResultFormat.ROWS,
+            null,
+            null,
+            ExpectedSchemas.NONE,
+            null);
+    try (Page page =
+        cluster
+            .getNode(1)
+            .getServices()
+            .queries()
+            .openPage(caller.withReceivedNanos(receivedNanos), request)) {
+      return page.getVersion();
+    }
   }
 
   @ParameterizedTest

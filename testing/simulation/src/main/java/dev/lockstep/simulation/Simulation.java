@@ -99,6 +99,7 @@ public final class Simulation {
     startLoad(Duration.ofMillis(250), reader::readLatestDatasets);
     startLoad(Duration.ofMillis(250), reader::readCachedVersion);
     startLoad(Duration.ofMillis(250), reader::readSpeculatively);
+    startLoad(Duration.ofMillis(250), reader::readAfterQueueing);
     startLoad(Duration.ofMillis(700), reader::createPin);
     world.observer().setSwapListener(version -> controller.execute(() -> raceSwap(version)));
     RestoreCheck restore = new RestoreCheck(world.store(), world.observer(), world.history());

@@ -62,7 +62,11 @@ final class QueryApi {
     if (pending.isPresent()) {
       queryPendingWrites(exchange, caller, fields, pending.get());
     } else {
-      sendPage(exchange, caller, fields, new ReadSource.Selected(selector));
+      sendPage(
+          exchange,
+          caller.withReceivedNanos(exchange.getReceivedNanos()),
+          fields,
+          new ReadSource.Selected(selector));
     }
   }
 

@@ -78,6 +78,18 @@ final class JwtVerifier {
     return Optional.ofNullable(principalsByJwt.getIfPresent(token));
   }
 
+  static Optional<String> findClaimedTenant(String token) {
+    if (token.length() > MAX_JWT_LENGTH) {
+      return Optional.empty();
+    }
+    try {
+      JWTClaimsSet claims = parseJwt(token).getJWTClaimsSet();
+      return Optional.of(claims.getIssuer() + " " + claims.getClaim(Principal.TENANT_CLAIM));
+    } catch (ParseException | LockstepException _) {
+      return Optional.empty(); // The authentication reports the error.
+    }
+  }
+
   /** Throws {@code UNAUTHENTICATED} if the JWT has expired, or its key or issuer has changed. */
   void checkNotRevoked(JwtId id) {
     checkNotExpired(id.expiryEpochSecond());

@@ -1,7 +1,5 @@
 package dev.lockstep.server.auth;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.hash.HashCode;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
@@ -22,8 +20,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Issues, verifies and revokes tokens. The {@link AccessLog} holds their hashes. Thread-safe. */
@@ -41,7 +37,9 @@ public final class TokenStore {
 
   private static final Instant MAX_EXPIRY = Instant.parse("9999-12-31T23:59:59Z");
   static final String ADMIN_TOKEN_ID = "admin";
-  private static final Pattern TOKEN_PATTERN = Pattern.compile("lst_([0-9a-f]{16})_[0-9a-f]{64}");
+  private static final String TOKEN_PREFIX = "lst_";
+  private static final int ID_BYTES = 8;
+  private static final int SECRET_BYTES = 32;
 
   /** A new token. This is the only time that its secret is available. */
   public record IssuedToken(TokenInfo info, String token) {
@@ -89,9 +87,7 @@ public final class TokenStore {
     if (token.contains(".")) {
       return jwts.authenticateJwt(token);
     }
-    Matcher matcher = TOKEN_PATTERN.matcher(token);
-    Optional<StoredToken> stored =
-        matcher.matches() ? findById(requireNonNull(matcher.group(1))) : Optional.empty();
+    Optional<StoredToken> stored = findTokenId(token).flatMap(this::findById);
     return requireValid(stored.filter(candidate -> candidate.sha256().equals(hash))).principal();
   }
 
@@ -105,12 +101,15 @@ public final class TokenStore {
     if (jwtHolder.isPresent()) {
       return jwtHolder;
     }
-    Matcher matcher = TOKEN_PATTERN.matcher(token);
-    StoredToken stored =
-        matcher.matches() ? log.getState().tokensById().get(matcher.group(1)) : null;
+    StoredToken stored = findTokenId(token).map(log.getState().tokensById()::get).orElse(null);
     return Optional.of(stored == null ? adminToken : stored)
         .filter(candidate -> candidate.sha256().equals(StoredToken.hashToken(token)))
         .map(StoredToken::principal);
+  }
+
+  /** Returns the issuer and the tenant that a JWT names. Anyone can forge them. */
+  public static Optional<String> findClaimedTenant(String token) {
+    return token.contains(".") ? JwtVerifier.findClaimedTenant(token) : Optional.empty();
   }
 
   /** Finds the token whose holder computed {@code clientProof}, or throws UNAUTHENTICATED. */
@@ -153,8 +152,8 @@ public final class TokenStore {
           ErrorCode.INVALID_REQUEST,
           "name must have 1 to %d characters".formatted(MAX_NAME_LENGTH));
     }
-    String id = generateHex(8);
-    String token = "lst_" + id + "_" + generateHex(32);
+    String id = generateHex(ID_BYTES);
+    String token = TOKEN_PREFIX + id + "_" + generateHex(SECRET_BYTES);
     Instant createdAt = wallClock.instant().truncatedTo(ChronoUnit.SECONDS);
     TokenInfo info = new TokenInfo(id, name, grants, createdAt, expiresAt, /* disabled= */ false);
     AccessChange change = StoredToken.create(info, token).toChange();
@@ -232,6 +231,14 @@ public final class TokenStore {
   /** See {@link AccessLog#verifyObjects}. */
   public void verifyObjects() {
     log.verifyObjects();
+  }
+
+  /** Checks only the prefix and the length. The token's hash verifies the rest. */
+  private static Optional<String> findTokenId(String token) {
+    int idEnd = TOKEN_PREFIX.length() + 2 * ID_BYTES;
+    return token.startsWith(TOKEN_PREFIX) && token.length() == idEnd + 1 + 2 * SECRET_BYTES
+        ? Optional.of(token.substring(TOKEN_PREFIX.length(), idEnd))
+        : Optional.empty();
   }
 
   private Optional<StoredToken> findById(String id) {

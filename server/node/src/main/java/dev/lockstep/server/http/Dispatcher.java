@@ -10,7 +10,6 @@ import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.json.Json;
 import dev.lockstep.server.metrics.NodeMetrics;
 import dev.lockstep.server.service.Admission;
-import dev.lockstep.server.service.QueryQueue;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
 import java.io.IOException;
@@ -160,14 +159,9 @@ final class Dispatcher {
         return;
       }
       if (match.route().isQuery()) {
-
-        QueryQueue queue = admission.getQueryQueue();
-        if (queue.getQueuedCount() > 0) {
-          // Queries pause until a flooded loop has read all ready sockets, and so runs its tasks.
-          request.getEventLoop().execute(queue.trackUnsentResponse());
-        }
-        queue.submitQuery(this::findShare, () -> runHandler(match), this::refuseRequest);
-
+        admission
+            .getQueryQueue()
+            .submitQuery(this::findShare, () -> runHandler(match), this::refuseRequest);
       } else {
         Futures.VIRTUAL_THREADS.execute(() -> runHandler(match));
       }
@@ -225,11 +219,12 @@ final class Dispatcher {
           .map(header -> header.substring(BEARER_PREFIX.length()).strip());
     }
 
-    /** Unverified tokens share one queue, so that nobody can fill that of another tenant. */
     private TenantShare findShare() {
-      return findToken()
-          .flatMap(tokens::findKnownHolder)
+      String token = findToken().orElse("");
+      return tokens
+          .findKnownHolder(token)
           .map(admission::getShare)
+          .or(() -> TokenStore.findClaimedTenant(token).map(admission::getUnverifiedShare))
           .orElse(TenantShare.UNATTRIBUTED);
     }
 
@@ -250,9 +245,7 @@ final class Dispatcher {
       metrics.recordRequest(operation, response.getStatus(), System.nanoTime() - startNanos);
       LOG.debug("request finished: operation=\"{}\" status={}", operation, response.getStatus());
       // A draining node keeps its connections until their responses are sent.
-      QueryQueue queue = admission.getQueryQueue();
-      response.finishResponse(
-          /* isNodeBusy= */ queue.getQueuedCount() > 0, queue::trackUnsentResponse, ticket::close);
+      response.finishResponse(ticket::close);
     }
   }
 }

@@ -11,12 +11,20 @@ import dev.lockstep.server.json.Json;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Turns exceptions into responses. */
 final class ErrorResponses {
   private static final Logger LOG = LoggerFactory.getLogger(ErrorResponses.class);
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record EncodedRefusal(
+      String message, Function<ApiException, JsonNode> errorFormatter, byte[] body) {}
+
+  /** A flooded node sends one refusal many times. */
+  private static volatile @Nullable EncodedRefusal lastRefusal;
 
   private ErrorResponses() {}
 
@@ -30,8 +38,31 @@ final class ErrorResponses {
       response.setHeader(WWW_AUTHENTICATE, "Bearer");
     }
     response.setStatus(error.getHttpStatus());
-    JsonNode body = Json.createObject().set("error", errorFormatter.apply(error));
-    response.setContent(Exchange.JSON_MEDIA_TYPE, body.toString().getBytes(UTF_8));
+    response.setContent(
+        Exchange.JSON_MEDIA_TYPE,
+        error.getCode() == ErrorCode.OVERLOADED && !(cause instanceof ApiException)
+            ? encodeRefusal(error, errorFormatter)
+            : encodeError(error, errorFormatter));
+  }
+
+  /** {@code error} must have no details. */
+  private static byte[] encodeRefusal(
+      ApiException error, Function<ApiException, JsonNode> errorFormatter) {
+    EncodedRefusal refusal = lastRefusal;
+    if (refusal == null
+        || !refusal.message().equals(error.getMessage())
+        || !refusal.errorFormatter().equals(errorFormatter)) {
+      refusal =
+          new EncodedRefusal(
+              error.getMessage(), errorFormatter, encodeError(error, errorFormatter));
+      lastRefusal = refusal;
+    }
+    return refusal.body();
+  }
+
+  private static byte[] encodeError(
+      ApiException error, Function<ApiException, JsonNode> errorFormatter) {
+    return Json.createObject().set("error", errorFormatter.apply(error)).toString().getBytes(UTF_8);
   }
 
   private static ApiException toApiException(Throwable exception) {

@@ -124,6 +124,11 @@ public final class Exchange {
     return request.getConnection();
   }
 
+  /** Returns when the end of the body arrived. Call it after {@link #monitorConnection}. */
+  public long getReceivedNanos() {
+    return request.getBody().getEndNanos();
+  }
+
   /** The client decides how long after the headers its body ends. */
   private void checkNotRevoked() {
     tokens.checkNotRevoked(getPrincipal());

@@ -21,8 +21,8 @@ import io.netty.util.concurrent.AbstractEventExecutor;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -54,8 +54,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   private final BiConsumer<Request, Response> dispatcher;
 
   /** The messages of the requests behind {@link #request}. Reading pauses while there are any. */
-  private final Queue<HttpObject> pipelinedMessages = new ConcurrentLinkedQueue<>();
+  private final Queue<HttpObject> pipelinedMessages = new ArrayDeque<>(2);
 
+  private volatile boolean hasPipelinedMessages;
   private @Nullable Request request;
   private boolean isDispatched;
   private @Nullable Response sentResponse;
@@ -133,20 +134,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
 
   /** Reads from the socket unless the input so far waits for a handler. */
   void updateReading() {
+    hasPipelinedMessages = !pipelinedMessages.isEmpty();
     channel
         .config()
         .setAutoRead(
-            pipelinedMessages.isEmpty() && (request == null || !request.getBody().isBufferFull()));
+            !hasPipelinedMessages && (request == null || !request.getBody().isBufferFull()));
   }
 
   /**
-   * Writes a whole response on the handler's thread, which saves a wake-up of the event loop. The
+   * Writes a whole response on the calling thread, which saves a wake-up of the event loop. The
    * request must be complete, and nothing else may have been written for it. Thread-safe.
    *
    * @return false if {@link #finishRequest} must send the bytes that are still readable
    */
   boolean tryFinishDirectly(Response response, ByteBuf bytes) {
-    if (plainSocket == null || channel.eventLoop().inEventLoop()) {
+    if (plainSocket == null) {
       return false;
     }
     try {
@@ -160,7 +162,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
                 requireNonNull(request).getBody().discardRest();
                 startNextRequest(response);
               });
-      if (!pipelinedMessages.isEmpty() || !isInputOpen) {
+      if (hasPipelinedMessages || !isInputOpen) {
         channel.eventLoop().execute(() -> {});
       }
       return true;

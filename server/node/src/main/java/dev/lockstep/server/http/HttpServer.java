@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -126,10 +127,15 @@ public final class HttpServer implements AutoCloseable {
           response,
           new LockstepException(ErrorCode.UNAVAILABLE, "the node is starting"),
           ApiException::toJson);
-      response.finishResponse(/* isNodeBusy= */ false, () -> () -> {}, () -> {});
+      response.finishResponse(() -> {});
     } else {
       current.dispatchRequest(request, response);
     }
+  }
+
+  /** Returns the threads that read requests. Their tasks must not block. */
+  public ScheduledExecutorService getEventLoops() {
+    return eventLoops;
   }
 
   public int getPort() {

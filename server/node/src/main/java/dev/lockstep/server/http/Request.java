@@ -7,7 +7,6 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
 
 /** A request whose headers have arrived. */
@@ -40,10 +39,6 @@ final class Request {
 
   ClientConnection getConnection() {
     return connection;
-  }
-
-  Executor getEventLoop() {
-    return connection.getChannel().eventLoop();
   }
 
   String getRawPath() {

@@ -1,8 +1,11 @@
 package dev.lockstep.server.http;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.server.service.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -49,6 +52,7 @@ final class RequestBody {
   /** Whether the client holds back the body until it gets "100 Continue". */
   private volatile boolean isAwaitingContinue;
 
+  private volatile long endNanos;
   private boolean isDiscarding;
 
   RequestBody(HttpRequest head, HttpConnection connection) {
@@ -84,6 +88,11 @@ final class RequestBody {
     return state == State.COMPLETE;
   }
 
+  long getEndNanos() {
+    checkState(isComplete(), "the body is incomplete");
+    return endNanos;
+  }
+
   /** Returns whether the rest is short enough to read it and keep the connection. */
   boolean allowsKeepAlive() {
     return switch (state) {
@@ -110,6 +119,7 @@ final class RequestBody {
       chunks.add(content.content());
     }
     if (content instanceof LastHttpContent && !hasEnded()) {
+      endNanos = MonotonicClock.SYSTEM.getNanos();
       state = content.decoderResult().isSuccess() ? State.COMPLETE : State.FAILED;
     }
     events.release();

@@ -26,7 +26,6 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,35 +109,25 @@ final class Response {
   /**
    * Sends the rest without blocking, or closes the connection if a stream was not closed.
    *
-   * @param isNodeBusy whether to leave the write to the event loop, which is then awake anyway
-   * @param waitTracker is called if the response must wait for the event loop, and its result runs
-   *     when the loop takes it
    * @param endListener runs when the write has succeeded or failed
    */
-  void finishResponse(boolean isNodeBusy, Supplier<Runnable> waitTracker, Runnable endListener) {
+  void finishResponse(Runnable endListener) {
     Object lastMessage = createLastMessage();
     if (lastMessage instanceof ByteBuf bytes
         && keepsAlive
         && request.getBody().isComplete()
-        && !isNodeBusy
         && !HttpUtil.is100ContinueExpected(request.getHead())
         && connection.tryFinishDirectly(this, bytes)) {
       endListener.run();
       return;
     }
-    Runnable startListener = waitTracker.get();
     try {
       connection
           .getChannel()
           .eventLoop()
-          .execute(
-              () -> {
-                startListener.run();
-                connection.finishRequest(this, lastMessage, endListener);
-              });
+          .execute(() -> connection.finishRequest(this, lastMessage, endListener));
     } catch (RejectedExecutionException _) {
       // The server has stopped.
-      startListener.run();
       endListener.run();
     }
   }

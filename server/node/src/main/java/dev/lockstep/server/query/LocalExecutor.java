@@ -146,8 +146,14 @@ public final class LocalExecutor {
       scheduler.checkAdmissible(page.tenant, expectedTime);
       page.cleanups.push(
           SqlCost.openLease(engine.getMemoryBudget(), request.getSqlLength())::close);
+      Optional<SnapshotSource.OpenSnapshot> checked =
+          caller.receivedNanos().isPresent()
+                  && request.source() instanceof ReadSource.Selected(VersionSelector.Latest _)
+              ? snapshots.tryOpenLatest(caller.receivedNanos().getAsLong(), datasets)
+              : Optional.empty();
       // A busy node shares version checks instead, and its feed may lag.
-      if ((isConfirmedByCaller
+      if (checked.isEmpty()
+          && (isConfirmedByCaller
               || (!isBusy()
                   && snapshots.hasWitnesses()
                   && speculation.allowsRequest(request, datasets)))
@@ -162,7 +168,8 @@ public final class LocalExecutor {
       QueryContext context =
           switch (request.source()) {
             case ReadSource.Selected(VersionSelector selector) -> {
-              var opened = snapshots.openSnapshot(selector, datasets);
+              var opened =
+                  checked.isPresent() ? checked.get() : snapshots.openSnapshot(selector, datasets);
               page.cleanups.push(opened::close);
               yield QueryContext.of(
                   opened.snapshot(),

@@ -15,10 +15,14 @@ import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.server.auth.Grants;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the snapshots of queries, through the change feed where that saves work. Thread-safe. */
 public final class SnapshotSource {
+  /** The caches keep the files that a compaction has replaced only a little longer. */
+  private static final Duration MAX_SHARED_CHECK_AGE = Duration.ofMillis(250);
+
   /** A snapshot that stays readable until it is closed. */
   public record OpenSnapshot(Snapshot snapshot, SnapshotLease lease) implements AutoCloseable {
     @Override
@@ -78,6 +82,16 @@ public final class SnapshotSource {
             ? resolver.openConfirmed(feed.readLatest(datasets))
             : resolver.openSnapshot(selector);
     return addHints(lease);
+  }
+
+  /** Opens the latest version without I/O, if it was checked after {@code receivedNanos}. */
+  Optional<OpenSnapshot> tryOpenLatest(long receivedNanos, List<String> datasets) {
+    Duration waitTime = MonotonicClock.SYSTEM.getElapsedSince(receivedNanos);
+    return waitTime.compareTo(MAX_SHARED_CHECK_AGE) > 0
+        ? Optional.empty()
+        : getFeed()
+            .findLatestSince(receivedNanos, datasets)
+            .map(pointer -> addHints(resolver.openConfirmed(pointer, waitTime)));
   }
 
   boolean hasWitnesses() {

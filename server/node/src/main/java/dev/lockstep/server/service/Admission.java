@@ -27,10 +27,12 @@ public final class Admission {
   private final MemoryBudget memoryBudget;
   private final QueryQueue queryQueue;
   private final TenantShares tenantShares;
+  private final ClaimedShares claimedShares;
   private volatile boolean isDraining;
 
   public Admission(MemoryBudget memoryBudget, QueryQueue queryQueue, TenantShares tenantShares) {
     this.tenantShares = tenantShares;
+    this.claimedShares = new ClaimedShares(tenantShares);
     this.queryQueue = queryQueue;
     this.memoryBudget = memoryBudget;
   }
@@ -52,6 +54,11 @@ public final class Admission {
 
   public TenantShare getShare(Principal principal) {
     return tenantShares.getShare(principal.tenantId());
+  }
+
+  /** Returns the share in which a JWT for {@code claimedTenant} waits for its verification. */
+  public TenantShare getUnverifiedShare(String claimedTenant) {
+    return claimedShares.getShare(claimedTenant);
   }
 
   public void checkNotDraining() {

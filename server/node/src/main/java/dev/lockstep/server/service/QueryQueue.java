@@ -9,15 +9,11 @@ import dev.lockstep.common.TenantShare;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -26,16 +22,17 @@ import java.util.function.Supplier;
 
 /**
  * Where the queries of all protocols wait while the node is busy: unparsed, and without a thread. A
- * query starts only while few others wait for a carrier thread or for a slot, so a backlog forms
- * here, where a refusal is cheapest. Tenants take turns. See journal/event-loop.md and
- * journal/fair-shares.md. Thread-safe.
+ * query starts only while few others compete for a carrier thread or for a slot, so a backlog forms
+ * here, where a refusal is cheapest. Tenants take turns. Thread-safe.
+ *
+ * <p>An event loop starts the queued queries, one batch per round. So they cannot take the core
+ * from a flooded loop, whose requests would then wait in their sockets. A carrier thread must not
+ * start them: it runs its own tasks before any thread that I/O has woken. See
+ * journal/query-batches.md and journal/fair-shares.md.
  */
 public final class QueryQueue implements AutoCloseable {
-  /**
-   * Enough to keep the cores busy, and for the queries that start together to share a version
-   * check.
-   */
-  private static final int MIN_STARTING_LIMIT = 16;
+  private static final int MIN_PERMIT_COUNT = 16;
+  private static final int PERMITS_PER_CORE = 8;
 
   /** A page is offered to two replicas, and its client expects a refusal within 5 s. */
   static final Duration START_TIMEOUT = Duration.ofSeconds(2);
@@ -47,54 +44,60 @@ public final class QueryQueue implements AutoCloseable {
   private static final long REFUSAL_NANOS = 50_000;
 
   private static final Duration RECOVERY_TIME = Duration.ofMillis(200);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
+  private static final Duration EXPIRY_INTERVAL = Duration.ofMillis(100);
+
+  /** No event tells that the holders of the permits have parked. */
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
+
   private static final Duration LOCK_RETRY_INTERVAL = Duration.ofMillis(1);
+
+  /** Runs tasks on a thread that reads requests, after it has read those that have arrived. */
+  interface EventLoop {
+    void scheduleTask(Runnable task, Duration delay);
+  }
 
   /** Not a record, because the queue needs identity. */
   private static final class Query {
-    final Runnable handler;
+    final Consumer<RunPermits.Permit> starter;
     final Consumer<LockstepException> refusalHandler;
     TenantShare tenant = TenantShare.UNATTRIBUTED;
 
-    Query(Runnable handler, Consumer<LockstepException> refusalHandler) {
-      this.handler = handler;
+    Query(Consumer<RunPermits.Permit> starter, Consumer<LockstepException> refusalHandler) {
+      this.starter = starter;
       this.refusalHandler = refusalHandler;
     }
   }
 
   private final Executor threads;
+  private final EventLoop eventLoop;
   private final Supplier<SlotBacklog> slotBacklog;
+  private final int permitCount;
 
-  /** The start permits that the heaviest tenant leaves unused while other tenants are active. */
-  private final int reservedPermitCount;
+  /** The queries that keep the other cores busy while an event loop starts the next batch. */
+  private final int refillThreshold;
 
-  /** A query holds one from its admission until its thread runs. */
-  private final Semaphore startPermits;
-
-  private final Map<Query, Long> admissionNanos = new ConcurrentHashMap<>();
-  private final AtomicInteger unsentResponseCount = new AtomicInteger();
-  private final int unsentResponseLimit;
-  private final MonotonicClock clock;
+  private final RunPermits permits;
   private final Lock lock = new ReentrantLock();
   private final WaitQueue<Query> queries;
   private final LongAdder refusalCount = new LongAdder();
-  private final ScheduledExecutorService poller =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("query-queue").daemon().factory());
+  private final AtomicBoolean isDispatchScheduled = new AtomicBoolean();
+  private final AtomicBoolean isPollScheduled = new AtomicBoolean();
   private volatile int queuedCount;
+  private volatile boolean isClosed;
 
   QueryQueue(
-      int startingLimit,
+      int permitCount,
       int coreCount,
       Executor threads,
+      EventLoop eventLoop,
       Supplier<SlotBacklog> slotBacklog,
       MonotonicClock clock) {
     this.threads = threads;
-    this.clock = clock;
-    this.unsentResponseLimit = 2 * startingLimit;
+    this.eventLoop = eventLoop;
     this.slotBacklog = slotBacklog;
-    this.reservedPermitCount = startingLimit - coreCount;
-    this.startPermits = new Semaphore(startingLimit);
+    this.permitCount = permitCount;
+    this.refillThreshold = PERMITS_PER_CORE / 4 * (coreCount - 1);
+    this.permits = new RunPermits(permitCount, clock);
     this.queries = new WaitQueue<>(clock);
   }
 
@@ -102,18 +105,20 @@ public final class QueryQueue implements AutoCloseable {
    * Starts the queue in front of {@code scheduler}. {@code threads} must give each task its own
    * thread.
    */
-  public static QueryQueue start(SlotScheduler scheduler, Executor threads) {
+  public static QueryQueue start(
+      SlotScheduler scheduler, Executor threads, ScheduledExecutorService eventLoops) {
     QueryQueue queue =
         new QueryQueue(
-            Math.max(MIN_STARTING_LIMIT, scheduler.getCoreCount()),
+            Math.max(MIN_PERMIT_COUNT, PERMITS_PER_CORE * scheduler.getCoreCount()),
             scheduler.getCoreCount(),
             threads,
+            (task, delay) -> {
+              var _ = eventLoops.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+            },
             scheduler::getBacklog,
             MonotonicClock.SYSTEM);
-    scheduler.setReleaseListener(queue::dispatchQueries);
-    var _ =
-        queue.poller.scheduleWithFixedDelay(
-            queue::pollQueries, 0, POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+    scheduler.setReleaseListener(queue::refillIfDue);
+    queue.expireUnstartedQueries();
     return queue;
   }
 
@@ -125,46 +130,24 @@ public final class QueryQueue implements AutoCloseable {
    */
   public void submitQuery(
       Supplier<TenantShare> tenant, Runnable handler, Consumer<LockstepException> refusalHandler) {
-    Query query = new Query(handler, refusalHandler);
-    if (queuedCount == 0
-        && slotBacklog.get().isEmpty()
-        && canStartAny()
-        && startPermits.tryAcquire()) {
-      startQuery(query);
-      return;
-    }
-    query.tenant = tenant.get();
-    if (tryEnqueue(query)) {
-      dispatchQueries();
-    } else {
-      refuseQuery(query);
-    }
+    admitQuery(
+        tenant,
+        new Query(permit -> threads.execute(() -> runHandler(permit, handler)), refusalHandler));
   }
 
-  /**
-   * Like {@link #submitQuery} for a caller that has a thread: returns, or throws {@code
-   * OVERLOADED}.
-   */
-  public void awaitTurn(TenantShare tenant) {
-    if (queuedCount > 0 || !slotBacklog.get().isEmpty()) {
-      CompletableFuture<Boolean> turn = new CompletableFuture<>();
-      submitQuery(() -> tenant, () -> turn.complete(true), turn::completeExceptionally);
-      Futures.await(turn);
-    }
-  }
-
-  /**
-   * Counts a response as waiting for its event loop, until the returned action runs. No query
-   * starts while many wait. The kernel would otherwise give a flooded loop only one thread's share
-   * of the core, and requests would queue in their sockets, where nothing refuses them.
-   */
-  public Runnable trackUnsentResponse() {
-    unsentResponseCount.incrementAndGet();
-    return () -> {
-      if (unsentResponseCount.getAndDecrement() == unsentResponseLimit) {
-        dispatchQueries();
+  /** Like {@link #submitQuery}, on the caller's thread. Throws the refusal. */
+  public <T> T runQuery(Supplier<TenantShare> tenant, Supplier<T> query) {
+    CompletableFuture<RunPermits.Permit> turn = new CompletableFuture<>();
+    admitQuery(tenant, new Query(turn::complete, turn::completeExceptionally));
+    RunPermits.Permit permit = Futures.await(turn);
+    try {
+      if (!permit.tryClaim()) {
+        throw createRefusal();
       }
-    };
+      return query.get();
+    } finally {
+      releasePermit(permit);
+    }
   }
 
   public int getQueuedCount() {
@@ -175,38 +158,91 @@ public final class QueryQueue implements AutoCloseable {
     return refusalCount.sum();
   }
 
-  void pollQueries() {
-    admissionNanos.forEach(
-        (query, startNanos) -> {
-          if (clock.hasElapsed(startNanos, START_TIMEOUT) && admissionNanos.remove(query) != null) {
-            refuseQuery(query);
-          }
-        });
-    dispatchQueries();
+  private void admitQuery(Supplier<TenantShare> tenant, Query query) {
+    if (queuedCount == 0 && slotBacklog.get().isEmpty()) {
+      if (permits.getHeldCount() == permitCount) {
+        permits.revokePermits();
+      }
+      RunPermits.Permit permit = permits.tryAcquire(() -> refuseQuery(query));
+      if (permit != null) {
+        query.starter.accept(permit);
+        return;
+      }
+    }
+    query.tenant = tenant.get();
+    if (tryEnqueue(query)) {
+      scheduleDispatch(isDispatchScheduled, Duration.ZERO);
+    } else {
+      refuseQuery(query);
+    }
+  }
+
+  private void runHandler(RunPermits.Permit permit, Runnable handler) {
+    try {
+      if (permit.tryClaim()) {
+        handler.run();
+      }
+    } finally {
+      releasePermit(permit);
+    }
+  }
+
+  private void releasePermit(RunPermits.Permit permit) {
+    permit.release();
+    refillIfDue();
+  }
+
+  private void refillIfDue() {
+    if (queuedCount > 0 && permits.getHeldCount() <= refillThreshold) {
+      scheduleDispatch(isDispatchScheduled, Duration.ZERO);
+    }
+  }
+
+  private void scheduleDispatch(AtomicBoolean isScheduled, Duration delay) {
+    if (!isClosed && !isScheduled.get() && !isScheduled.getAndSet(true)) {
+      eventLoop.scheduleTask(
+          () -> {
+            isScheduled.set(false);
+            dispatchQueries();
+          },
+          delay);
+    }
+  }
+
+  /** Refuses the queries whose threads get no carrier, until {@link #close}. */
+  void expireUnstartedQueries() {
+    if (!isClosed) {
+      eventLoop.scheduleTask(this::expireUnstartedQueries, EXPIRY_INTERVAL);
+      permits.expireUnclaimed(START_TIMEOUT);
+    }
   }
 
   /** Refuses the queries that have waited too long, and starts those for which there is room. */
   private void dispatchQueries() {
-    if (queuedCount == 0) {
-      return;
-    }
     List<Query> expired;
-    List<Query> admitted = new ArrayList<>();
+    List<Runnable> starts = new ArrayList<>();
+    permits.revokePermits();
     acquireLock();
     try {
       expired = queries.removeExpired(_ -> true);
-      while (canStartAny()) {
+      while (true) {
         Query next = queries.findFirst(this::canStartQuery);
-        if (next == null || !startPermits.tryAcquire()) {
+        RunPermits.Permit permit =
+            next == null ? null : permits.tryAcquire(() -> refuseQuery(next));
+        if (next == null || permit == null) {
           break;
         }
-        admitted.add(queries.removeFirst(next.tenant));
+        Query query = queries.removeFirst(next.tenant);
+        starts.add(() -> query.starter.accept(permit));
       }
       queuedCount = queries.size();
     } finally {
       lock.unlock();
     }
-    admitted.forEach(this::startQuery);
+    if (queuedCount > 0) {
+      scheduleDispatch(isPollScheduled, POLL_INTERVAL);
+    }
+    starts.forEach(Runnable::run);
     expired.forEach(this::refuseQuery);
   }
 
@@ -226,39 +262,26 @@ public final class QueryQueue implements AutoCloseable {
     }
   }
 
-  private boolean canStartAny() {
-    return unsentResponseCount.get() < unsentResponseLimit
-        && startPermits.availablePermits() > 0
-        && !slotBacklog.get().isGeneral();
-  }
-
-  /** The JVM's run queue is FIFO, so each starting query delays those of other tenants. */
+  /** The JVM's run queue is FIFO, so the heaviest tenant leaves half of the permits unused. */
   private boolean canStartQuery(Query query) {
-    return !slotBacklog.get().tenants().contains(query.tenant)
-        && (startPermits.availablePermits() > reservedPermitCount
+    SlotBacklog backlog = slotBacklog.get();
+    return !backlog.isGeneral()
+        && !backlog.tenants().contains(query.tenant)
+        && (permits.getHeldCount() < permitCount / 2
             || !queries.isHeaviest(query.tenant)
             || !query.tenant.hasOtherActiveTenant());
-  }
-
-  private void startQuery(Query query) {
-    admissionNanos.put(query, clock.getNanos());
-    threads.execute(
-        () -> {
-          startPermits.release();
-          dispatchQueries();
-          if (admissionNanos.remove(query) != null) {
-            query.handler.run();
-          }
-        });
   }
 
   private void refuseQuery(Query query) {
     refusalCount.increment();
     query.tenant.addUsedNanos(REFUSAL_NANOS);
-    query.refusalHandler.accept(
-        new LockstepException(
-            ErrorCode.OVERLOADED,
-            "queries arrive faster than this node can run them; retry later or add nodes"));
+    query.refusalHandler.accept(createRefusal());
+  }
+
+  private static LockstepException createRefusal() {
+    return new LockstepException(
+        ErrorCode.OVERLOADED,
+        "queries arrive faster than this node can run them; retry later or add nodes");
   }
 
   /** A release wakes only the first waiter, which may be a virtual thread that gets no carrier. */
@@ -270,6 +293,6 @@ public final class QueryQueue implements AutoCloseable {
 
   @Override
   public void close() {
-    poller.shutdownNow();
+    isClosed = true;
   }
 }

@@ -73,6 +73,21 @@ class JwtTest {
   }
 
   @Test
+  void findsTheClaimedTenantOfAnUnverifiedJwt() throws JOSEException {
+    assertThat(TokenStore.findClaimedTenant(signJwt(key, createClaims().jwtID("1"))))
+        .isEqualTo(TokenStore.findClaimedTenant(signJwt(key, createClaims().jwtID("2"))))
+        .isNotEqualTo(
+            TokenStore.findClaimedTenant(signJwt(key, createClaims().claim("tenant", 8))));
+    assertThat(
+            List.of(
+                "..",
+                "a.b.c",
+                "bnVsbA.bnVsbA.AA",
+                signJwt(key, createClaims()).replaceFirst("\\..*\\.", ".bnVsbA.")))
+        .allMatch(jwt -> TokenStore.findClaimedTenant(jwt).isEmpty());
+  }
+
+  @Test
   void refusesInvalidClaims() throws JOSEException {
     long second = now.getEpochSecond();
     for (JWTClaimsSet.Builder claims :

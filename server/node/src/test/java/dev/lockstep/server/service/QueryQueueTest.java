@@ -6,20 +6,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.TenantShare;
 import dev.lockstep.common.TenantShares;
+import dev.lockstep.server.TestCluster;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class QueryQueueTest {
-  private static final int STARTING_LIMIT = 4;
+  private static final int PERMIT_COUNT = 4;
 
   private final Queue<Runnable> startedThreads = new ArrayDeque<>();
+  private final Queue<Runnable> eventLoopTasks = new ConcurrentLinkedQueue<>();
   private final List<Duration> answerDelays = new ArrayList<>();
   private final List<Duration> refusalDelays = new ArrayList<>();
   private long nanos;
@@ -27,21 +31,75 @@ class QueryQueueTest {
   private final TenantShares shares = new TenantShares(() -> nanos);
   private final TenantShare tenant = shares.getShare("tenant");
   private final QueryQueue queue =
-      new QueryQueue(STARTING_LIMIT, 1, startedThreads::add, () -> backlog, () -> nanos);
+      new QueryQueue(
+          PERMIT_COUNT,
+          1,
+          startedThreads::add,
+          (task, _) -> eventLoopTasks.add(task),
+          () -> backlog,
+          () -> nanos);
 
   @Test
   void refusesAFloodWithoutThreadsAndKeepsAnswering() {
     for (int step = 0; step < 5000; step++) {
       submitQueries(5);
-      assertThat(startedThreads).hasSize(STARTING_LIMIT);
-      nanos += Duration.ofMillis(1).toNanos();
-      startedThreads.remove().run();
+      assertThat(startedThreads).hasSizeBetween(1, PERMIT_COUNT);
+      runNextThread();
     }
 
     assertThat(answerDelays).hasSize(5000).allMatch(delay -> delay.toMillis() <= 250);
     assertThat(refusalDelays)
-        .hasSize(20_000 - STARTING_LIMIT - queue.getQueuedCount())
+        .hasSize(20_000 - startedThreads.size() - queue.getQueuedCount())
         .allMatch(delay -> delay.toMillis() <= 250);
+  }
+
+  @Test
+  void startsOneBatchForEachRoundOfTheEventLoop() {
+    submitQueries(3 * PERMIT_COUNT);
+
+    for (int batchCount = 1; batchCount <= 3; batchCount++) {
+      while (!startedThreads.isEmpty()) {
+        startedThreads.remove().run();
+      }
+      assertThat(answerDelays).hasSize(batchCount * PERMIT_COUNT);
+      runEventLoopRound();
+    }
+  }
+
+  @Test
+  void startsQueriesInPlaceOfThoseThatHaveParked() {
+    CompletableFuture<Boolean> storeResponse = new CompletableFuture<>();
+    for (int index = 0; index < PERMIT_COUNT; index++) {
+      queue.submitQuery(() -> tenant, storeResponse::join, _ -> {});
+    }
+    submitQueries(PERMIT_COUNT);
+
+    while (!startedThreads.isEmpty()) {
+      Thread thread = Thread.startVirtualThread(startedThreads.remove());
+      TestCluster.waitUntil(() -> thread.getState() == Thread.State.WAITING);
+    }
+    runEventLoopRound();
+
+    assertThat(startedThreads).hasSize(PERMIT_COUNT);
+    storeResponse.complete(true);
+  }
+
+  @Test
+  void startsQueriesBesideOneThatRunsLong() {
+    int startedCount =
+        queue.runQuery(
+            () -> tenant,
+            () -> {
+              submitQueries(2 * PERMIT_COUNT);
+              while (!startedThreads.isEmpty()) {
+                startedThreads.remove().run();
+              }
+              nanos += RunPermits.MAX_HOLD_TIME.toNanos();
+              runEventLoopRound();
+              return startedThreads.size();
+            });
+
+    assertThat(startedCount).isEqualTo(PERMIT_COUNT);
   }
 
   @Test
@@ -51,7 +109,7 @@ class QueryQueueTest {
     assertThat(startedThreads).isEmpty();
 
     backlog = SlotBacklog.NONE;
-    queue.pollQueries();
+    runEventLoopRound();
     runThreads();
 
     assertThat(answerDelays).hasSize(100);
@@ -61,13 +119,13 @@ class QueryQueueTest {
   @Test
   void refusesEachQueryOnceIfNoThreadRuns() {
     submitQueries(10);
-    nanos += QueryQueue.START_TIMEOUT.toNanos();
-    queue.pollQueries();
-    assertThat(refusalDelays).hasSize(STARTING_LIMIT);
-    assertThatThrownBy(() -> queue.awaitTurn(tenant))
-        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
-    queue.pollQueries();
 
+    nanos += QueryQueue.START_TIMEOUT.toNanos();
+    queue.expireUnstartedQueries();
+    assertThat(refusalDelays).hasSize(PERMIT_COUNT);
+    assertThatThrownBy(() -> queue.runQuery(() -> tenant, () -> true))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    runEventLoopRound();
     runThreads();
 
     assertThat(refusalDelays).hasSize(10);
@@ -81,31 +139,15 @@ class QueryQueueTest {
   void absorbsTheRetriesThatArriveTogetherAfterAnOverload() {
     while (refusalDelays.isEmpty()) {
       submitQueries(5);
-      nanos += Duration.ofMillis(1).toNanos();
-      startedThreads.remove().run();
+      runNextThread();
     }
-    while (!startedThreads.isEmpty()) {
-      nanos += Duration.ofMillis(1).toNanos();
-      startedThreads.remove().run();
-    }
+    runThreads();
     refusalDelays.clear();
     nanos += Duration.ofMillis(800).toNanos();
 
     submitQueries(1000);
 
     assertThat(refusalDelays).isEmpty();
-  }
-
-  @Test
-  void startsNoQueryWhileManyResponsesWaitForTheirEventLoop() {
-    List<Runnable> senders =
-        Stream.generate(queue::trackUnsentResponse).limit(2 * STARTING_LIMIT).toList();
-    submitQueries(1);
-    assertThat(startedThreads).isEmpty();
-
-    senders.getFirst().run();
-
-    assertThat(startedThreads).hasSize(1);
   }
 
   @Test
@@ -117,19 +159,17 @@ class QueryQueueTest {
 
   @Test
   void startsAnotherTenantsQueryAheadOfAFlood() {
-    AtomicInteger answerCount = new AtomicInteger();
-    for (int step = 0; step < 5000; step++) {
-      submitQueries(5);
-      if (step % 10 == 0) {
-        queue.submitQuery(() -> shares.getShare("other"), answerCount::incrementAndGet, _ -> {});
-      }
-      nanos += Duration.ofMillis(1).toNanos();
-      startedThreads.remove().run();
-      if (step > 10 && step % 10 == 1) {
-        assertThat(answerCount).hasValue(step / 10 + 1);
-      }
-    }
-    assertThat(refusalDelays).hasSizeGreaterThan(20_000);
+    checkOtherTenantIsServed(() -> tenant, () -> shares.getShare("other"));
+  }
+
+  @Test
+  void startsANewJwtAheadOfAnotherTenantsFloodOfNewJwts() {
+    ClaimedShares claimed = new ClaimedShares(shares);
+
+    checkOtherTenantIsServed(
+        () -> claimed.getShare("flood"), () -> claimed.getShare("other" + nanos));
+
+    assertThat(shares.getTenantCount()).isEqualTo(1 + ClaimedShares.SHARE_COUNT);
   }
 
   @Test
@@ -139,23 +179,58 @@ class QueryQueueTest {
     assertThat(startedThreads).isEmpty();
 
     queue.submitQuery(() -> shares.getShare("other"), () -> {}, _ -> {});
+    runEventLoopRound();
 
     assertThat(startedThreads).hasSize(1);
   }
 
+  private void checkOtherTenantIsServed(Supplier<TenantShare> flood, Supplier<TenantShare> other) {
+    AtomicInteger answerCount = new AtomicInteger();
+    for (int step = 0; step < 5000; step++) {
+      submitQueries(flood, 5);
+      if (step % 10 == 0) {
+        queue.submitQuery(other, answerCount::incrementAndGet, _ -> {});
+        runEventLoopRound();
+      }
+      runNextThread();
+      if (step > 10 && step % 10 == PERMIT_COUNT / 2) {
+        assertThat(answerCount).hasValue(step / 10 + 1);
+      }
+    }
+
+    assertThat(refusalDelays).hasSizeGreaterThan(20_000);
+  }
+
+  private void runEventLoopRound() {
+    for (int taskCount = eventLoopTasks.size(); taskCount > 0; taskCount--) {
+      eventLoopTasks.remove().run();
+    }
+  }
+
+  private void runNextThread() {
+    nanos += Duration.ofMillis(1).toNanos();
+    startedThreads.remove().run();
+    runEventLoopRound();
+  }
+
   private void runThreads() {
     while (!startedThreads.isEmpty()) {
-      startedThreads.remove().run();
+      runNextThread();
     }
   }
 
   private void submitQueries(int queryCount) {
+    submitQueries(() -> tenant, queryCount);
+  }
+
+  private void submitQueries(Supplier<TenantShare> share, int queryCount) {
     long startNanos = nanos;
     for (int index = 0; index < queryCount; index++) {
       queue.submitQuery(
-          () -> tenant,
+          share,
           () -> answerDelays.add(Duration.ofNanos(nanos - startNanos)),
           _ -> refusalDelays.add(Duration.ofNanos(nanos - startNanos)));
     }
+    runEventLoopRound();
   }
 }

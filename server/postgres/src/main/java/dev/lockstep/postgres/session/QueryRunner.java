@@ -3,6 +3,7 @@ package dev.lockstep.postgres.session;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.postgres.catalog.CatalogQuery;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.dialect.Constants;
@@ -123,12 +124,20 @@ final class QueryRunner {
             settings.getStatementTimeout(),
             schemas,
             block.getStartTime());
+    Caller caller = createCaller(cancellation).withReceivedNanos(MonotonicClock.SYSTEM.getNanos());
     try {
-      services.admission().getQueryQueue().awaitTurn(services.admission().getShare(principal));
-      Page page = services.queries().openPage(createCaller(cancellation), request);
-      block.adoptVersion(page);
-      settings.recordVersion(Setting.READ_VERSION, page.getVersion());
-      return new Rows(page.readColumns(), page::readRow, page::close).restoreResult(translation);
+      return services
+          .admission()
+          .getQueryQueue()
+          .runQuery(
+              () -> services.admission().getShare(principal),
+              () -> {
+                Page page = services.queries().openPage(caller, request);
+                block.adoptVersion(page);
+                settings.recordVersion(Setting.READ_VERSION, page.getVersion());
+                return new Rows(page.readColumns(), page::readRow, page::close)
+                    .restoreResult(translation);
+              });
     } catch (LockstepException e) {
       block.recordFailedRead(translation.sql());
       throw e;

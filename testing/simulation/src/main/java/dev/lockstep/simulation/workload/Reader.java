@@ -26,6 +26,7 @@ import java.util.random.RandomGenerator;
 /** A client that reads the latest version, and pins and reads old ones, often as they expire. */
 public final class Reader {
   private static final int MAX_SCAN_MILLIS = 500;
+  private static final int MAX_QUEUE_MILLIS = 250;
   private static final List<String> DATASET_NAMES = List.of("d0", "d1", "absent");
 
   private final Cluster cluster;
@@ -81,6 +82,21 @@ public final class Reader {
             cluster.chooseNode(),
             node -> readDatasets(node, node.feed().readLatest(DATASET_NAMES)));
     Promise.FRESHNESS.checkKept(version >= minVersion, "read %s after %s", version, minVersion);
+  }
+
+  /** Waits at a node as a queued query does, and takes the version check of another request. */
+  public void readAfterQueueing() {
+    long minVersion = history.getFreshness().getRevealedVersion();
+    long version = cluster.sendRequest(process, cluster.chooseNode(), this::readWithSharedCheck);
+    Promise.FRESHNESS.checkKept(version >= minVersion, "read %s after %s", version, minVersion);
+  }
+
+  private long readWithSharedCheck(Node node) {
+    long receivedNanos = node.scheduler().getNanos();
+    node.scheduler().sleep(Duration.ofMillis(loop.getRandom().nextInt(MAX_QUEUE_MILLIS)));
+    List<String> names = DATASET_NAMES.subList(0, 1);
+    Optional<RootPointer> shared = node.feed().findLatestSince(receivedNanos, names);
+    return readDatasets(node, shared.isPresent() ? shared.get() : node.feed().readLatest(names));
   }
 
   /** Has one node check the version, while any node reads the dataset that it last heard of. */
