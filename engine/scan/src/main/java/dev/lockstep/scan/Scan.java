@@ -3,6 +3,7 @@ package dev.lockstep.scan;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.scan.column.KeyBitmap;
 import dev.lockstep.scan.file.RecentCopies;
 import dev.lockstep.scan.vector.BatchSource;
 import java.nio.file.Path;
@@ -17,6 +18,9 @@ public interface Scan extends ScanReader {
    */
   long estimateRowCount();
 
+  /** Like {@link #estimateRowCount}, but samples the decoded rows, and so may be too low. */
+  long estimateMatchCount();
+
   /** Returns bounds that cover a column in all rows. Call it before reading. */
   ColumnBounds computeBounds(int columnId);
 
@@ -26,6 +30,9 @@ public interface Scan extends ScanReader {
    * replaces an earlier range of the same column that contains it.
    */
   void narrow(Filter filter);
+
+  /** Lets the scan omit any rows that have none of {@code keys} in a column of 64-bit integers. */
+  void narrowToKeys(Column column, KeyBitmap keys);
 
   /**
    * Promises that all rows will be read without waiting for a client, so the scan decodes far

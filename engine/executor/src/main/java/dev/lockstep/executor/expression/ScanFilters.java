@@ -10,6 +10,8 @@ import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.scan.Scan;
+import dev.lockstep.scan.column.KeyBitmap;
 import dev.lockstep.scan.vector.Vector;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -68,6 +70,21 @@ public final class ScanFilters {
       }
     }
     return new Split(Filter.and(filters), residual);
+  }
+
+  /** Returns a predicate that only serves to narrow a scan: {@code key} is in {@code bitmap}. */
+  public static Expression createBitmapTest(Expression key, KeyBitmap bitmap) {
+    return Expression.createPredicate("in_bitmap", key, new Constant(bitmap, key.type()));
+  }
+
+  /** Narrows {@code scan} if {@code predicate} is a bitmap test of one of its {@code columns}. */
+  public static void applyBitmapTest(Expression predicate, List<Column> columns, Scan scan) {
+    if (predicate instanceof Call call
+        && call.arguments().getLast() instanceof Constant(KeyBitmap bitmap, _)
+        && removeCasts(call.arguments().getFirst()) instanceof ColumnRef column
+        && !column.type().isWide()) {
+      scan.narrowToKeys(columns.get(column.index()), bitmap);
+    }
   }
 
   /** Encodes a value of {@link Vector#getValue} for a filter on a column of its type. */

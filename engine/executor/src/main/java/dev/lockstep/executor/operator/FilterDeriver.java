@@ -160,9 +160,10 @@ public final class FilterDeriver {
 
   /** Returns whether the result proved to be empty. */
   private static boolean runUntilLargeScan(PlanExecution execution, List<ScanOperator> scans) {
-    long maxRowCount = scans.stream().mapToLong(ScanOperator::estimateRowCount).max().orElseThrow();
+    long maxRowCount =
+        scans.stream().mapToLong(ScanOperator::estimateMaxRowCount).max().orElseThrow();
     scans.stream()
-        .filter(scan -> scan.estimateRowCount() >= Math.min(maxRowCount, MAX_BUILD_ROW_COUNT))
+        .filter(scan -> scan.estimateMaxRowCount() >= Math.min(maxRowCount, MAX_BUILD_ROW_COUNT))
         .forEach(
             scan ->
                 scan.setStartListener(

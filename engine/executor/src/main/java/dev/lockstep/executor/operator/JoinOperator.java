@@ -5,52 +5,59 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import dev.lockstep.executor.expression.Constants;
 import dev.lockstep.executor.expression.Expression;
-import dev.lockstep.executor.expression.Expression.Call;
 import dev.lockstep.executor.expression.Expression.ColumnRef;
 import dev.lockstep.executor.expression.Expression.Constant;
-import dev.lockstep.executor.expression.Ordering;
-import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.executor.plan.Expressions;
 import dev.lockstep.executor.plan.JoinKey;
 import dev.lockstep.executor.plan.JoinType;
 import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.scan.vector.Batch;
-import dev.lockstep.scan.vector.Vector;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A hash join. It builds on the input that seems smaller, and narrows the other by its keys. */
 final class JoinOperator implements Operator {
-  /** A scan tests a list of values one by one, which pays off sooner if it can skip many files. */
-  private static final int MAX_LISTED_VALUES = 8;
-
-  private static final int MAX_LISTED_VALUES_FOR_LARGE_INPUT = 256;
-  private static final long LARGE_INPUT_ROW_COUNT = 4_000_000;
-
   private final PlanNode.Join node;
   private final ExecutionContext context;
   private final JoinSide left;
   private final JoinSide right;
   private final List<Expression> conditions;
+
+  /** Whether the right input is the build side, and has already narrowed the left one. */
+  private final boolean isPlanned;
+
   private @Nullable Operator probe;
   private ProgressListener progressListener = ProgressListener.NONE;
 
   JoinOperator(PlanNode.Join node, PlanExecution execution) {
+    this(
+        node,
+        execution.createOperator(node.left()),
+        execution.createOperator(node.right()),
+        execution,
+        /* isPlanned= */ false);
+  }
+
+  private JoinOperator(
+      PlanNode.Join node,
+      Operator leftInput,
+      Operator rightInput,
+      PlanExecution execution,
+      boolean isPlanned) {
+    this.isPlanned = isPlanned;
     this.node = node;
     this.context = execution.getContext();
     this.left =
         new JoinSide(
-            execution.createOperator(node.left()),
+            leftInput,
             true,
             execution.bindExpressions(Lists.transform(node.keys(), JoinKey::left)),
             node.type().keepsUnmatchedLeft(),
             node.type() == JoinType.SEMI);
     this.right =
         new JoinSide(
-            execution.createOperator(node.right()),
+            rightInput,
             false,
             execution.bindExpressions(Lists.transform(node.keys(), JoinKey::right)),
             node.type().keepsUnmatchedRight(),
@@ -58,11 +65,18 @@ final class JoinOperator implements Operator {
     this.conditions = execution.bindExpressions(node.conditions());
   }
 
+  /** Returns a join whose {@code probe} has already been narrowed by the keys of {@code build}. */
+  static JoinOperator buildOnRight(
+      PlanNode.Join node, Operator probe, Operator build, PlanExecution execution) {
+    return new JoinOperator(node, probe, build, execution, /* isPlanned= */ true);
+  }
+
   @Override
   public @Nullable Batch readBatch() {
     if (probe == null) {
       boolean buildsLeft =
-          !node.type().isAsOf()
+          !isPlanned
+              && !node.type().isAsOf()
               && left.input().estimateRowCount() < right.input().estimateRowCount();
       probe = buildsLeft ? startProbe(left, right) : startProbe(right, left);
       probe.setProgressListener(progressListener);
@@ -86,47 +100,14 @@ final class JoinOperator implements Operator {
   }
 
   private void narrowByKeys(Batch keys, JoinSide side) {
-    long probeRowCount = side.input().estimateRowCount();
-    if (probeRowCount < 2L * keys.rowCount()) {
-      return;
+    for (int i = 0; !isPlanned && i < keys.vectors().size(); i++) {
+      JoinFilters.narrowByKey(
+          side.input(),
+          side.keys().get(i),
+          keys.getVector(i),
+          node.keys().get(i).isNullSafe(),
+          context);
     }
-    int maxListedCount =
-        probeRowCount < LARGE_INPUT_ROW_COUNT
-            ? MAX_LISTED_VALUES
-            : MAX_LISTED_VALUES_FOR_LARGE_INPUT;
-    for (int i = 0; i < keys.vectors().size(); i++) {
-      if (!node.keys().get(i).isNullSafe() || !keys.getVector(i).mayHaveNulls()) {
-        side.input()
-            .narrowRows(createKeyPredicate(side.keys().get(i), keys.getVector(i), maxListedCount));
-      }
-    }
-  }
-
-  /** Returns a predicate that holds if {@code key} equals one of {@code values}. */
-  private static Expression createKeyPredicate(Expression key, Vector values, int maxListedCount) {
-    Set<Expression> listed = new LinkedHashSet<>();
-    int minIndex = -1;
-    int maxIndex = -1;
-    for (int i = 0; i < values.getSize(); i++) {
-      if (!values.isNull(i)) {
-        minIndex = minIndex < 0 || Ordering.compare(values, i, values, minIndex) < 0 ? i : minIndex;
-        maxIndex = maxIndex < 0 || Ordering.compare(values, i, values, maxIndex) > 0 ? i : maxIndex;
-        if (listed.size() <= maxListedCount) {
-          listed.add(new Constant(values.getValue(i), key.type()));
-        }
-      }
-    }
-    if (listed.isEmpty()) {
-      return new Constant(0L, ValueType.BOOLEAN);
-    }
-    if (listed.size() <= maxListedCount) {
-      return new Call(
-          "in", Lists.asList(key, listed.toArray(Expression[]::new)), ValueType.BOOLEAN);
-    }
-    return Expression.createPredicate(
-        "and",
-        Expression.createPredicate(">=", key, new Constant(values.getValue(minIndex), key.type())),
-        Expression.createPredicate("<=", key, new Constant(values.getValue(maxIndex), key.type())));
   }
 
   /** Substitutes the only build row, such as the value of a scalar subquery. */

@@ -1,7 +1,10 @@
 package dev.lockstep.executor.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.CaseFormat;
+import dev.lockstep.executor.plan.JoinGraph;
 import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.format.table.Table;
 import java.util.ArrayList;
@@ -28,6 +31,19 @@ final class OperatorProfile {
     input.parent = this;
     inputs.add(input);
     return input;
+  }
+
+  /** Returns a new profile that replaces this one and {@code sibling}, and has them as inputs. */
+  OperatorProfile insertParent(String parentDescription, OperatorProfile sibling) {
+    OperatorProfile oldParent = requireNonNull(parent);
+    OperatorProfile inserted = oldParent.addInput(parentDescription);
+    for (OperatorProfile input : List.of(this, sibling)) {
+      oldParent.inputs.remove(input);
+      inserted.inputs.add(input);
+      inserted.addNanos(input.elapsedNanos.sum());
+      input.parent = inserted;
+    }
+    return inserted;
   }
 
   @Nullable OperatorProfile getParent() {
@@ -61,6 +77,7 @@ final class OperatorProfile {
   static String describeNode(PlanNode node, List<Table> tables) {
     return switch (node) {
       case PlanNode.TableScan scan -> "table_scan " + tables.get(scan.tableIndex()).getName();
+      case PlanNode.Join join when JoinGraph.hasSeveralJoins(join) -> "multi_join";
       case PlanNode.Join join -> Ascii.toLowerCase(join.type().name()) + "_join";
       default ->
           CaseFormat.UPPER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, node.getClass().getSimpleName());

@@ -11,6 +11,7 @@ import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.plan.AggregateCall;
+import dev.lockstep.executor.plan.JoinGraph;
 import dev.lockstep.executor.plan.JoinType;
 import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.format.table.Table;
@@ -193,6 +194,8 @@ public final class PlanExecution implements BatchSource {
       case PlanNode.Aggregate aggregate ->
           new AggregateOperator(
               rollups == null ? aggregate : rollups.rewriteAggregate(aggregate), this);
+      case PlanNode.Join join when JoinGraph.hasSeveralJoins(join) ->
+          new MultiJoinOperator(join, this);
       case PlanNode.Join join ->
           join.type() == JoinType.MARK
               ? new MarkJoinOperator(join, this)
@@ -264,8 +267,7 @@ public final class PlanExecution implements BatchSource {
         });
   }
 
-  private Operator createSource(
-      boolean isOrdered, Supplier<Long> estimatedRowCount, Supplier<Batch> rows) {
+  Operator createSource(boolean isOrdered, Supplier<Long> estimatedRowCount, Supplier<Batch> rows) {
     return new BlockingOperator(context) {
       @Override
       List<Batch> computeChunks() {

@@ -18,6 +18,14 @@ final class ProfiledOperator implements Operator {
     this.isFork = isFork;
   }
 
+  /** Profiles a join that was planned after its inputs were created, if those are profiled. */
+  static Operator profileJoin(Operator join, Operator probe, Operator build) {
+    return probe instanceof ProfiledOperator first && build instanceof ProfiledOperator second
+        ? new ProfiledOperator(
+            join, first.profile.insertParent("inner_join", second.profile), /* isFork= */ false)
+        : join;
+  }
+
   private void recordCall(long startNanos, long rowCount) {
     profile.addNanos(isFork ? 0 : System.nanoTime() - startNanos);
     profile.addRows(rowCount);

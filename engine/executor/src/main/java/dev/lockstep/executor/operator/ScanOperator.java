@@ -119,9 +119,14 @@ final class ScanOperator implements Operator {
   @Override
   public long estimateRowCount() {
     if (estimatedRowCount < 0) {
-      estimatedRowCount = getScan().estimateRowCount();
+      estimatedRowCount = getScan().estimateMatchCount();
     }
     return estimatedRowCount;
+  }
+
+  /** Returns an upper bound of the row count. */
+  long estimateMaxRowCount() {
+    return getScan().estimateRowCount();
   }
 
   @Override
@@ -142,6 +147,8 @@ final class ScanOperator implements Operator {
 
   @Override
   public void narrowRows(Expression predicate) {
+    estimatedRowCount = isStarted ? estimatedRowCount : -1;
+    ScanFilters.applyBitmapTest(predicate, request.columns(), getScan());
     Filter filter = ScanFilters.split(List.of(predicate), request.columns()).filter();
     if (!filter.isAll()) {
       getScan().narrow(filter);

@@ -3,12 +3,14 @@ package dev.lockstep.executor.plan;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Call;
 import dev.lockstep.executor.expression.Expression.ColumnRef;
+import dev.lockstep.executor.expression.Expression.Constant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -139,5 +141,53 @@ public final class Expressions {
       conjuncts.add(conjunct);
     }
     return conjuncts;
+  }
+
+  /**
+   * Returns a predicate that is true wherever {@code predicate} is, and consists of those operands
+   * of its AND and OR that {@code isUsable} accepts.
+   */
+  static Optional<Expression> findImpliedPredicate(
+      Expression predicate, Predicate<Expression> isUsable) {
+    if (!(predicate instanceof Call call
+        && (call.name().equals("and") || call.name().equals("or")))) {
+      return Optional.of(predicate).filter(part -> isUsable.test(part) && !canFailByRow(part));
+    }
+    List<Expression> operands =
+        call.arguments().stream()
+            .flatMap(operand -> findImpliedPredicate(operand, isUsable).stream())
+            .toList();
+    if (operands.isEmpty()
+        || (call.name().equals("or") && operands.size() < call.arguments().size())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        operands.size() == 1 ? operands.getFirst() : new Call(call.name(), operands, call.type()));
+  }
+
+  /** Returns whether {@code predicate} has the same value for all rows of a partition. */
+  public static boolean readsOnlyKeys(Expression predicate, List<Expression> partitionKeys) {
+    BitSet columns = predicate.listColumns();
+    for (Expression key : partitionKeys) {
+      if (key instanceof ColumnRef column && !key.type().isFloating()) {
+        columns.clear(column.index());
+      }
+    }
+    return columns.isEmpty();
+  }
+
+  /** Another operand may guard such a predicate. A constant operand fails on all rows or none. */
+  private static boolean canFailByRow(Expression predicate) {
+    return predicate instanceof Call call
+        && new Call(
+                call.name(),
+                rewriteAll(
+                    call.arguments(),
+                    operand ->
+                        operand.listColumns().isEmpty()
+                            ? new Constant(null, operand.type())
+                            : operand),
+                call.type())
+            .canFail();
   }
 }

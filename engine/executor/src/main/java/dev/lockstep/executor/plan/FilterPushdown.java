@@ -2,10 +2,8 @@ package dev.lockstep.executor.plan;
 
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Call;
-import dev.lockstep.executor.expression.Expression.ColumnRef;
 import dev.lockstep.executor.expression.ValueType;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -136,13 +134,7 @@ final class FilterPushdown {
 
   private static Optional<Expression> keepIfOnPartitionKeys(
       Expression conjunct, List<Expression> partitionKeys) {
-    BitSet columns = conjunct.listColumns();
-    for (Expression key : partitionKeys) {
-      if (key instanceof ColumnRef column && !key.type().isFloating()) {
-        columns.clear(column.index());
-      }
-    }
-    return columns.isEmpty() ? Optional.of(conjunct) : Optional.empty();
+    return Optional.of(conjunct).filter(_ -> Expressions.readsOnlyKeys(conjunct, partitionKeys));
   }
 
   private PlanNode pushThroughWindow(PlanNode.Window window, List<Expression> conjuncts) {

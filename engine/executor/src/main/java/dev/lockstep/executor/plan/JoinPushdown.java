@@ -83,6 +83,7 @@ final class JoinPushdown {
       if (type == JoinType.INNER) {
         addCondition(conjunct);
       } else if (!pushToInput(conjunct, type.canFilterLeft(), type.canFilterRight())) {
+        pushImpliedFilters(conjunct, type.canFilterLeft(), type.canFilterRight());
         kept.add(conjunct);
       }
     }
@@ -134,7 +135,17 @@ final class JoinPushdown {
         }
       }
     }
+    pushImpliedFilters(condition, !type.keepsUnmatchedLeft(), !type.keepsUnmatchedRight());
     conditions.add(condition);
+  }
+
+  /** Filters each input by what {@code predicate}, an OR over both, requires of it alone. */
+  private void pushImpliedFilters(Expression predicate, boolean allowsLeft, boolean allowsRight) {
+    Expressions.findImpliedPredicate(
+            predicate, part -> Expressions.readsOnlyBefore(part, leftCount))
+        .ifPresent(implied -> pushToInput(implied, allowsLeft, /* allowsRight= */ false));
+    Expressions.findImpliedPredicate(predicate, part -> Expressions.readsOnlyFrom(part, leftCount))
+        .ifPresent(implied -> pushToInput(implied, /* allowsLeft= */ false, allowsRight));
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.lockstep.scan.RollupRequest;
 import dev.lockstep.scan.RollupSplit;
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanReader;
+import dev.lockstep.scan.column.KeyBitmap;
 import dev.lockstep.scan.file.RecentCopies;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
@@ -68,6 +69,17 @@ record RestrictedScan(Scan filtered, Filter rowFilter) implements Scan {
   @Override
   public void narrow(Filter filter) {
     filtered.narrow(filter);
+  }
+
+  @Override
+  public void narrowToKeys(Column column, KeyBitmap keys) {
+    filtered.narrowToKeys(column, keys);
+  }
+
+  /** A sampled row counts only if it satisfies {@code rowFilter}. */
+  @Override
+  public long estimateMatchCount() {
+    return filtered.estimateMatchCount();
   }
 
   @Override

@@ -216,6 +216,10 @@ final class ExecutorDifferentialTest {
           /* isOrdered= */ false,
           random);
     }
+    for (int shape = 0; shape < shapeCount / 3; shape++) {
+      Random random = new Random(seeds.nextLong());
+      compareShape(new ReportGenerator(random).generateStatement(), /* isOrdered= */ false, random);
+    }
   }
 
   private void compareShape(String template, boolean isOrdered, Random random) {

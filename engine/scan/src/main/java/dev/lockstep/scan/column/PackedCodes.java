@@ -245,6 +245,49 @@ public final class PackedCodes {
             : matchRanges(firstRow, lastRow, ranges));
   }
 
+  public long getGroupMin(int group) {
+    return groupBounds[2 * group];
+  }
+
+  public long getGroupMax(int group) {
+    return groupBounds[2 * group + 1];
+  }
+
+  public long getBlockMin(int block) {
+    return blockBounds[2 * block];
+  }
+
+  public long getBlockMax(int block) {
+    return blockBounds[2 * block + 1];
+  }
+
+  /** Returns the rows among {@code candidates} of a block whose codes {@code keys} may contain. */
+  public long matchKeys(int block, long candidates, KeyBitmap keys) {
+    long rows = candidates & ~getNullMask(block);
+    if (getBlockMin(block) == getBlockMax(block)) {
+      return rows & -keys.testKey(getBlockMin(block));
+    }
+    int firstRow = block * BLOCK_ROWS;
+    int lastRow = Math.min(firstRow + BLOCK_ROWS, rowCount) - 1;
+    boolean isDense = Long.bitCount(rows) >= BLOCK_ROWS / 2;
+    long matches = 0;
+    if (isDense && array instanceof char[] chars) {
+      for (int row = lastRow; row >= firstRow; row--) {
+        matches = 2 * matches + keys.testKey(base + chars[row]);
+      }
+    } else if (isDense && array instanceof int[] ints) {
+      for (int row = lastRow; row >= firstRow; row--) {
+        matches = 2 * matches + keys.testKey(base + ints[row]);
+      }
+    } else {
+      for (long remaining = rows; remaining != 0; remaining &= remaining - 1) {
+        int bit = Long.numberOfTrailingZeros(remaining);
+        matches |= keys.testKey(getCode(firstRow + bit)) << bit;
+      }
+    }
+    return rows & matches;
+  }
+
   /** Has no branch that depends on the data. The range lies within the bounds of the column. */
   private long matchRange(int firstRow, int lastRow, long lower, long upper) {
     int low = (int) (lower - base);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * A {@link Filter} in which adjacent conditions on one column are one sorted set of ranges.
  * Immutable.
  */
-public sealed interface CompiledFilter permits ColumnFilter, Junction, KeyList {
+public sealed interface CompiledFilter permits ColumnFilter, Junction, KeyFilter, KeyList {
   /** Compiles {@code filter}, given the type of each column by its id. */
   static CompiledFilter compile(Filter filter, IntFunction<ColumnType> types) {
     return switch (filter) {

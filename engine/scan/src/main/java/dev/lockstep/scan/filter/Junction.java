@@ -96,8 +96,14 @@ record Junction(boolean isConjunction, List<CompiledFilter> operands) implements
   }
 
   private static final class JunctionMatcher implements RowMatcher {
+    private static final int BLOCKS_PER_REORDERING = 256;
+
+    /** A shorter segment would not repay the extra tests. */
+    private static final int FIRST_REORDERED_BLOCK = 16;
+
     private final boolean isConjunction;
     private final RowMatcher[] matchers;
+    private int blockCount;
 
     JunctionMatcher(boolean isConjunction, RowMatcher[] matchers) {
       this.isConjunction = isConjunction;
@@ -116,12 +122,31 @@ record Junction(boolean isConjunction, List<CompiledFilter> operands) implements
 
     @Override
     public long matchBlock(int block, long candidates) {
+      if (isConjunction && ++blockCount % BLOCKS_PER_REORDERING == FIRST_REORDERED_BLOCK) {
+        reorderMatchers(block, candidates);
+      }
       long undecided = candidates;
       for (int i = 0; i < matchers.length && undecided != 0; i++) {
         long matches = matchers[i].matchBlock(block, undecided);
         undecided = isConjunction ? matches : undecided & ~matches;
       }
       return isConjunction ? undecided : candidates & ~undecided;
+    }
+
+    /** Sorts the matchers by their matches in one block, so that later ones test fewer rows. */
+    private void reorderMatchers(int block, long candidates) {
+      int[] matchCounts = new int[matchers.length];
+      for (int i = 0; i < matchers.length; i++) {
+        RowMatcher matcher = matchers[i];
+        int matchCount = Long.bitCount(matcher.matchBlock(block, candidates));
+        int index = i;
+        for (; index > 0 && matchCounts[index - 1] > matchCount; index--) {
+          matchers[index] = matchers[index - 1];
+          matchCounts[index] = matchCounts[index - 1];
+        }
+        matchers[index] = matcher;
+        matchCounts[index] = matchCount;
+      }
     }
   }
 }

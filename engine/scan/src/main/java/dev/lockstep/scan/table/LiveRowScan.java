@@ -1,6 +1,5 @@
 package dev.lockstep.scan.table;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.ColumnBounds;
@@ -18,12 +17,14 @@ import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.scan.ScanCounters.Counter;
 import dev.lockstep.scan.ScanReader;
 import dev.lockstep.scan.ScanRequest;
+import dev.lockstep.scan.column.KeyBitmap;
 import dev.lockstep.scan.column.PackedCodes;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.file.RecentCopies;
 import dev.lockstep.scan.file.RowGroupWriter;
 import dev.lockstep.scan.file.Segment;
+import dev.lockstep.scan.filter.KeyFilter;
 import dev.lockstep.scan.filter.RowMatcher;
 import dev.lockstep.scan.table.ReadOrder.SegmentKey;
 import dev.lockstep.scan.vector.Batch;
@@ -182,12 +183,8 @@ public final class LiveRowScan implements Scan {
   private long estimateMatches(Split split) {
     int groupRows = PackedCodes.BLOCK_ROWS * PackedCodes.GROUP_BLOCKS;
     if (!(split instanceof SegmentSplit(_, Segment segment))
-        || segment.getRowCount() <= groupRows) {
-      return split.getRowCount();
-    }
-    List<ColumnRef> columns = new ArrayList<>();
-    queue.getFilter().collectColumns(segment, columns);
-    if (Iterables.any(columns, column -> segment.peekColumn(column.id()) == null)) {
+        || segment.getRowCount() <= groupRows
+        || !MatchEstimator.isDecoded(queue.getFilter(), segment)) {
       return split.getRowCount();
     }
     RowMatcher matcher = queue.getFilter().bindSegment(context, segment);
@@ -215,6 +212,16 @@ public final class LiveRowScan implements Scan {
   @Override
   public void narrow(Filter filter) {
     queue.narrowFilter(view.compileFilter(filter));
+  }
+
+  @Override
+  public void narrowToKeys(Column column, KeyBitmap keys) {
+    queue.narrowFilter(new KeyFilter(new ColumnRef(column.id(), column.type().scale()), keys));
+  }
+
+  @Override
+  public long estimateMatchCount() {
+    return new MatchEstimator(context, queue.getFilter()).estimateMatchCount(root);
   }
 
   @Override
