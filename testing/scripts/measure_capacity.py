@@ -38,6 +38,9 @@ SERIES_COLUMNS = {
     "c99": (r"commit\.p99_ms", 1),
     "retry/s": ("client_retries_per_s", 1),
     "files": ("files_per_query", 1),
+    "backlog": ("lockstep_compaction_backlog", 1000),
+    "get/s": (r"store_requests_per_s\{GET\}", 1),
+    "drop/s": ("lockstep_dropped_pushes_per_s", 1),
     "GiB": ("resident_bytes.*", 1 << 30),
 }
 SUMMARY_LINE = re.compile(r"(query|commit|failed_\w+|cores\{\w+\}) |PASSED|FAILED")
