@@ -39,6 +39,15 @@ public final class BargingLock {
     return guard;
   }
 
+  /** Runs {@code section} under the lock, or skips it if another thread holds the lock. */
+  public void runIfFree(Runnable section) {
+    if (lock.tryLock()) {
+      try (guard) {
+        section.run();
+      }
+    }
+  }
+
   private boolean tryLockBySpinning() {
     for (int count = 0; count < MAX_SPIN_COUNT; count++) {
       if (!lock.isLocked() && lock.tryLock()) {

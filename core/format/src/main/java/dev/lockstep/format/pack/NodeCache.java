@@ -1,14 +1,14 @@
 package dev.lockstep.format.pack;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.protobuf.ByteString;
+import dev.lockstep.common.BargingLock;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +40,7 @@ public final class NodeCache implements NodeReader {
   private final NodeRing ring;
   private final Map<PackId, Map<NodeRef, Node>> unpublished = new ConcurrentHashMap<>();
 
-  private final Lock lock = new ReentrantLock();
+  @VisibleForTesting final BargingLock lock = new BargingLock();
 
   // Guarded by lock, as are all changes of residentNodes and otherNodes.
   private final Deque<NodeRef> supersededRefs = new ArrayDeque<>();
@@ -64,12 +64,9 @@ public final class NodeCache implements NodeReader {
   }
 
   public void add(NodeBatch batch) {
-    lock.lock();
-    try {
+    try (var _ = lock.acquireLock()) {
       batch.nodes().forEach(this::addWrittenNode);
       batch.superseded().forEach(this::markSuperseded);
-    } finally {
-      lock.unlock();
     }
   }
 
@@ -198,14 +195,11 @@ public final class NodeCache implements NodeReader {
     }
     Node node = Node.parse(ref, bytes);
     // Keeping the decoded node is optional, so readers never queue in front of the sequencer.
-    if (lock.tryLock()) {
-      try {
-        putNode(otherNodes, ref, node);
-        markSuperseded(ref);
-      } finally {
-        lock.unlock();
-      }
-    }
+    lock.runIfFree(
+        () -> {
+          putNode(otherNodes, ref, node);
+          markSuperseded(ref);
+        });
     return node;
   }
 
@@ -217,13 +211,10 @@ public final class NodeCache implements NodeReader {
 
   private List<Node> fetchAndCache(NodeReader fetcher, List<NodeRef> refs) {
     List<Node> fetched = fetcher.readNodes(refs);
-    lock.lock();
-    try {
+    try (var _ = lock.acquireLock()) {
       for (int i = 0; i < refs.size(); i++) {
         putNode(otherNodes, refs.get(i), fetched.get(i));
       }
-    } finally {
-      lock.unlock();
     }
     return fetched;
   }

@@ -1,6 +1,7 @@
 package dev.lockstep.format.pack;
 
 import com.google.protobuf.ByteString;
+import dev.lockstep.common.BargingLock;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ final class NodeRing {
   private static final int BYTES_PER_SLOT = 128;
   private static final int PROBE_COUNT = 8;
 
+  private final BargingLock lock = new BargingLock();
   private final int capacityBytes;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
 
@@ -30,7 +32,13 @@ final class NodeRing {
     this.endPosition = 2L * capacityBytes + 1;
   }
 
-  synchronized void addNode(NodeRef ref, Node node) {
+  void addNode(NodeRef ref, Node node) {
+    try (var _ = lock.acquireLock()) {
+      appendRecord(ref, node);
+    }
+  }
+
+  private void appendRecord(NodeRef ref, Node node) {
     int recordBytes = HEADER_BYTES + ref.length();
 
     if (recordBytes > capacityBytes / 4) {
@@ -58,15 +66,19 @@ final class NodeRing {
     endPosition += recordBytes;
   }
 
-  synchronized boolean hasNode(NodeRef ref) {
-    return findOffset(ref) >= 0;
+  boolean hasNode(NodeRef ref) {
+    try (var _ = lock.acquireLock()) {
+      return findOffset(ref) >= 0;
+    }
   }
 
-  synchronized @Nullable ByteString findBytes(NodeRef ref) {
-    int offset = findOffset(ref);
-    return offset < 0
-        ? null
-        : ByteString.copyFrom(buffer.array(), offset + HEADER_BYTES, ref.length());
+  @Nullable ByteString findBytes(NodeRef ref) {
+    try (var _ = lock.acquireLock()) {
+      int offset = findOffset(ref);
+      return offset < 0
+          ? null
+          : ByteString.copyFrom(buffer.array(), offset + HEADER_BYTES, ref.length());
+    }
   }
 
   /** Returns -1 if the ring lacks the node. */

@@ -69,7 +69,7 @@ public final class FeedFollower {
    */
   public void register(RpcServer rpcServer, BiConsumer<Snapshot, List<TableName>> prefetcher) {
     rpcServer.registerMethod(FeedMethods.READ_HEAD, this::readHeadLocally);
-    PushQueue queue = PushQueue.createSequential(clock);
+    PushQueue queue = PushQueue.createSequential("feed-metadata", clock);
     rpcServer.registerMethod(
         FeedMethods.PUSH_NODES,
         queue,

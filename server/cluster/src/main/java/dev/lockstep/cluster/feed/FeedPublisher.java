@@ -1,6 +1,5 @@
 package dev.lockstep.cluster.feed;
 
-import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -11,7 +10,6 @@ import dev.lockstep.cluster.proto.HeadMessage;
 import dev.lockstep.cluster.proto.RelayRequest;
 import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.commit.sequencer.PublicationListener;
-import dev.lockstep.common.Futures;
 import dev.lockstep.format.edit.DatasetUpdate;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeBatch;
@@ -20,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
@@ -37,6 +36,7 @@ public final class FeedPublisher implements PublicationListener {
   private final Supplier<ClusterView> view;
   private final Pusher pusher;
   private final FilePusher filePusher;
+  private final Executor sender = PushQueue.createFeedThread("feed-sender");
   private final LongAdder metadataBytes = new LongAdder();
   private final LongAdder fileBytes = new LongAdder();
 
@@ -59,7 +59,7 @@ public final class FeedPublisher implements PublicationListener {
   /** Nodes sent after the publication would lose the race against the first query to need them. */
   @Override
   public void onSealed(SealedPack pack) {
-    Thread.startVirtualThread(
+    sender.execute(
         () -> {
           pushUpdates(pack, /* isPublished= */ false);
           filePusher.pushEmbeddedFiles(pack.getFiles());
@@ -70,7 +70,7 @@ public final class FeedPublisher implements PublicationListener {
   public void onPublished(SealedPack pack) {
     metadataBytes.add(pack.getMetadataBytes());
     fileBytes.add(pack.getFileBytes());
-    Thread.startVirtualThread(() -> pushUpdates(pack, /* isPublished= */ true));
+    sender.execute(() -> pushUpdates(pack, /* isPublished= */ true));
   }
 
   /** Returns the bytes of metadata in the packs that this node has published. */
@@ -88,8 +88,7 @@ public final class FeedPublisher implements PublicationListener {
         update.key(), update.dataset(), new NodeBatch(Map.of(), List.of()), update.changedTables());
   }
 
-  @VisibleForTesting
-  void pushUpdates(SealedPack pack, boolean isPublished) {
+  private void pushUpdates(SealedPack pack, boolean isPublished) {
     RelayRequest.Builder request =
         RelayRequest.newBuilder()
             .setRootPointer(pack.getPointer().toBytes())
@@ -112,11 +111,18 @@ public final class FeedPublisher implements PublicationListener {
     }
     Member relay = relays.get(Math.floorMod(packSequence, relays.size()));
     Stopwatch stopwatch = Stopwatch.createStarted();
-    // A relay that times out is a sign of overload, and the messages are useless by then.
-    if (Futures.await(pusher.pushMessage(relay, FeedMethods.RELAY, request)).isEmpty()
-        && stopwatch.elapsed().compareTo(MAX_FALLBACK_DELAY) < 0) {
-      pushMessages(request, updates);
-    }
+    var _ =
+        pusher
+            .pushMessage(relay, FeedMethods.RELAY, request)
+            .thenAcceptAsync(
+                response -> {
+                  // A relay that times out is a sign of overload, and the messages are useless by
+                  // then.
+                  if (response.isEmpty() && stopwatch.elapsed().compareTo(MAX_FALLBACK_DELAY) < 0) {
+                    pushMessages(request, updates);
+                  }
+                },
+                sender);
   }
 
   private Map<Member, List<ByteString>> groupByFollower(RelayRequest request) {

@@ -49,7 +49,9 @@ public final class FileReceiver {
   /** {@code preloader} gets the requests of {@link FilePusher#preloadFiles}, and may block. */
   public void register(RpcServer rpcServer, BiConsumer<TableName, List<DataFile>> preloader) {
     rpcServer.registerMethod(
-        FeedMethods.PUSH_FILES, PushQueue.createSequential(clock), this::receiveFiles);
+        FeedMethods.PUSH_FILES,
+        PushQueue.createSequential("feed-files", clock),
+        this::receiveFiles);
     rpcServer.registerMethod(
         FeedMethods.PRELOAD_FILES,
         PushQueue.createConcurrent(MAX_CONCURRENT_PRELOADS, clock),

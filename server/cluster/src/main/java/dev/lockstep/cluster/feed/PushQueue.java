@@ -1,9 +1,7 @@
 package dev.lockstep.cluster.feed;
 
-import com.google.common.util.concurrent.MoreExecutors;
 import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import java.time.Duration;
@@ -11,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -33,21 +32,29 @@ final class PushQueue implements RpcServer.CallQueue {
   }
 
   /** Returns a queue for handlers that do not block. One wake-up serves all that wait. */
-  static PushQueue createSequential(MonotonicClock clock) {
-    return new PushQueue(MoreExecutors.newSequentialExecutor(Futures.VIRTUAL_THREADS), clock);
+  static PushQueue createSequential(String threadName, MonotonicClock clock) {
+    return new PushQueue(createFeedThread(threadName), clock);
+  }
+
+  /**
+   * Returns an executor with one platform thread. A virtual thread would wait behind the queries
+   * that need its pushes; see journal/bugs/late-feed-sustains-overload.md.
+   */
+  static Executor createFeedThread(String name) {
+    return createPool(1, Thread.ofPlatform().name(name).daemon().factory());
   }
 
   static PushQueue createConcurrent(int threadCount, MonotonicClock clock) {
+    return new PushQueue(createPool(threadCount, Thread.ofVirtual().factory()), clock);
+  }
+
+  /** Idle threads end, so the pool needs no shutdown. */
+  private static Executor createPool(int threadCount, ThreadFactory factory) {
     var pool =
         new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
-            Thread.ofVirtual().factory());
+            threadCount, threadCount, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), factory);
     pool.allowCoreThreadTimeOut(true);
-    return new PushQueue(pool, clock);
+    return pool;
   }
 
   @Override

@@ -31,6 +31,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -75,14 +76,17 @@ class FanOutTest {
   }
 
   @Test
+  @Timeout(60)
   void dropsMessagesWhoseRelayTimesOut() throws InterruptedException {
     ClusterView view = createView(30);
     countMessages(followers);
     CompletableFuture<Empty> response = new CompletableFuture<>();
     standby.registerMethod(FeedMethods.RELAY, _ -> response.join());
 
-    createPublisher(() -> view, sequencerPusher)
-        .pushUpdates(createPack(), /* isPublished= */ false);
+    createPublisher(() -> view, sequencerPusher).onSealed(createPack());
+    while (sequencerPusher.getDroppedCount() == 0) {
+      Thread.sleep(10);
+    }
     response.complete(Empty.getDefaultInstance());
 
     assertThat(sequencerPusher.getDroppedCount()).isOne();
@@ -118,7 +122,7 @@ class FanOutTest {
     return new FeedPublisher(view, pusher, new FilePusher(view, pusher, MonotonicClock.SYSTEM));
   }
 
-  private static SealedPack createPack() {
+  static SealedPack createPack() {
     SealedPack first = HeadEditor.createWarehouse(1, Instant.EPOCH);
     HeadEditor editor =
         HeadEditor.open(
