@@ -8,7 +8,7 @@ One multi-row statement is not equivalent: it refuses a repeated key, and has on
 | Keep the last row of each key | Wrong for partial updates, counters and `LATEST BY`, and hides the errors of dropped rows. |
 | Merge, and bisect unless the count is 0 or all | Exact, but a mixed batch needs more statements than rows. |
 | Rounds: the engine applies each key's first pending row and reports every row's outcome | Chosen. The engine compares the typed keys. A key with n rows needs n rounds, except with `DO NOTHING`. |
-| The upsert or append operation, without DuckDB | Chosen where every value is a bare parameter that needs no assignment cast, and `DO UPDATE` only copies from `excluded`. Unless whole rows are replaced, `DirectBatch` queries the stored rows by key and applies the executions to them in order. |
+| The upsert or append operation, without DuckDB | Chosen where every value is a parameter, at most cast to its column's type, that needs no assignment cast, and `DO UPDATE` only copies from `excluded`. Unless whole rows are replaced, `DirectBatch` queries the stored rows by key and applies the executions to them in order. |
 
 Rows with different keys commute only without a subquery, a window or a changed key, so other statements run separately.
 A round has at most 256 rows, since more keys are read as a range. After any error the batch is undone and bisected in order, and a

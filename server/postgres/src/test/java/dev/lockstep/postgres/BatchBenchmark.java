@@ -13,6 +13,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BatchBenchmark extends EndpointTestBase {
   private static final int BATCH_SIZE = Integer.getInteger("batch.size", 500);
   private static final int KEY_COUNT = 10_000;
+
+  /** The test node does not compact, so it refuses writes after about 2,000 files. */
+  private static final int MAX_ROUND_ROW_COUNT = 50_000;
+
   private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final String UPDATE =
       "ON CONFLICT (id) DO UPDATE SET sequence = excluded.sequence";
@@ -27,6 +31,7 @@ class BatchBenchmark extends EndpointTestBase {
         "insert without key|''|''|''",
         "DO NOTHING|PRIMARY KEY|''|ON CONFLICT DO NOTHING",
         "partial update|PRIMARY KEY|''|" + UPDATE,
+        "counter|PRIMARY KEY|''|" + UPDATE + " + t.sequence",
         "LATEST BY|PRIMARY KEY|LATEST BY (sequence)|" + WHOLE_ROW
       })
   void measureForm(String name, String key, String options, String clause) throws SQLException {
@@ -41,7 +46,8 @@ class BatchBenchmark extends EndpointTestBase {
       for (int round = 0; round < 4; round++) {
         long startNanos = System.nanoTime();
         long startSequence = sequence;
-        while (System.nanoTime() - startNanos < ROUND_NANOS) {
+        while (System.nanoTime() - startNanos < ROUND_NANOS
+            && sequence - startSequence < MAX_ROUND_ROW_COUNT) {
           for (int index = 0; index < BATCH_SIZE; index++, sequence++) {
             insert.setLong(1, sequence * 7_919 % KEY_COUNT);
             insert.setLong(2, sequence);

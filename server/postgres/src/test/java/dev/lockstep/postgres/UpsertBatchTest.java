@@ -233,6 +233,37 @@ class UpsertBatchTest extends EndpointTestBase {
     }
   }
 
+  /** Debezium's sink casts the parameters of JSON and UUID columns. */
+  @ParameterizedTest
+  @CsvSource({
+    "json, json, '[1.0,  2]', {",
+    "json, jsonb, '[1.0,  2]', {",
+    "uuid, uuid, 7FFFFFFF-0000-0000-0000-000000000000, x",
+    "text, uuid, 7FFFFFFF-0000-0000-0000-000000000000, x"
+  })
+  void appliesCastsOfParameters(
+      String columnType, String castType, String value, String invalidValue) throws SQLException {
+    execute("CREATE TABLE t (id int PRIMARY KEY, v %s)".formatted(columnType));
+    assertThat(
+            assertEquivalent(
+                "INSERT INTO t VALUES (?, cast(? as %s)) ON CONFLICT (id) DO UPDATE SET v = excluded.v"
+                    .formatted(castType),
+                List.of(List.of(1, value), List.of(2, value), List.of(3, invalidValue))))
+        .isEqualTo(2);
+  }
+
+  @Test
+  void updatesStoredRowsAboveTheReadLimit() throws SQLException {
+    execute("CREATE TABLE t (id int PRIMARY KEY, n int, v text)");
+    execute("INSERT INTO t SELECT i, 0, repeat('x', 500000) FROM range(10) r(i)");
+
+    executeBatch(
+        "INSERT INTO t (id, n) VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET n = excluded.n",
+        IntStream.range(0, 10).<List<?>>mapToObj(id -> List.of(id, 1)).toList());
+
+    assertThat(query("SELECT sum(n), sum(length(v)) FROM t")).containsExactly("10|5000000");
+  }
+
   /** In a transaction, each statement has its own {@code statement_timestamp()}. */
   @Test
   void runsRowsWithDistinctKeysAsOneStatement() throws SQLException {

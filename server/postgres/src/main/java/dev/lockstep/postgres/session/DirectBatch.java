@@ -14,7 +14,6 @@ import dev.lockstep.transaction.RowInput;
 import dev.lockstep.transaction.sql.DmlStatement;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +44,7 @@ final class DirectBatch {
     this.storedRows = storedRows;
     this.insert = insert;
     this.schema = storedRows.table().getSchema();
-    this.keyIndexes = schema.getKeyColumns().stream().map(schema.columns()::indexOf).toList();
+    this.keyIndexes = storedRows.listKeyIndexes();
     this.copiedIndexes = ParameterRows.findIndexes(schema, template.copiedColumns());
   }
 
@@ -86,19 +85,19 @@ final class DirectBatch {
       return Optional.empty();
     }
     Set<List<Object>> keys = new LinkedHashSet<>(Lists.transform(rows, this::getKey));
-    Map<List<Object>, @Nullable Object[]> rowsByKey = new HashMap<>();
-    storedRows.readRows(
-        keys,
-        row -> {
-          @Nullable Object[] values = row.toArray();
-          List<Object> key = getKey(values);
-          if (keys.contains(key)) {
-            rowsByKey.put(key, values);
-          }
-        });
-    return rowsByKey.values().stream().allMatch(row -> ParameterRows.isStorable(row, schema))
-        ? resolveConflicts(rows, rowsByKey)
-        : Optional.empty();
+    return storedRows
+        .readRows(keys, this::needsStoredColumn)
+        .filter(
+            stored ->
+                stored.values().stream()
+                    .allMatch(row -> ParameterRows.hasStorableValues(row, schema)))
+        .flatMap(stored -> resolveConflicts(rows, stored));
+  }
+
+  private boolean needsStoredColumn(int index) {
+    return !copiedIndexes.isEmpty()
+        && (!copiedIndexes.contains(index)
+            || schema.findLatestByColumn().equals(Optional.of(schema.columns().get(index))));
   }
 
   private boolean hasSupportedClause() {
@@ -168,6 +167,6 @@ final class DirectBatch {
   }
 
   private List<Object> getKey(@Nullable Object[] row) {
-    return keyIndexes.stream().map(index -> requireNonNull(row[index])).toList();
+    return StoredRows.selectKey(row, keyIndexes);
   }
 }

@@ -94,11 +94,27 @@ record InsertTemplate(
     return Optional.of(hasOnlyCopies ? names : List.of());
   }
 
-  /** Returns the parameter number of each value of the row, or 0 for another expression. */
+  /** Returns the number of each value that is a parameter or its cast, and 0 for the others. */
   List<Integer> listParameterNumbers() {
-    return splitList(tuple.subList(1, tuple.size() - 1)).stream()
+    return listValues().stream()
+        .map(value -> isSimpleCast(value) ? value.subList(2, 3) : value)
         .map(value -> value.size() == 1 ? ParsedStatement.getParameterNumber(value.getFirst()) : 0)
         .toList();
+  }
+
+  /** Returns the type of each value of the form {@code CAST($1 AS type)}, and "" for the others. */
+  List<String> listCastTypes() {
+    return listValues().stream()
+        .map(value -> isSimpleCast(value) ? getName(value.get(4)) : "")
+        .toList();
+  }
+
+  private List<List<Token>> listValues() {
+    return splitList(tuple.subList(1, tuple.size() - 1));
+  }
+
+  private static boolean isSimpleCast(List<Token> value) {
+    return value.size() == 6 && matchesAt(value, 0, "CAST", "(") && matchesAt(value, 3, "AS");
   }
 
   /** Returns the statement with {@code rowCount} rows, each of which has its own parameters. */

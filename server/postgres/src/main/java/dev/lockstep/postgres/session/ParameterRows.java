@@ -17,6 +17,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the parameters of an INSERT's executions to rows, where that needs no SQL. */
@@ -30,7 +31,7 @@ final class ParameterRows {
 
   /**
    * Returns rows with a value for each column of {@code schema}, or empty unless all values are
-   * bare parameters that their columns accept unchanged.
+   * parameters that their columns accept unchanged.
    *
    * @param insert the translation of {@code template}
    */
@@ -55,6 +56,13 @@ final class ParameterRows {
         columns.stream()
             .map(column -> PostgresType.fromEngineName(column.type().toString()))
             .toList();
+    List<String> castTypes = template.listCastTypes();
+    for (int index = 0; index < castTypes.size(); index++) {
+      String columnType = columnTypes.get(columnIndexes.get(index)).scalar().getCatalogName();
+      if (!castTypes.get(index).isEmpty() && !castTypes.get(index).equals(columnType)) {
+        return Optional.empty();
+      }
+    }
     List<@Nullable Object[]> convertedRows = new ArrayList<>();
     for (List<Parameter> row : rows) {
       @Nullable Object[] values = new Object[columns.size()];
@@ -71,7 +79,9 @@ final class ParameterRows {
           }
         }
       }
-      if (!isStorable(values, schema)) {
+      if (!hasStorableValues(values, schema)
+          || IntStream.range(0, values.length)
+              .anyMatch(index -> values[index] == null && !columns.get(index).nullable())) {
         return Optional.empty();
       }
       convertedRows.add(values);
@@ -90,12 +100,12 @@ final class ParameterRows {
     return indexes.size() == names.size() ? indexes : List.of();
   }
 
-  /** Returns whether an upsert stores exactly {@code row}. A skipped row gets no other check. */
-  static boolean isStorable(@Nullable Object[] row, TableSchema schema) {
+  /** Returns whether an upsert keeps each non-null value. A skipped row gets no other check. */
+  static boolean hasStorableValues(@Nullable Object[] row, TableSchema schema) {
     for (int index = 0; index < row.length; index++) {
       Column column = schema.columns().get(index);
       Object value = row[index];
-      if (!(value == null ? column.nullable() : isStoredUnchanged(value, column))) {
+      if (value != null && !isStoredUnchanged(value, column)) {
         return false;
       }
     }
