@@ -8,8 +8,8 @@ JSON columns, and one new firmware field stopped ingest.
 ## Decisions
 
 - **Nested files use the row reader.** `ParquetFooter.read` still refuses them, so no scan, import in
-  place or column copier can take a leaf for a column. Only `readNested` accepts them. The throughput
-  of this path was not measured. Converting with DuckDB was rejected without a trial: the ingest
+  place or column copier can take a leaf for a column. Only `readNested` accepts them.
+  Converting with DuckDB was rejected without a trial: the ingest
   module does not depend on it, and struct fields need their typed values.
 - **A field matches by its path,** `gps_lat` or `gps.lat`, never by its own name. Otherwise
   `modem.temperature` would fill `temperature` in each JSON row that omits that column. If ignoring a
@@ -32,6 +32,21 @@ JSON columns, and one new firmware field stopped ingest.
 Of the 14 nested files of apache/parquet-testing whose schema pyarrow opens, 11 load with the nested
 values that pyarrow reads, and one loads but has dates that Python cannot represent. Two are refused:
 for a page above the size limit, and for a footer whose row counts disagree.
+
+All 87 unencrypted files of that repository were uploaded later, and 75 load with pyarrow's row count. Of the others, two have wrong checksums, one uses the ALP encoding, two are
+those above, and pyarrow cannot open seven, which therefore had no matching table.
+
+## Speed
+
+`clients/python/benchmarks/measure_nested.py` uploads a million rows of an id and three numbers to one node, on six cores shared with builds. Thousand rows a second, in three runs:
+
+| Format | Flat | Struct into columns | Struct into JSON |
+|---|---|---|---|
+| Parquet | 1,520, 2,920, 3,102 | 416, 485, 748 | 248, 440, 263 |
+| Arrow | 1,243, 1,940, 2,564 | 583, 545, 544 | 387, 253, 360 |
+| NDJSON | 1,124, 1,351, 1,251 | 415, 406, 389 | 560, 503, 511 |
+
+Nested input is 2 to 11 times slower than flat input. It was not profiled.
 
 ## Wrong guesses
 
