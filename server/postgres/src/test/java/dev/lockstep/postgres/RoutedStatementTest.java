@@ -1,5 +1,7 @@
 package dev.lockstep.postgres;
 
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,6 +55,30 @@ class RoutedStatementTest extends EndpointTestBase {
       assertThatThrownBy(() -> query(session, "/* lockstep version= */ SELECT 1"))
           .hasMessageContaining("must hold one of");
     }
+  }
+
+  @Test
+  void reportsACancellationAfterTheFirstRowsOfACopy() throws SQLException {
+    PGConnection driver = connection.unwrap(PGConnection.class);
+    CopyOut copy =
+        driver
+            .getCopyAPI()
+            .copyOut(
+                "COPY (SELECT id FROM events UNION ALL SELECT n FROM range(1000000000000) r(n)) TO STDOUT (FORMAT csv)");
+    for (int index = 0; index < 1_000_002; index++) {
+      copy.readFromCopy();
+    }
+    assertThat(copy.readFromCopy()).asString().isEqualTo("1000000\n");
+
+    driver.cancelQuery();
+
+    assertSqlState(
+        "57014",
+        () -> {
+          while (copy.isActive()) {
+            copy.readFromCopy();
+          }
+        });
   }
 
   @Test

@@ -1,7 +1,6 @@
 package dev.lockstep.postgres.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Bytes;
@@ -12,8 +11,8 @@ import dev.lockstep.postgres.type.PostgresType;
 import dev.lockstep.postgres.type.TextEncoder;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.StringJoiner;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the rows of COPY TO in the text, CSV or binary format. */
@@ -24,7 +23,7 @@ public record CopyEncoder(
       return Bytes.concat(BinaryRecords.HEADER.toByteArray(), Ints.toByteArray(0));
     }
     return options.hasHeader()
-        ? joinFields(columnNames.stream().map(this::escapeField))
+        ? joinFields(index -> escapeField(columnNames.get(index)))
         : new byte[0];
   }
 
@@ -34,9 +33,7 @@ public record CopyEncoder(
 
   public byte[] encodeRow(List<@Nullable Object> row) {
     if (!isBinary) {
-      return joinFields(
-          IntStream.range(0, row.size())
-              .mapToObj(index -> formatField(types.get(index), row.get(index))));
+      return joinFields(index -> formatField(types.get(index), row.get(index)));
     }
     var output = ByteStreams.newDataOutput();
     output.writeShort(row.size());
@@ -49,16 +46,18 @@ public record CopyEncoder(
     return output.toByteArray();
   }
 
-  private byte[] joinFields(Stream<String> fields) {
-    return fields
-        .collect(joining(Character.toString(options.delimiter()), "", "\n"))
-        .getBytes(UTF_8);
+  private byte[] joinFields(IntFunction<String> fieldByIndex) {
+    StringJoiner line = new StringJoiner(Character.toString(options.delimiter()), "", "\n");
+    for (int index = 0; index < types.size(); index++) {
+      line.add(fieldByIndex.apply(index));
+    }
+    return line.toString().getBytes(UTF_8);
   }
 
   private String formatField(PostgresType type, @Nullable Object value) {
     return value == null
         ? options.nullText()
-        : escapeField(new String(TextEncoder.encode(type, value, zone), UTF_8));
+        : escapeField(TextEncoder.formatValue(type, value, zone));
   }
 
   private String escapeField(String text) {
@@ -80,15 +79,12 @@ public record CopyEncoder(
 
   private String quoteField(String text) {
     boolean needsQuotes =
-        text.equals(options.nullText())
-            || (types.size() == 1 && text.equals("\\."))
-            || text.chars()
-                .anyMatch(
-                    code ->
-                        code == options.delimiter()
-                            || code == options.quote()
-                            || code == '\n'
-                            || code == '\r');
+        text.equals(options.nullText()) || (types.size() == 1 && text.equals("\\."));
+    for (int index = 0; !needsQuotes && index < text.length(); index++) {
+      char code = text.charAt(index);
+      needsQuotes =
+          code == options.delimiter() || code == options.quote() || code == '\n' || code == '\r';
+    }
     if (!needsQuotes) {
       return text;
     }

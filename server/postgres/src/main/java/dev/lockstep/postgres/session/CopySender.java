@@ -12,6 +12,8 @@ import java.util.List;
 
 /** Runs COPY TO STDOUT. */
 final class CopySender {
+  private static final byte[] NO_BYTES = {};
+
   private CopySender() {}
 
   /** Sends each row as one message, and returns their number. */
@@ -23,14 +25,17 @@ final class CopySender {
     byte[] header = encoder.encodeHeader(Lists.transform(rows.columns(), ResultColumn::name));
     // Drivers expect the binary header in one message with the first row.
     if (!copy.isBinary()) {
-      sendData(writer, header, new byte[0]);
-      header = new byte[0];
+      sendData(writer, header, NO_BYTES);
+      header = NO_BYTES;
     }
     long rowCount = 0;
-    for (var row = rows.reader().get(); row != null; row = rows.reader().get()) {
-      sendData(writer, header, encoder.encodeRow(row));
-      header = new byte[0];
-      rowCount++;
+    var firstRow = rows.reader().get();
+    if (firstRow != null) {
+      sendData(writer, header, encoder.encodeRow(firstRow));
+      header = NO_BYTES;
+      RowPipeline.RowEncoder rowEncoder =
+          (row, output) -> sendData(output, NO_BYTES, encoder.encodeRow(row));
+      rowCount = 1 + RowPipeline.sendRows(rows.reader(), Long.MAX_VALUE, rowEncoder, writer);
     }
     sendData(writer, header, encoder.encodeTrailer());
     writer.sendEmptyMessage(Message.COPY_DONE);

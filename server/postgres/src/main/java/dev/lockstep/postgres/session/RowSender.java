@@ -3,7 +3,6 @@ package dev.lockstep.postgres.session;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
-import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.postgres.type.BinaryCodec;
 import dev.lockstep.postgres.type.PostgresType;
 import dev.lockstep.postgres.type.TextEncoder;
@@ -11,18 +10,13 @@ import dev.lockstep.postgres.wire.MessageWriter;
 import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.sql.ResultColumn;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the RowDescription and the DataRow messages of one result. */
@@ -34,14 +28,6 @@ final class RowSender {
   private static final LocalDateTime MIN_TIMESTAMP = LocalDateTime.of(-4713, 11, 24, 0, 0);
 
   private static final Instant MIN_INSTANT = MIN_TIMESTAMP.toInstant(ZoneOffset.UTC);
-
-  /** The heap size of the rows that one task encodes. */
-  private static final int BATCH_BYTES = 512 << 10;
-
-  /** Encoding costs more than reading, so it runs in parallel; see journal/postgres-protocol.md. */
-  private static final int MAX_PENDING_BATCHES = 8;
-
-  private record Batch(List<List<@Nullable Object>> rows, boolean isLast) {}
 
   private final MessageWriter writer;
   private final List<ResultColumn> columns;
@@ -88,59 +74,23 @@ final class RowSender {
     if (!expected.names().equals(getShape().names())) {
       throw createTypeChangeError();
     }
-    Deque<CompletableFuture<byte[]>> pendingBatches = new ArrayDeque<>();
-    long rowCount = 0;
-    Batch batch;
-    do {
-      batch = readBatch(rows, maxRowCount - rowCount);
-      checkTypes(batch, expected.types());
-      rowCount += batch.rows().size();
-      Batch current = batch;
-      if (!batch.isLast()) {
-        pendingBatches.add(CompletableFuture.supplyAsync(() -> encodeBatch(current)));
-      }
-      while (pendingBatches.size() > (batch.isLast() ? 0 : MAX_PENDING_BATCHES)) {
-        writer.sendEncodedMessages(pendingBatches.remove().join());
-      }
-    } while (!batch.isLast());
-    // A small result never leaves this thread.
-    batch.rows().forEach(row -> writeRow(row, writer));
-    return rowCount;
-  }
-
-  private static Batch readBatch(Rows rows, long maxRowCount) {
-    List<List<@Nullable Object>> batchRows = new ArrayList<>();
-    long byteCount = 0;
-    while (byteCount < BATCH_BYTES) {
-      List<@Nullable Object> row = batchRows.size() < maxRowCount ? rows.reader().get() : null;
-      if (row == null) {
-        return new Batch(batchRows, true);
-      }
-      batchRows.add(row);
-      byteCount += RowBatch.estimateBytes(row);
-    }
-    return new Batch(batchRows, false);
+    return RowPipeline.sendRows(
+        () -> checkTypes(rows.reader().get(), expected.types()),
+        maxRowCount,
+        this::writeRow,
+        writer);
   }
 
   /** A NULL parameter has no type, so a column without values may differ from its description. */
-  private void checkTypes(Batch batch, List<PostgresType> expectedTypes) {
-    for (int index = 0; index < types.size(); index++) {
-      if (types.get(index).getOid() != expectedTypes.get(index).getOid()) {
-        for (List<@Nullable Object> row : batch.rows()) {
-          if (row.get(index) != null) {
-            throw createTypeChangeError();
-          }
-        }
+  private @Nullable List<@Nullable Object> checkTypes(
+      @Nullable List<@Nullable Object> row, List<PostgresType> expectedTypes) {
+    for (int index = 0; row != null && index < types.size(); index++) {
+      if (types.get(index).getOid() != expectedTypes.get(index).getOid()
+          && row.get(index) != null) {
+        throw createTypeChangeError();
       }
     }
-  }
-
-  private byte[] encodeBatch(Batch batch) {
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    MessageWriter batchWriter = new MessageWriter(output);
-    batch.rows().forEach(row -> writeRow(row, batchWriter));
-    batchWriter.flush();
-    return output.toByteArray();
+    return row;
   }
 
   private void writeRow(List<@Nullable Object> row, MessageWriter writer) {

@@ -29,10 +29,13 @@ public final class TextEncoder {
   private TextEncoder() {}
 
   public static byte[] encode(PostgresType type, Object value, ZoneId zone) {
-    return (type.isArray()
-            ? formatArray(type.scalar(), (List<?>) value, zone)
-            : formatScalar(type.scalar(), value, zone))
-        .getBytes(UTF_8);
+    return formatValue(type, value, zone).getBytes(UTF_8);
+  }
+
+  public static String formatValue(PostgresType type, Object value, ZoneId zone) {
+    return type.isArray()
+        ? formatArray(type.scalar(), (List<?>) value, zone)
+        : formatScalar(type.scalar(), value, zone);
   }
 
   static String formatScalar(ScalarType type, Object value, ZoneId zone) {

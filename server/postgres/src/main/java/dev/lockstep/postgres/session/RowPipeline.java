@@ -1,0 +1,80 @@
+package dev.lockstep.postgres.session;
+
+import dev.lockstep.common.Futures;
+import dev.lockstep.duckdb.RowBatch;
+import dev.lockstep.postgres.wire.MessageWriter;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the rows of a large result on several threads, and sends them in their order. */
+final class RowPipeline {
+  /** The heap size of the rows that one task encodes. */
+  private static final int BATCH_BYTES = 512 << 10;
+
+  /** Encoding costs more than reading, so it runs in parallel; see journal/postgres-protocol.md. */
+  private static final int MAX_PENDING_BATCHES = 8;
+
+  /** Writes the message of one row. Thread-safe. */
+  @FunctionalInterface
+  interface RowEncoder {
+    void writeRow(List<@Nullable Object> row, MessageWriter writer);
+  }
+
+  private record Batch(List<List<@Nullable Object>> rows, boolean isLast) {}
+
+  private RowPipeline() {}
+
+  /** Sends up to {@code maxRowCount} rows and returns their number. */
+  static long sendRows(
+      Supplier<@Nullable List<@Nullable Object>> reader,
+      long maxRowCount,
+      RowEncoder encoder,
+      MessageWriter writer) {
+    Deque<CompletableFuture<byte[]>> pendingBatches = new ArrayDeque<>();
+    long rowCount = 0;
+    Batch batch;
+    do {
+      batch = readBatch(reader, maxRowCount - rowCount);
+      rowCount += batch.rows().size();
+      Batch current = batch;
+      if (!batch.isLast()) {
+        pendingBatches.add(CompletableFuture.supplyAsync(() -> encodeBatch(current, encoder)));
+      }
+      while (pendingBatches.size() > (batch.isLast() ? 0 : MAX_PENDING_BATCHES)) {
+        writer.sendEncodedMessages(Futures.await(pendingBatches.remove()));
+      }
+    } while (!batch.isLast());
+    // A small result never leaves this thread.
+    batch.rows().forEach(row -> encoder.writeRow(row, writer));
+    return rowCount;
+  }
+
+  private static Batch readBatch(
+      Supplier<@Nullable List<@Nullable Object>> reader, long maxRowCount) {
+    List<List<@Nullable Object>> batchRows = new ArrayList<>();
+    long byteCount = 0;
+    while (byteCount < BATCH_BYTES) {
+      List<@Nullable Object> row = batchRows.size() < maxRowCount ? reader.get() : null;
+      if (row == null) {
+        return new Batch(batchRows, true);
+      }
+      batchRows.add(row);
+      byteCount += RowBatch.estimateBytes(row);
+    }
+    return new Batch(batchRows, false);
+  }
+
+  private static byte[] encodeBatch(Batch batch, RowEncoder encoder) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    MessageWriter batchWriter = new MessageWriter(output);
+    batch.rows().forEach(row -> encoder.writeRow(row, batchWriter));
+    batchWriter.flush();
+    return output.toByteArray();
+  }
+}
