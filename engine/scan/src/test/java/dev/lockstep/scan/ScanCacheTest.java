@@ -30,6 +30,7 @@ import dev.lockstep.scan.ScanCounters.Counter;
 import dev.lockstep.scan.cache.CacheBudget;
 import dev.lockstep.scan.cache.CacheSlot;
 import dev.lockstep.scan.service.ScanService;
+import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectStore;
@@ -41,6 +42,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -264,6 +266,29 @@ class ScanCacheTest extends ScanTestBase {
     assertThat(scanner.getMemoryCacheBytes()).isLessThanOrEqualTo(memoryBytes);
     assertThat(scanner.getDiskCacheBytes()).isLessThanOrEqualTo(diskBytes);
     stalledScans.forEach(Scan::close);
+  }
+
+  /** The first window of 16 row groups exceeds that of a stalled scan. */
+  @Test
+  void returnsEachRowOnceAfterItsReadAheadIsLimited() {
+    int rowCount = 1_200_000;
+    history.createTable(0, Collections.nCopies(4, BIGINT));
+    history.writeEntries(history.stageRows(createRows(0, rowCount), rowCount / 16));
+    LongStream.Builder ids = LongStream.builder();
+
+    try (Scan scan = scanner.openScan(this, createRequest(Filter.all(), 1, 2, 3, 4))) {
+      scan.expectFullRead();
+      Batch batch = scan.readBatch();
+      scan.limitReadAhead();
+      for (; batch != null; batch = scan.readBatch()) {
+        Arrays.stream(batch.getVector(0).getLongs(), 0, batch.rowCount()).forEach(ids);
+      }
+    }
+
+    assertThat(
+            Arrays.mismatch(
+                ids.build().sorted().toArray(), LongStream.range(0, rowCount).toArray()))
+        .isEqualTo(-1);
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.lockstep.postgres;
 
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyOut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 
 /** The sessions are on a node that forwards all queries. */
 class RoutedStatementTest extends EndpointTestBase {

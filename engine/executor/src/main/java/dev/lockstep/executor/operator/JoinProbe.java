@@ -5,6 +5,7 @@ import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSup
 import dev.lockstep.executor.expression.Evaluator;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.ColumnRef;
+import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.plan.JoinType;
 import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.executor.rows.Capacity;
@@ -313,7 +314,7 @@ final class JoinProbe implements Operator {
       }
     }
     remainingPairCount -= count;
-    checkSupported(isStreaming || remainingPairCount >= 0, "join with many more pairs than rows");
+    checkSupported(isStreaming || remainingPairCount >= 0, UnsupportedPlanException.MANY_PAIRS);
     return count;
   }
 

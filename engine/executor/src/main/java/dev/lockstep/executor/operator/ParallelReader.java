@@ -43,11 +43,19 @@ final class ParallelReader {
    * the results, that of this thread first.
    */
   <R> List<R> consumeInput(Function<Operator, R> consumer) {
+    return consumeInput(consumer, ProgressListener.NONE);
+  }
+
+  /** Also reports the progress of this thread to {@code observer}. */
+  <R> List<R> consumeInput(Function<Operator, R> consumer, ProgressListener observer) {
     List<R> results = Collections.synchronizedList(new ArrayList<>(1));
     Consumer<Operator> forkConsumer = source -> results.add(consumer.apply(source));
     try (workers) {
       input.setProgressListener(
-          (rowCount, remainingRowCount) -> addProgress(rowCount, remainingRowCount, forkConsumer));
+          (rowCount, remainingRowCount) -> {
+            observer.addProgress(rowCount, remainingRowCount);
+            addProgress(rowCount, remainingRowCount, forkConsumer);
+          });
       R ownResult = consumer.apply(input);
       workers.awaitWorkers();
       results.addFirst(ownResult);

@@ -43,6 +43,7 @@ public final class PlanExecution implements BatchSource {
   private final Map<Integer, SharedRows> ctes = new HashMap<>();
   private final @Nullable RollupScans rollups;
   private final Operator root;
+  private final MemoryForecast resultForecast;
   private boolean isStarted;
 
   /** The parent of the next operator's profile. Null unless the context is profiled. */
@@ -70,6 +71,8 @@ public final class PlanExecution implements BatchSource {
       boolean usesRollups) {
     this.rollups = usesRollups ? new RollupScans(this) : null;
     this.context = context;
+    this.resultForecast =
+        new MemoryForecast(context.getMemoryLimitBytes(), UnsupportedPlanException.LARGE_RESULT);
     this.tables = tables;
     this.parameters = parameters;
     this.profile = context.isProfiled() ? new OperatorProfile("result") : null;
@@ -103,6 +106,7 @@ public final class PlanExecution implements BatchSource {
     if (!isStarted) {
       isStarted = true;
       root.expectFullRead();
+      root.setProgressListener(resultForecast);
     }
     return root.readBatch();
   }
@@ -112,9 +116,9 @@ public final class PlanExecution implements BatchSource {
     return root.startStreaming();
   }
 
-  /** Returns a rough count of all rows. */
-  public long estimateRowCount() {
-    return root.estimateRowCount();
+  /** Throws if all rows will not fit in memory, given that those so far take {@code byteCount}. */
+  public void checkResultFits(long byteCount) {
+    resultForecast.checkBytes(byteCount);
   }
 
   @Override

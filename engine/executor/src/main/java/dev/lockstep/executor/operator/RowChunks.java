@@ -1,6 +1,7 @@
 package dev.lockstep.executor.operator;
 
 import com.google.common.collect.Lists;
+import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.rows.Batches;
 import dev.lockstep.executor.rows.MemoryAccount;
 import dev.lockstep.scan.vector.Batch;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 
 /** Collects, concatenates and partitions lists of batches, on idle cores. */
 final class RowChunks {
@@ -30,9 +32,15 @@ final class RowChunks {
    */
   static List<Batch> readChunks(Operator input, ExecutionContext context) {
     input.expectFullRead();
+    MemoryForecast forecast =
+        new MemoryForecast(context.getMemoryLimitBytes(), UnsupportedPlanException.MEMORY_LIMIT);
     List<List<Chunk>> parts =
         new ParallelReader(input, context, ParallelReader.Mode.ORDERED)
-            .consumeInput(source -> copyBatches(source, context));
+            .consumeInput(
+                source ->
+                    copyBatches(
+                        source, context, source.equals(input) ? forecast::checkBytes : _ -> {}),
+                forecast);
     List<Chunk> chunks = parts.getFirst();
     if (parts.size() > 1) {
       parts.subList(1, parts.size()).forEach(chunks::addAll);
@@ -41,11 +49,15 @@ final class RowChunks {
     return Lists.transform(chunks, Chunk::rows);
   }
 
-  private static List<Chunk> copyBatches(Operator source, MemoryAccount memory) {
+  private static List<Chunk> copyBatches(
+      Operator source, MemoryAccount memory, LongConsumer sizeListener) {
     List<Chunk> chunks = new ArrayList<>();
+    long totalBytes = 0;
     for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
-      memory.reserveBytes(
-          Batches.estimateBytes(batch) + (long) VECTOR_BYTES * batch.vectors().size());
+      long byteCount = Batches.estimateBytes(batch) + (long) VECTOR_BYTES * batch.vectors().size();
+      memory.reserveBytes(byteCount);
+      totalBytes += byteCount;
+      sizeListener.accept(totalBytes);
       chunks.add(new Chunk(source.getPosition(), Batches.copyRange(batch, 0, batch.rowCount())));
     }
     return chunks;

@@ -269,11 +269,12 @@ final class JavaRun {
     for (Batch batch = running.readBatch(); batch != null; batch = running.readBatch()) {
       buffer.addBatch(batch);
       if (buffer.getByteCount() > MIN_STREAMED_BYTES) {
-        checkSupported(mayStream, "large result");
+        checkSupported(mayStream, UnsupportedPlanException.LARGE_RESULT);
         if (running.startStreaming()) {
           runContext.removeStatementLimit();
           return new PlanStream(buffer, running, runContext, resources, execution.get());
         }
+        running.checkResultFits(buffer.getByteCount());
       }
     }
     return null;

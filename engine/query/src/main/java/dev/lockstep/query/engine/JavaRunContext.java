@@ -5,6 +5,7 @@ import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSup
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.duckdb.LegacyPredicates;
+import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.operator.ExecutionContext;
 import dev.lockstep.executor.operator.Workers;
 import dev.lockstep.format.filter.RowPredicate;
@@ -164,7 +165,7 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
       checkSupported(
           (!hasStatementLimit || usedBytes <= resources.maxStatementBytes)
               && memory.tryReserveBytes(usedBytes - reservedBytes),
-          "memory limit");
+          UnsupportedPlanException.MEMORY_LIMIT);
       reservedBytes = usedBytes;
     }
   }

@@ -3,6 +3,7 @@ package dev.lockstep.query.engine;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
 import dev.lockstep.common.MemoryBudget;
+import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.rows.Batches;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
@@ -35,7 +36,7 @@ final class ResultBuffer implements BatchSource {
     byteCount += batchBytes;
     checkSupported(
         byteCount <= FREE_BYTES || (byteCount <= maxBytes && memory.tryReserveBytes(batchBytes)),
-        "memory limit");
+        UnsupportedPlanException.LARGE_RESULT);
     batches.add(Batches.copyRange(batch, 0, batch.rowCount()));
   }
 

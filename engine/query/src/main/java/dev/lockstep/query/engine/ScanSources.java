@@ -35,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,12 +53,19 @@ final class ScanSources {
           ColumnType.of(TypeKind.BIGINT),
           false);
 
+  /** Beside a large operator, much smaller scans are worth their Parquet copies. */
+  private static final int LARGE_OPERATOR_DIVISOR = 16;
+
+  private static final int SAMPLED_SEGMENT_COUNT = 8;
+  private static final long MAX_SAMPLED_LOOKUP_ROWS = 65_536;
+
   private final ScanService scanner;
   private final Execution execution;
   private final ScanContext context;
   private final ParquetSources parquetSources;
   private final RelationResolver resolver;
-  private final long maxSerialRows;
+  private long maxSerialRows;
+  private boolean hasLargeOperator;
 
   ScanSources(Components components, Execution execution, QueryContext queryContext) {
     this.scanner = components.scanner();
@@ -113,20 +121,23 @@ final class ScanSources {
                     }));
   }
 
+  /** Notes, before any source is opened, that a join, sort or aggregation is known to be large. */
+  void expectLargeOperator() {
+    hasLargeOperator = true;
+    maxSerialRows /= LARGE_OPERATOR_DIVISOR;
+  }
+
   static ScanRequest createRequest(BoundScan bound) {
     return ScanRequest.of(bound.table(), bound.columns(), bound.filter());
   }
 
   private String openSource(BoundStatement statement, BoundScan bound) {
-    Scan scan =
-        bound
-            .source()
-            .openScan(createRequest(bound), allowed -> scanner.openScan(context, allowed));
+    Scan scan = openBoundScan(bound, createRequest(bound));
     List<String> branches = new ArrayList<>();
     // Java filters a lookup faster, and reads no more than a LIMIT needs.
     if (scan.estimateRowCount() > maxSerialRows
-        && LookupColumns.findLookup(bound.filter()).isEmpty()
-        && !mayEndEarly(statement)) {
+        && !mayEndEarly(statement)
+        && !isSelectiveLookup(bound)) {
       branches.addAll(parquetSources.extractQueries(scan, bound.columns()));
     }
     if (BLOCKING_CLAUSE.matcher(statement.renderer().render(_ -> "")).find()) {
@@ -145,6 +156,35 @@ final class ScanSources {
     return "(" + String.join(" UNION ALL ", branches) + ")";
   }
 
+  private Scan openBoundScan(BoundScan bound, ScanRequest request) {
+    return bound.source().openScan(request, allowed -> scanner.openScan(context, allowed));
+  }
+
+  /** Returns whether an equality filter leaves few rows of the first row groups. */
+  private boolean isSelectiveLookup(BoundScan bound) {
+    if (LookupColumns.findLookup(bound.filter()).isEmpty()) {
+      return false;
+    }
+    ScanRequest request = ScanRequest.of(bound.table(), List.of(), bound.filter());
+    try (Scan sample = openBoundScan(bound, request)) {
+      AtomicInteger segmentCount = new AtomicInteger();
+      sample.setSegmentListener(
+          () -> {
+            if (segmentCount.getAndIncrement() == SAMPLED_SEGMENT_COUNT) {
+              sample.narrow(Filter.none());
+            }
+          });
+      long matchCount = 0;
+      for (Batch batch = sample.readBatch(); batch != null; batch = sample.readBatch()) {
+        matchCount += batch.rowCount();
+        if (matchCount > MAX_SAMPLED_LOOKUP_ROWS) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
+
   /** A guess, which affects only speed. */
   private static boolean mayEndEarly(BoundStatement statement) {
     String sql = statement.renderer().render(_ -> "");
@@ -153,7 +193,7 @@ final class ScanSources {
 
   /** Returns whether the sources so far gain from several threads. */
   boolean isLarge() {
-    return parquetSources.getRowCount() > maxSerialRows;
+    return hasLargeOperator || parquetSources.getRowCount() > maxSerialRows;
   }
 
   /** Returns a subquery for the rows of {@code request}. */

@@ -3,6 +3,7 @@ package dev.lockstep.query.engine;
 import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowBatch;
+import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
@@ -53,6 +54,10 @@ final class StatementRun {
     statement = binder.bind(parsed, parameters);
     planTime = components.clock().getElapsedSince(startNanos).minus(parseTime);
     sources = new ScanSources(components, execution, context);
+    if (fallbackReason.equals(UnsupportedPlanException.MEMORY_LIMIT)
+        || fallbackReason.equals(UnsupportedPlanException.MANY_PAIRS)) {
+      sources.expectLargeOperator();
+    }
   }
 
   /** Returns the rows. The result closes the execution. */

@@ -1,23 +1,31 @@
 package dev.lockstep.query.engine;
 
 import static dev.lockstep.query.engine.TestWarehouse.row;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.common.TenantShare;
 import dev.lockstep.query.QueryCancelledException;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryResult;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.FieldVector;
@@ -68,6 +76,64 @@ class JavaStreamTest extends EngineTestBase {
       assertThat(result.getStats().fallbackReason()).as(sql).isNull();
       assertThat(result.getStats().resultRowCount()).isEqualTo(ROW_COUNT);
       assertThat(engine.getMemoryBudget().getUsedBytes()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT %s FROM f.t", "SELECT %s FROM f.t ORDER BY -id"})
+  void leavesAStatementThatWillNotFitEarly(String format) {
+    createTables();
+    engine = openEngine(config -> config.withExecutorMemoryBytes(64 << 20).withThreadCount(1));
+    String columns = "id + 1, id + 2, id + 3, id + 4, id + 5, id + 6, id + 7, id + 8, id + 9";
+    AtomicLong maxBytes = new AtomicLong();
+    Runnable checkpoint =
+        () -> maxBytes.accumulateAndGet(engine.getMemoryBudget().getUsedBytes(), Math::max);
+    QueryContext context = createContext().withScheduling(TenantShare.UNATTRIBUTED, checkpoint);
+
+    try (QueryResult result = engine.execute(context, format.formatted(columns), List.of())) {
+      assertThat(result.getStats().fallbackReason())
+          .isEqualTo(format.contains("ORDER") ? "memory limit" : "large result");
+      assertThat(maxBytes.get()).isLessThan(32 << 20);
+    }
+  }
+
+  @Test
+  void streamsOnlyTheRowsThatAPolicyShows() {
+    createTables();
+    warehouse.editPolicy("f.t", "p", "kind = lockstep_claim('kind')");
+    QueryContext tenant =
+        warehouse.createTenantContext(warehouse.getSnapshot(), Map.of("kind", "1"));
+    DuckDbQueryEngine small = openEngine(config -> config.withExecutorMemoryBytes(1 << 20));
+
+    for (String sql : List.of("SELECT *, id FROM f.t", "FROM f.t ORDER BY -id")) {
+      QueryResult result = small.execute(tenant, sql, List.of());
+
+      assertThat(result.readAllRows().stream().collect(groupingBy(row -> row.get(1), counting())))
+          .isEqualTo(Map.of(1, ROW_COUNT / 2L));
+      assertThat(result.getStats().getExecutor())
+          .isEqualTo(sql.contains("ORDER") ? "duckdb" : "java");
+    }
+  }
+
+  /** Only DuckDB's parallel instance reads Parquet copies. */
+  @ParameterizedTest
+  @CsvSource({
+    "200000, SELECT mode(id) FROM f.t WHERE kind = 1, true",
+    "0, SELECT mode(id) FROM f.t WHERE id = 7 OR id = 600000, false",
+    "2000000, SELECT mode(id) FROM f.t, false",
+    "2000000, FROM f.t ORDER BY -id, true"
+  })
+  void copiesParquetFilesOnlyForLargeWork(long maxSerialRows, String sql, boolean expectsCopies)
+      throws IOException {
+    createTables();
+    engine =
+        openEngine(
+            config -> config.withExecutorMemoryBytes(1 << 20).withMaxSerialRows(maxSerialRows));
+
+    try (var _ = execute(sql)) {
+      try (Stream<Path> files = Files.list(directory.resolve("engine-2/query-cache/temporary"))) {
+        assertThat(files.anyMatch(Files::isRegularFile)).isEqualTo(expectsCopies);
+      }
     }
   }
 
