@@ -1,91 +1,145 @@
 package dev.lockstep.parquet;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /** Decodes the mix of repeated and bit-packed runs that holds levels and dictionary indexes. */
 final class HybridDecoder {
+  /** The whole bytes among the bits of {@link PageBytes#getBits}. */
+  private static final int WORD_BITS = Long.SIZE - Byte.SIZE;
 
   private final ByteBuffer input;
+  private final byte[] bytes;
   private final int bitWidth;
-  private ByteBuffer run = ByteBuffer.allocate(0);
+  private final long mask;
+
+  // The unread part of the current run.
   private boolean isRepeated;
-  private long runLength;
-  private long index;
+  private int repeatedValue;
+  private long bitOffset;
+  private long remainingCount;
 
   HybridDecoder(ByteBuffer input, int bitWidth) {
     checkState(bitWidth >= 0 && bitWidth <= Integer.SIZE, "bitWidth=%s is out of range", bitWidth);
     this.input = input;
+    this.bytes = input.array();
     this.bitWidth = bitWidth;
+    this.mask = (1L << bitWidth) - 1;
+  }
+
+  /** Returns how many of the next {@code maxCount} values are in one run, and counts them as read. */
+  private int takeValues(int maxCount) {
+    while (remainingCount == 0) { openRun(); }
+    int count = (int) Math.min(maxCount, remainingCount);
+    remainingCount -= count;
+    return count;
+  }
+
+  private void openRun() {
+    long header = PageBytes.readVarint(input);
+    long count = Math.toIntExact(header >>> 1);
+    boolean isPacked = (header & 1) != 0;
+    long byteCount = isPacked ? count * bitWidth : Math.ceilDiv(bitWidth, Byte.SIZE);
+    remainingCount = isPacked ? count * Byte.SIZE : count;
+    // Some writers do not pad the last bit-packed run.
+    if (isPacked && byteCount > input.remaining()) {
+      byteCount = input.remaining();
+      remainingCount = byteCount * Byte.SIZE / bitWidth;
+    }
+    bitOffset = ((long) input.arrayOffset() + input.position()) * Byte.SIZE;
+    input.position(input.position() + (int) byteCount);
+    isRepeated = !isPacked || bitWidth == 0;
+    repeatedValue = (int) (getBits(bitOffset) & mask);
+  }
+
+  /** Like {@link PageBytes#getBits}, with zeros beyond the array. */
+  private long getBits(long offset) {
+    int index = (int) (offset >>> 3);
+    return index <= bytes.length - Long.BYTES ? PageBytes.getBits(bytes, offset) : PageBytes.getBits(Arrays.copyOfRange(bytes, index, index + Long.BYTES), offset & 7);
   }
 
   int readInt() {
-    while (index >= runLength) {
-      long header = PageBytes.readVarint(input);
-      long count = Math.toIntExact(header >>> 1);
-      isRepeated = (header & 1) == 0;
-      runLength = isRepeated ? count : count * Byte.SIZE;
-      // Some writers do not pad the last bit-packed run.
-      long byteCount =
-          isRepeated
-              ? Math.ceilDiv(bitWidth, Byte.SIZE)
-              : Math.min(count * bitWidth, input.remaining());
-      run = PageBytes.readSlice(input, (int) byteCount);
-      index = 0;
-    }
-    int value = (int) PageBytes.getPackedValue(run, isRepeated ? 0 : index, bitWidth);
-    index++;
-    return value;
+    long offset = skipBits(takeValues(1));
+    return isRepeated ? repeatedValue : (int) (getBits(offset) & mask);
+  }
+
+  /** Returns the bit offset of the next {@code count} values, and moves past them. */
+  private long skipBits(int count) {
+    long offset = bitOffset;
+    bitOffset += (long) count * bitWidth;
+    return offset;
   }
 
   /** Reads the next {@code count} values into the start of {@code target}. */
   void readInts(int[] target, int count) {
     for (int start = 0; start < count; ) {
-      target[start++] = readInt();
-      int length = (int) Math.min(count - start, runLength - index);
+      int length = takeValues(count - start);
       if (isRepeated) {
-        Arrays.fill(target, start, start + length, target[start - 1]);
+        Arrays.fill(target, start, start + length, repeatedValue);
       } else {
-        unpackInts(run, index, target, start, length);
+        unpackInts(skipBits(length), target, start, start + length);
       }
-      index += length;
       start += length;
     }
   }
 
-  private void unpackInts(ByteBuffer packed, long firstIndex, int[] target, int start, int length) {
-    byte[] bytes = packed.array();
-    long mask = (1L << bitWidth) - 1;
-    long bitOffset = (long) packed.arrayOffset() * Byte.SIZE + firstIndex * bitWidth;
-    // A word may extend beyond the run, as long as its value does not.
-    long lastBitOffset =
-        Math.min(
-            ((long) packed.arrayOffset() + packed.limit()) * Byte.SIZE - bitWidth,
-            ((long) bytes.length - Long.BYTES) * Byte.SIZE);
-    int i = 0;
-    for (; i < length && bitOffset <= lastBitOffset; i++, bitOffset += bitWidth) {
-      target[start + i] = (int) (PageBytes.getBits(bytes, bitOffset) & mask);
+  private void unpackInts(long firstOffset, int[] target, int start, int end) {
+    int width = bitWidth;
+    int valueMask = (int) mask;
+    long offset = firstOffset;
+    int index = start;
+    if (4 * width <= WORD_BITS) {
+      for (; index < end - 3; index += 4, offset += 4L * width) {
+        long word = getBits(offset);
+        target[index] = (int) word & valueMask;
+        target[index + 1] = (int) (word >>> width) & valueMask;
+        target[index + 2] = (int) (word >>> (2 * width)) & valueMask;
+        target[index + 3] = (int) (word >>> (3 * width)) & valueMask;
+      }
     }
-    for (; i < length; i++) {
-      target[start + i] = (int) PageBytes.getPackedValue(packed, firstIndex + i, bitWidth);
+    for (; index < end; index++, offset += width) { target[index] = (int) getBits(offset) & valueMask; }
+  }
+
+  /** Reads {@code count} values of one bit. For each zero, it sets the bit {@code firstIndex} plus its index in {@code zeros}. Returns the number of zeros. */
+  int readZeros(int count, BitSet zeros, int firstIndex) {
+    checkState(bitWidth == 1, "bitWidth=%s is not 1", bitWidth);
+    int zeroCount = 0;
+    for (int start = firstIndex, end = firstIndex + count; start < end; ) {
+      int length = takeValues(end - start);
+      if (!isRepeated) {
+        zeroCount += unpackZeros(skipBits(length), length, zeros, start);
+      } else if (repeatedValue == 0) {
+        zeros.set(start, start + length);
+        zeroCount += length;
+      }
+      start += length;
     }
+    return zeroCount;
+  }
+
+  private int unpackZeros(long offset, int count, BitSet zeros, int firstIndex) {
+    int zeroCount = 0;
+    for (int index = 0; index < count; index += WORD_BITS) {
+      long word = ~getBits(offset + index) & ((1L << Math.min(WORD_BITS, count - index)) - 1);
+      zeroCount += Long.bitCount(word);
+      for (; word != 0; word &= word - 1) { zeros.set(firstIndex + index + Long.numberOfTrailingZeros(word)); }
+    }
+    return zeroCount;
   }
 
   void skipValues(int count) {
-    for (long remaining = count; remaining > 0; ) {
-      var _ = readInt();
-      long length = Math.min(remaining - 1, runLength - index);
-      index += length;
-      remaining -= length + 1;
+    for (int remaining = count; remaining > 0; ) {
+      int length = takeValues(remaining);
+      var _ = skipBits(length);
+      remaining -= length;
     }
   }
 
   /** Skips at most {@code maxCount} repeats of the last value in its run, and returns how many. */
   int skipRepeats(int maxCount) {
-    int count = isRepeated ? (int) Math.min(maxCount, runLength - index) : 0;
-    index += count;
-    return count;
+    return isRepeated && remainingCount > 0 ? takeValues(maxCount) : 0;
   }
 }

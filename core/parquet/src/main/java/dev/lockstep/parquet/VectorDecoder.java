@@ -81,38 +81,27 @@ public final class VectorDecoder {
     int valueCount = count;
     HybridDecoder levels = page.definitionLevels();
     if (levels != null) {
-      skippedValueCount = readLevels(levels, skippedRowCount, new BitSet());
-      valueCount = readLevels(levels, count, nulls);
+      skippedValueCount = skippedRowCount - levels.readZeros(skippedRowCount, new BitSet(), 0);
+      valueCount = count - levels.readZeros(count, nulls, rowCount);
     }
     if (valueCount > 0 && page.hasDictionaryIndexes()) {
       readIndexes(page, skippedValueCount, valueCount);
     } else if (valueCount > 0) {
       converter.readValues(page, skippedValueCount, values, rowCount, valueCount);
     }
-    // Moves the values, which are stored without gaps, to their rows.
-    int source = rowCount + valueCount - 1;
-    for (int row = rowCount + count - 1; row > source && source >= rowCount; row--) {
-      if (!nulls.get(row)) {
-        values[row] = values[source--];
-      }
-    }
+    spreadValues(rowCount + valueCount, rowCount + count);
     rowCount += count;
   }
 
-  /** Marks the NULLs among the next {@code count} rows, and returns the number of other rows. */
-  private int readLevels(HybridDecoder levels, int count, BitSet target) {
-    int valueCount = 0;
-    for (int index = 0; index < count; ) {
-      boolean isNull = levels.readInt() == 0;
-      int runLength = 1 + levels.skipRepeats(count - index - 1);
-      if (isNull) {
-        target.set(rowCount + index, rowCount + index + runLength);
-      } else {
-        valueCount += runLength;
-      }
-      index += runLength;
+  /** Moves the values of a page, which are stored without gaps up to {@code valueEnd}, to their rows. */
+  private void spreadValues(int valueEnd, int rowEnd) {
+    int source = valueEnd;
+    for (int end = rowEnd; end > source && source > rowCount; ) {
+      int start = nulls.previousSetBit(end - 1) + 1;
+      source -= end - start;
+      System.arraycopy(values, source, values, start, end - start);
+      end = nulls.previousClearBit(start - 1) + 1;
     }
-    return valueCount;
   }
 
   private void readIndexes(Page page, int skippedCount, int count) {

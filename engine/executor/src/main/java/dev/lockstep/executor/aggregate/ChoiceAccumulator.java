@@ -57,7 +57,14 @@ final class ChoiceAccumulator implements Accumulator {
     Vector value = inputs.getFirst();
     Vector key = inputs.getLast();
     boolean comparesKeys = rule == Rule.LEAST_KEY || rule == Rule.GREATEST_KEY;
-    // The first two loops only skip rows that cannot be chosen.
+    // All loops but the last only skip rows that cannot be chosen.
+if (comparesKeys && key.getLayout() == Layout.LONGS && !key.mayHaveNulls() && !value.mayHaveNulls() && GroupRuns.hasLongRuns(groups, start, end)) {
+for (int row = start; row < end; ) {
+int runEnd = GroupRuns.findRunEnd(groups, row, end);
+offerRow(groups[row], value, key, findBestRow(key.getLongs(), row, runEnd));
+row = runEnd;
+}
+} else 
     if (comparesKeys && key.getLayout() == Layout.LONGS && keys.getLayout() == Layout.LONGS) {
       long[] candidates = key.getLongs();
       long[] chosen = keys.getLongs();
@@ -91,6 +98,17 @@ final class ChoiceAccumulator implements Accumulator {
       memory.reserveBytes(textBytes - reservedBytes);
       reservedBytes = textBytes;
     }
+  }
+
+  /** Returns the first row with the least or greatest key. */
+  private int findBestRow(long[] rowKeys, int start, int end) {
+    long inversion = rule == Rule.LEAST_KEY ? -1 : 0;
+    int bestRow = start;
+    long bestKey = rowKeys[start] ^ inversion;
+    for (int row = start + 1; row < end; row++) {
+      if ((rowKeys[row] ^ inversion) > bestKey) { bestKey = rowKeys[row] ^ inversion; bestRow = row; }
+    }
+    return bestRow;
   }
 
   private void offerRow(int group, Vector value, Vector key, int row) {

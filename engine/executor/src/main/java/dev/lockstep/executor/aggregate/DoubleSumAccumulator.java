@@ -26,7 +26,15 @@ final class DoubleSumAccumulator implements Accumulator {
     Vector input = inputs.getFirst();
     double[] values = input.getDoubles();
     boolean[] nulls = input.mayHaveNulls() ? input.getNulls() : null;
-    double[] groupSums = sums;
+    if (GroupRuns.hasLongRuns(groups, start, end)) {
+for (int row = start; row < end; ) {
+int runEnd = GroupRuns.findRunEnd(groups, row, end);
+addRun(groups[row], values, nulls, row, runEnd);
+row = runEnd;
+}
+return;
+}
+double[] groupSums = sums;
     long[] groupCounts = counts;
     for (int i = start; i < end; i++) {
       if (nulls == null || !nulls[i]) {
@@ -34,6 +42,16 @@ final class DoubleSumAccumulator implements Accumulator {
         groupCounts[groups[i]]++;
       }
     }
+  }
+
+  private void addRun(int group, double[] values, boolean @Nullable [] nulls, int start, int end) {
+    double sum = sums[group];
+    int count = 0;
+    for (int i = start; i < end; i++) {
+      if (nulls == null || !nulls[i]) { sum += values[i]; count++; }
+    }
+    sums[group] = sum;
+    counts[group] += count;
   }
 
   @Override

@@ -50,9 +50,17 @@ final class ExactSumAccumulator implements Accumulator {
     }
     long[] values = input.getLongs();
     if (sums.length == 1 && !input.mayHaveNulls()) {
-      addToOnlyGroup(values, start, end);
-      return;
-    }
+      addRun(0, values, start, end);
+return;
+}
+if (!input.mayHaveNulls() && GroupRuns.hasLongRuns(groups, start, end)) {
+for (int row = start; row < end; ) {
+int runEnd = GroupRuns.findRunEnd(groups, row, end);
+addRun(groups[row], values, row, runEnd);
+row = runEnd;
+}
+return;
+}
     for (int row = addUntilOverflow(input, groups, start, end);
         row < end;
         row = addUntilOverflow(input, groups, row + 1, end)) {
@@ -83,20 +91,20 @@ final class ExactSumAccumulator implements Accumulator {
   }
 
   /** Sums the halves of the values apart, which cannot overflow and so needs no branch. */
-  private void addToOnlyGroup(long[] values, int start, int end) {
+  private void addRun(int group, long[] values, int start, int end) {
     long upperSum = 0;
     long lowerSum = 0;
     for (int i = start; i < end; i++) {
       upperSum += values[i] >> Integer.SIZE;
       lowerSum += values[i] & 0xFFFFFFFFL;
     }
-    addValue(0, lowerSum);
+    addValue(group, lowerSum);
     if (upperSum == (int) upperSum) {
-      addValue(0, upperSum << Integer.SIZE);
+      addValue(group, upperSum << Integer.SIZE);
     } else {
-      addOverflow(0, BigInteger.valueOf(upperSum).shiftLeft(Integer.SIZE));
+      addOverflow(group, BigInteger.valueOf(upperSum).shiftLeft(Integer.SIZE));
     }
-    counts[0] += end - start;
+    counts[group] += end - start;
   }
 
   private void addValue(int group, long value) {

@@ -79,9 +79,11 @@ final class QuantileAccumulator implements Accumulator {
     QuantileAccumulator source = (QuantileAccumulator) other;
     for (int index = 0; index < groupCount; index++) {
       int group = sources[index];
-      for (int i = 0; i < source.counts[group]; i++) {
-        addValue(targets[index], source.valuesByGroup.get(group)[i]);
-      }
+      int target = targets[index];
+      long[] values = Capacity.ensureLength(valuesByGroup.get(target), counts[target] + source.counts[group]);
+      System.arraycopy(source.valuesByGroup.get(group), 0, values, counts[target], source.counts[group]);
+      valuesByGroup.set(target, values);
+      counts[target] += source.counts[group];
     }
   }
 

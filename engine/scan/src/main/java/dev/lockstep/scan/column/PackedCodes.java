@@ -174,10 +174,23 @@ public final class PackedCodes {
   void copyNulls(RowSelection selection, boolean[] target, int offset) {
     long[] words = nullWords;
     int[] rows = selection.rows();
-    int firstRow = selection.firstRow();
+    if (rows == null) {
+      copyNullsOfRun(selection.firstRow(), selection.count(), target, offset);
+      return;
+    }
     for (int i = 0, count = selection.count(); i < count; i++) {
-      int row = rows == null ? firstRow + i : rows[i];
+      int row = rows[i];
       target[offset + i] = (words[row >>> 6] >>> row & 1) != 0;
+    }
+  }
+
+  private void copyNullsOfRun(int firstRow, int count, boolean[] target, int offset) {
+    Arrays.fill(target, offset, offset + count, false);
+    for (int block = firstRow / BLOCK_ROWS; block * BLOCK_ROWS < firstRow + count; block++) {
+      for (long word = nullWords[block]; word != 0; word &= word - 1) {
+        int index = block * BLOCK_ROWS + Long.numberOfTrailingZeros(word) - firstRow;
+        if (index >= 0 && index < count) { target[offset + index] = true; }
+      }
     }
   }
 
