@@ -1,10 +1,10 @@
 package dev.lockstep.parquet;
 
-import java.util.Arrays;
-import java.util.BitSet;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
 
 /** Decodes the mix of repeated and bit-packed runs that holds levels and dictionary indexes. */
 final class HybridDecoder {
@@ -13,6 +13,7 @@ final class HybridDecoder {
 
   private final ByteBuffer input;
   private final byte[] bytes;
+  private final int arrayOffset;
   private final int bitWidth;
   private final long mask;
 
@@ -26,13 +27,18 @@ final class HybridDecoder {
     checkState(bitWidth >= 0 && bitWidth <= Integer.SIZE, "bitWidth=%s is out of range", bitWidth);
     this.input = input;
     this.bytes = input.array();
+    this.arrayOffset = input.arrayOffset();
     this.bitWidth = bitWidth;
     this.mask = (1L << bitWidth) - 1;
   }
 
-  /** Returns how many of the next {@code maxCount} values are in one run, and counts them as read. */
+  /**
+   * Returns how many of the next {@code maxCount} values are in one run, and counts them as read.
+   */
   private int takeValues(int maxCount) {
-    while (remainingCount == 0) { openRun(); }
+    while (remainingCount == 0) {
+      openRun();
+    }
     int count = (int) Math.min(maxCount, remainingCount);
     remainingCount -= count;
     return count;
@@ -49,7 +55,7 @@ final class HybridDecoder {
       byteCount = input.remaining();
       remainingCount = byteCount * Byte.SIZE / bitWidth;
     }
-    bitOffset = ((long) input.arrayOffset() + input.position()) * Byte.SIZE;
+    bitOffset = ((long) arrayOffset + input.position()) * Byte.SIZE;
     input.position(input.position() + (int) byteCount);
     isRepeated = !isPacked || bitWidth == 0;
     repeatedValue = (int) (getBits(bitOffset) & mask);
@@ -58,7 +64,9 @@ final class HybridDecoder {
   /** Like {@link PageBytes#getBits}, with zeros beyond the array. */
   private long getBits(long offset) {
     int index = (int) (offset >>> 3);
-    return index <= bytes.length - Long.BYTES ? PageBytes.getBits(bytes, offset) : PageBytes.getBits(Arrays.copyOfRange(bytes, index, index + Long.BYTES), offset & 7);
+    return index <= bytes.length - Long.BYTES
+        ? PageBytes.getBits(bytes, offset)
+        : PageBytes.getBits(Arrays.copyOfRange(bytes, index, index + Long.BYTES), offset & 7);
   }
 
   int readInt() {
@@ -100,10 +108,15 @@ final class HybridDecoder {
         target[index + 3] = (int) (word >>> (3 * width)) & valueMask;
       }
     }
-    for (; index < end; index++, offset += width) { target[index] = (int) getBits(offset) & valueMask; }
+    for (; index < end; index++, offset += width) {
+      target[index] = (int) getBits(offset) & valueMask;
+    }
   }
 
-  /** Reads {@code count} values of one bit. For each zero, it sets the bit {@code firstIndex} plus its index in {@code zeros}. Returns the number of zeros. */
+  /**
+   * Reads {@code count} values of one bit. For each zero, it sets the bit {@code firstIndex} plus
+   * its index in {@code zeros}. Returns the number of zeros.
+   */
   int readZeros(int count, BitSet zeros, int firstIndex) {
     checkState(bitWidth == 1, "bitWidth=%s is not 1", bitWidth);
     int zeroCount = 0;
@@ -125,7 +138,9 @@ final class HybridDecoder {
     for (int index = 0; index < count; index += WORD_BITS) {
       long word = ~getBits(offset + index) & ((1L << Math.min(WORD_BITS, count - index)) - 1);
       zeroCount += Long.bitCount(word);
-      for (; word != 0; word &= word - 1) { zeros.set(firstIndex + index + Long.numberOfTrailingZeros(word)); }
+      for (; word != 0; word &= word - 1) {
+        zeros.set(firstIndex + index + Long.numberOfTrailingZeros(word));
+      }
     }
     return zeroCount;
   }

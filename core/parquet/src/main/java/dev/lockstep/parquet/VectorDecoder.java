@@ -93,7 +93,10 @@ public final class VectorDecoder {
     rowCount += count;
   }
 
-  /** Moves the values of a page, which are stored without gaps up to {@code valueEnd}, to their rows. */
+  /**
+   * Moves the values of a page, which are stored without gaps up to {@code valueEnd}, to their
+   * rows.
+   */
   private void spreadValues(int valueEnd, int rowEnd) {
     int source = valueEnd;
     for (int end = rowEnd; end > source && source > rowCount; ) {

@@ -35,6 +35,19 @@ public interface Scan extends ScanReader {
   void narrowToKeys(Column column, KeyBitmap keys);
 
   /**
+   * Returns only the rows that satisfy {@code range}, as one of several scans that together read
+   * all rows. Call it before reading.
+   *
+   * @param share this scan's part of those rows, and so of the caches that they may fill
+   */
+  void restrictToRange(Filter range, double share);
+
+  /**
+   * Divides the rows into at most {@code rangeCount} ranges of {@code column}. It fetches no file.
+   */
+  KeyDistribution computeDistribution(Column column, int rangeCount);
+
+  /**
    * Promises that all rows will be read without waiting for a client, so the scan decodes far
    * ahead.
    */

@@ -45,6 +45,9 @@ public final class ScanCounters {
   public synchronized void addFiles(
       long tableId, long tableFileCount, Filter filter, ToLongFunction<List<Filter>> fileCounter) {
     TableFiles previous = filesByTableId.getOrDefault(tableId, NO_FILES);
+    if (previous.filters.size() > 1 && previous.filters.contains(filter)) {
+      return; // A scan that runs in key ranges reports its filter for each.
+    }
     List<Filter> filters = new ArrayList<>(previous.filters);
     filters.add(filter);
     long fileCount = fileCounter.applyAsLong(filters);

@@ -58,14 +58,19 @@ final class ChoiceAccumulator implements Accumulator {
     Vector key = inputs.getLast();
     boolean comparesKeys = rule == Rule.LEAST_KEY || rule == Rule.GREATEST_KEY;
     // All loops but the last only skip rows that cannot be chosen.
-if (comparesKeys && key.getLayout() == Layout.LONGS && !key.mayHaveNulls() && !value.mayHaveNulls() && GroupRuns.hasLongRuns(groups, start, end)) {
-for (int row = start; row < end; ) {
-int runEnd = GroupRuns.findRunEnd(groups, row, end);
-offerRow(groups[row], value, key, findBestRow(key.getLongs(), row, runEnd));
-row = runEnd;
-}
-} else 
-    if (comparesKeys && key.getLayout() == Layout.LONGS && keys.getLayout() == Layout.LONGS) {
+    if (comparesKeys
+        && key.getLayout() == Layout.LONGS
+        && !key.mayHaveNulls()
+        && !value.mayHaveNulls()
+        && GroupRuns.hasLongRuns(groups, start, end)) {
+      for (int row = start; row < end; ) {
+        int runEnd = GroupRuns.findRunEnd(groups, row, end);
+        offerRow(groups[row], value, key, findBestRow(key.getLongs(), row, runEnd));
+        row = runEnd;
+      }
+    } else if (comparesKeys
+        && key.getLayout() == Layout.LONGS
+        && keys.getLayout() == Layout.LONGS) {
       long[] candidates = key.getLongs();
       long[] chosen = keys.getLongs();
       long inversion = rule == Rule.LEAST_KEY ? -1 : 0;
@@ -106,7 +111,10 @@ row = runEnd;
     int bestRow = start;
     long bestKey = rowKeys[start] ^ inversion;
     for (int row = start + 1; row < end; row++) {
-      if ((rowKeys[row] ^ inversion) > bestKey) { bestKey = rowKeys[row] ^ inversion; bestRow = row; }
+      if ((rowKeys[row] ^ inversion) > bestKey) {
+        bestKey = rowKeys[row] ^ inversion;
+        bestRow = row;
+      }
     }
     return bestRow;
   }

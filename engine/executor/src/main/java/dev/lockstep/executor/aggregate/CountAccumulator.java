@@ -23,13 +23,13 @@ final class CountAccumulator implements Accumulator {
       }
     } else if (counts.length == 1) {
       counts[0] += end - start;
-} else if (GroupRuns.hasLongRuns(groups, start, end)) {
-for (int row = start; row < end; ) {
-int runEnd = GroupRuns.findRunEnd(groups, row, end);
-groupCounts[groups[row]] += runEnd - row;
-row = runEnd;
-}
-} else {
+    } else if (GroupRuns.hasLongRuns(groups, start, end)) {
+      for (int row = start; row < end; ) {
+        int runEnd = GroupRuns.findRunEnd(groups, row, end);
+        groupCounts[groups[row]] += runEnd - row;
+        row = runEnd;
+      }
+    } else {
       for (int i = start; i < end; i++) {
         groupCounts[groups[i]]++;
       }

@@ -27,14 +27,14 @@ final class DoubleSumAccumulator implements Accumulator {
     double[] values = input.getDoubles();
     boolean[] nulls = input.mayHaveNulls() ? input.getNulls() : null;
     if (GroupRuns.hasLongRuns(groups, start, end)) {
-for (int row = start; row < end; ) {
-int runEnd = GroupRuns.findRunEnd(groups, row, end);
-addRun(groups[row], values, nulls, row, runEnd);
-row = runEnd;
-}
-return;
-}
-double[] groupSums = sums;
+      for (int row = start; row < end; ) {
+        int runEnd = GroupRuns.findRunEnd(groups, row, end);
+        addRun(groups[row], values, nulls, row, runEnd);
+        row = runEnd;
+      }
+      return;
+    }
+    double[] groupSums = sums;
     long[] groupCounts = counts;
     for (int i = start; i < end; i++) {
       if (nulls == null || !nulls[i]) {
@@ -48,7 +48,10 @@ double[] groupSums = sums;
     double sum = sums[group];
     int count = 0;
     for (int i = start; i < end; i++) {
-      if (nulls == null || !nulls[i]) { sum += values[i]; count++; }
+      if (nulls == null || !nulls[i]) {
+        sum += values[i];
+        count++;
+      }
     }
     sums[group] = sum;
     counts[group] += count;

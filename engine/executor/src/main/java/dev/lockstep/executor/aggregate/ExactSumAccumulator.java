@@ -51,16 +51,16 @@ final class ExactSumAccumulator implements Accumulator {
     long[] values = input.getLongs();
     if (sums.length == 1 && !input.mayHaveNulls()) {
       addRun(0, values, start, end);
-return;
-}
-if (!input.mayHaveNulls() && GroupRuns.hasLongRuns(groups, start, end)) {
-for (int row = start; row < end; ) {
-int runEnd = GroupRuns.findRunEnd(groups, row, end);
-addRun(groups[row], values, row, runEnd);
-row = runEnd;
-}
-return;
-}
+      return;
+    }
+    if (!input.mayHaveNulls() && GroupRuns.hasLongRuns(groups, start, end)) {
+      for (int row = start; row < end; ) {
+        int runEnd = GroupRuns.findRunEnd(groups, row, end);
+        addRun(groups[row], values, row, runEnd);
+        row = runEnd;
+      }
+      return;
+    }
     for (int row = addUntilOverflow(input, groups, start, end);
         row < end;
         row = addUntilOverflow(input, groups, row + 1, end)) {

@@ -1,8 +1,10 @@
 package dev.lockstep.executor.aggregate;
 
 import java.util.Arrays;
+
 /**
- * Finds consecutive rows of one group, as clustered tables have them. Adding such rows one by one would make each wait for the store of the previous one.
+ * Finds consecutive rows of one group, as clustered tables have them. Adding such rows one by one
+ * would make each wait for the store of the previous one.
  */
 final class GroupRuns {
   private static final int MIN_ROW_COUNT = 64;
@@ -13,12 +15,17 @@ final class GroupRuns {
 
   /** Returns whether a sample shows that most rows are in runs. */
   static boolean hasLongRuns(int[] groups, int start, int end) {
-    if (end - start < MIN_ROW_COUNT) { return false; }
+    if (end - start < MIN_ROW_COUNT) {
+      return false;
+    }
     int stride = (end - start) / SAMPLE_COUNT;
     int matchCount = 0;
     for (int i = 0, row = start; i < SAMPLE_COUNT; i++, row += stride) {
       int group = groups[row];
-      matchCount += ((group ^ groups[row + 1]) | (group ^ groups[row + 2]) | (group ^ groups[row + 3])) == 0 ? 1 : 0;
+      matchCount +=
+          ((group ^ groups[row + 1]) | (group ^ groups[row + 2]) | (group ^ groups[row + 3])) == 0
+              ? 1
+              : 0;
     }
     return matchCount >= MIN_MATCH_COUNT;
   }

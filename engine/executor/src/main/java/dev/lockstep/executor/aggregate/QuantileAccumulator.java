@@ -80,8 +80,10 @@ final class QuantileAccumulator implements Accumulator {
     for (int index = 0; index < groupCount; index++) {
       int group = sources[index];
       int target = targets[index];
-      long[] values = Capacity.ensureLength(valuesByGroup.get(target), counts[target] + source.counts[group]);
-      System.arraycopy(source.valuesByGroup.get(group), 0, values, counts[target], source.counts[group]);
+      long[] values =
+          Capacity.ensureLength(valuesByGroup.get(target), counts[target] + source.counts[group]);
+      System.arraycopy(
+          source.valuesByGroup.get(group), 0, values, counts[target], source.counts[group]);
       valuesByGroup.set(target, values);
       counts[target] += source.counts[group];
     }

@@ -79,4 +79,9 @@ final class ChunkReader implements Operator {
   public long getPosition() {
     return position;
   }
+
+  @Override
+  public boolean startStreaming() {
+    return true;
+  }
 }

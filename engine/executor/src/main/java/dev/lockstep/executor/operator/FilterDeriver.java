@@ -123,7 +123,7 @@ public final class FilterDeriver {
     Expression key = order.expression();
     PlanNode keys = new PlanNode.Project(new PlanNode.Sort(top, List.of(order)), List.of(key));
     try (PlanExecution execution =
-        new PlanExecution(keys, tables, parameters, context, /* usesRollups= */ false)) {
+        new PlanExecution(keys, tables, parameters, context, /* rewritesPlan= */ false)) {
       if (execution.evaluateRowCount(top.count()) > MAX_TOP_ROW_COUNT) {
         return Optional.empty();
       }
@@ -145,7 +145,7 @@ public final class FilterDeriver {
 
   private void runFragment(PlanNode fragment, Optional<Expression> outputPredicate) {
     try (PlanExecution execution =
-        new PlanExecution(fragment, tables, parameters, context, /* usesRollups= */ false)) {
+        new PlanExecution(fragment, tables, parameters, context, /* rewritesPlan= */ false)) {
       outputPredicate.ifPresent(execution.getRoot()::narrowRows);
       List<ScanOperator> scans = execution.getScanOperators();
       boolean isEmpty = scans.size() > 1 && runUntilLargeScan(execution, scans);

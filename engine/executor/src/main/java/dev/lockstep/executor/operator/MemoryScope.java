@@ -10,9 +10,19 @@ final class MemoryScope implements ExecutionContext, AutoCloseable {
   private final Workers workers;
   private final AtomicLong reservedBytes = new AtomicLong();
 
+  private final AtomicLong peakBytes = new AtomicLong();
+
   MemoryScope(ExecutionContext parent) {
+    this(parent, parent.getWorkers());
+  }
+
+  MemoryScope(ExecutionContext parent, Workers workers) {
     this.parent = parent;
-    this.workers = parent.getWorkers();
+    this.workers = workers;
+  }
+
+  long getPeakBytes() {
+    return peakBytes.get();
   }
 
   long getReservedBytes() {
@@ -21,7 +31,7 @@ final class MemoryScope implements ExecutionContext, AutoCloseable {
 
   @Override
   public void reserveBytes(long byteCount) {
-    reservedBytes.addAndGet(byteCount);
+    peakBytes.accumulateAndGet(reservedBytes.addAndGet(byteCount), Math::max);
     parent.reserveBytes(byteCount);
   }
 
@@ -59,5 +69,10 @@ final class MemoryScope implements ExecutionContext, AutoCloseable {
   @Override
   public void checkActive() {
     parent.checkActive();
+  }
+
+  @Override
+  public boolean isProfiled() {
+    return parent.isProfiled();
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ascii;
 import com.google.common.base.CaseFormat;
 import dev.lockstep.executor.plan.JoinGraph;
+import com.google.common.collect.Iterables;
 import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.format.table.Table;
 import java.util.ArrayList;
@@ -48,6 +49,24 @@ final class OperatorProfile {
 
   @Nullable OperatorProfile getParent() {
     return parent;
+  }
+
+  /** Adds the operators below the root of {@code result}, which is another run of this operator. */
+  synchronized void addRun(OperatorProfile result) {
+    addInputCounts(result.inputs.getFirst());
+  }
+
+  private void addInputCounts(OperatorProfile other) {
+    List<OperatorProfile> unmatched = new ArrayList<>(inputs);
+    for (OperatorProfile source : other.inputs) {
+      OperatorProfile target =
+          Iterables.tryFind(unmatched, input -> input.description.equals(source.description))
+              .or(() -> addInput(source.description));
+      unmatched.remove(target);
+      target.addRows(source.rowCount.sum());
+      target.addNanos(source.elapsedNanos.sum());
+      target.addInputCounts(source);
+    }
   }
 
   void addRows(long count) {

@@ -24,6 +24,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,11 @@ public final class PlanExecution implements BatchSource {
   private final List<ScanOperator> scans = new ArrayList<>();
   private final Map<Integer, SharedRows> ctes = new HashMap<>();
   private final @Nullable RollupScans rollups;
+  private final boolean rewritesPlan;
+
+  /** The open executions of key ranges. */
+  private final Queue<PlanExecution> parts = new ConcurrentLinkedQueue<>();
+
   private final Operator root;
   private final MemoryForecast resultForecast;
   private boolean isStarted;
@@ -55,21 +62,21 @@ public final class PlanExecution implements BatchSource {
       List<Table> tables,
       List<List<Constant>> parameters,
       ExecutionContext context) {
-    this(
-        plan,
-        tables,
-        parameters,
-        context,
-        Iterables.any(tables, table -> !table.getSchema().rollups().isEmpty()));
+    this(plan, tables, parameters, context, /* rewritesPlan= */ true);
   }
 
+  /** Only if it {@code rewritesPlan} does it use rollups and key ranges. */
   PlanExecution(
       PlanNode plan,
       List<Table> tables,
       List<List<Constant>> parameters,
       ExecutionContext context,
-      boolean usesRollups) {
-    this.rollups = usesRollups ? new RollupScans(this) : null;
+      boolean rewritesPlan) {
+    this.rewritesPlan = rewritesPlan;
+    this.rollups =
+        rewritesPlan && Iterables.any(tables, table -> !table.getSchema().rollups().isEmpty())
+            ? new RollupScans(this)
+            : null;
     this.context = context;
     this.resultForecast =
         new MemoryForecast(context.getMemoryLimitBytes(), UnsupportedPlanException.LARGE_RESULT);
@@ -124,8 +131,28 @@ public final class PlanExecution implements BatchSource {
   @Override
   public void close() {
     scans.forEach(ScanOperator::close);
+    parts.forEach(PlanExecution::close);
     if (rollups != null) {
       rollups.close();
+    }
+  }
+
+  /**
+   * Returns another execution of {@code node}, which ends with this one at the latest. Thread-safe.
+   */
+  PlanExecution openPart(PlanNode node, ExecutionContext partContext) {
+    PlanExecution part =
+        new PlanExecution(node, tables, parameters, partContext, /* rewritesPlan= */ false);
+    parts.add(part);
+    return part;
+  }
+
+  /** Also adds the counts of its operators to those below {@code nodeProfile}. Thread-safe. */
+  void closePart(PlanExecution part, @Nullable OperatorProfile nodeProfile) {
+    parts.remove(part);
+    part.close();
+    if (nodeProfile != null) {
+      nodeProfile.addRun(requireNonNull(part.profile));
     }
   }
 
@@ -182,6 +209,41 @@ public final class PlanExecution implements BatchSource {
   }
 
   private Operator createUnprofiledOperator(PlanNode node) {
+    int firstScanIndex = scans.size();
+    int rollupCount = countUsedRollups();
+    Operator operator = createWholeOperator(node);
+    boolean holdsState =
+        node instanceof PlanNode.Aggregate
+            || node instanceof PlanNode.Window
+            || node instanceof PlanNode.TopRows
+            || node instanceof PlanNode.Join;
+    KeyRangePlan ranged =
+        rewritesPlan && holdsState && rollupCount == countUsedRollups()
+            ? KeyRangePlan.analyzeNode(node, this)
+            : null;
+    return ranged == null
+        ? operator
+        : new KeyRangeOperator(
+            node,
+            ranged,
+            operator,
+            List.copyOf(scans.subList(firstScanIndex, scans.size())),
+            this,
+            profile);
+  }
+
+  private int countUsedRollups() {
+    return rollups == null ? 0 : rollups.countUsedRollups();
+  }
+
+  /**
+   * Returns whether {@code node} reads the groups of a rollup, and not the columns of its table.
+   */
+  boolean isRollupScan(PlanNode.TableScan node) {
+    return rollups != null && rollups.findOperator(node) != null;
+  }
+
+  private Operator createWholeOperator(PlanNode node) {
     return switch (node) {
       case PlanNode.TableScan scan -> createScan(scan);
       case PlanNode.OneRow _ ->

@@ -26,7 +26,7 @@ public record RollupAggregator(Table table, Rollup rollup) implements FileAggreg
     ExecutionContext context = new FileAggregation(scanner, scanContext, maxHeapBytes);
     PlanNode plan = RollupDefinition.decode(rollup).createPlan(table.getSchema());
     try (PlanExecution execution =
-        new PlanExecution(plan, List.of(table), List.of(), context, /* usesRollups= */ false)) {
+        new PlanExecution(plan, List.of(table), List.of(), context, /* rewritesPlan= */ false)) {
       return Optional.of(execution.getRoot().readAllRows(context));
     } catch (UnsupportedPlanException | ArithmeticException | DateTimeException _) {
       return Optional.empty();

@@ -57,6 +57,10 @@ final class RollupScans {
     this.plan = new BoundPlan(execution::bindExpression);
   }
 
+  int countUsedRollups() {
+    return operators.size();
+  }
+
   List<RollupDecision> getDecisions() {
     return decisions;
   }

@@ -76,7 +76,7 @@ final class ScanOperator implements Operator {
     return getScan();
   }
 
-  private Scan getScan() {
+  Scan getScan() {
     if (scan == null) {
       scan = context.openScan(request);
     }

@@ -34,7 +34,7 @@ public interface Workers {
    */
   CompletableFuture<?> startWorker(Runnable task);
 
-  /** Waits for {@code workers}, or throws the exception of one. */
+  /** Waits for {@code workers} or for steps of them, or throws the exception of any worker. */
   void awaitWorkers(List<CompletableFuture<?>> workers);
 
   /** Stops {@code workers} at their next checkpoint, and waits until all have ended. */

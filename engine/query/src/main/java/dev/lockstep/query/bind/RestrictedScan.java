@@ -3,6 +3,7 @@ package dev.lockstep.query.bind;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.scan.KeyDistribution;
 import dev.lockstep.scan.ParquetSplit;
 import dev.lockstep.scan.RollupRequest;
 import dev.lockstep.scan.RollupSplit;
@@ -135,5 +136,19 @@ record RestrictedScan(Scan filtered, Filter rowFilter) implements Scan {
   @Override
   public void close() {
     filtered.close();
+  }
+
+  @Override
+  public void restrictToRange(Filter range, double share) {
+    filtered.restrictToRange(range, share);
+  }
+
+  /**
+   * Its values may be those of hidden rows. They only divide the work, and reach no result or
+   * error.
+   */
+  @Override
+  public KeyDistribution computeDistribution(Column column, int rangeCount) {
+    return filtered.computeDistribution(column, rangeCount);
   }
 }

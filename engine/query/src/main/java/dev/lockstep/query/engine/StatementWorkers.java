@@ -49,7 +49,7 @@ final class StatementWorkers implements Workers {
   private final AtomicInteger unpausedCount = new AtomicInteger();
   private final Queue<Thread> pausedThreads = new ConcurrentLinkedQueue<>();
   private final AtomicLong usedNanos = new AtomicLong();
-  private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+  private volatile CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
   private volatile boolean isOwnerWaiting;
 
   StatementWorkers(ExecutorResources resources, TenantShare tenant) {
@@ -81,8 +81,8 @@ final class StatementWorkers implements Workers {
     Worker worker = new Worker();
     try {
       ScopedValue.where(CURRENT, worker).run(task);
-    } catch (RuntimeException e) {
-      failure.compareAndSet(null, e);
+    } catch (RuntimeException | Error e) {
+failure.complete(e instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(e));
       throw e;
     } finally {
       worker.chargeTime(System.nanoTime());
@@ -96,7 +96,10 @@ final class StatementWorkers implements Workers {
     isOwnerWaiting = true;
     LockSupport.unpark(pausedThreads.poll());
     try {
-      workers.forEach(Futures::await);
+      for (CompletableFuture<?> worker : workers) {
+var _ = Futures.await(CompletableFuture.anyOf(worker, failure));
+checkFailure();
+}
     } finally {
       isOwnerWaiting = false;
     }
@@ -104,18 +107,16 @@ final class StatementWorkers implements Workers {
 
   @Override
   public void abortWorkers(List<CompletableFuture<?>> workers) {
-    failure.compareAndSet(null, new IllegalStateException("the worker's statement has failed"));
+    failure.complete(new IllegalStateException("the worker's statement has failed"));
     pausedThreads.forEach(LockSupport::unpark);
     workers.forEach(worker -> worker.handle((_, _) -> true).join());
-    failure.set(null);
+    failure = new CompletableFuture<>();
   }
 
   /** Throws the exception of a worker that has failed. */
   void checkFailure() {
-    RuntimeException exception = failure.get();
-    if (exception != null) {
-      throw exception;
-    }
+    CompletableFuture<RuntimeException> current = failure;
+if (current.isDone()) { throw current.join(); }
   }
 
   private @Nullable Worker findCurrentWorker() {

@@ -73,6 +73,9 @@ final class ExecutorDifferentialTest {
       WITH w AS (SELECT code_, count(*) AS n FROM small GROUP BY 1) FROM w a, w b WHERE a.code_ = @CODE@ AND b.code_ <> @CODE@ ORDER BY ALL
       SELECT count(*), sum(a.id) FROM tiny a, unkeyed b, small c WHERE a.code_ = c.code_ AND b.id = c.id AND b.code_ >= @CODE@
       SELECT count(*), min(varchar_), max(double_), min(float_), max(uuid_), min(wide_decimal_) FROM large
+      SELECT integer_, code_, varchar_, decimal_, count(*), median(id), rank() OVER (PARTITION BY integer_, code_, varchar_ ORDER BY min(id)) FROM large WHERE code_ <> @CODE@ GROUP BY 1, 2, 3, 4 ORDER BY ALL
+      SELECT b.id, b.integer_, b.code_, count(*), sum(a.id) FROM small a FULL JOIN unkeyed b ON a.integer_ IS NOT DISTINCT FROM b.integer_ AND a.code_ = b.code_ GROUP BY ALL ORDER BY ALL
+      SELECT b.id, count(DISTINCT a.id), sum(b.code_) FROM large a LEFT JOIN small b ON a.id = b.id AND b.code_ <> @CODE@ GROUP BY ALL ORDER BY ALL
       SELECT id, unnest(range(code_, @CODE@)) AS n FROM tiny ORDER BY ALL
       SELECT id, (id, code_) IN (SELECT id, code_ FROM unkeyed), integer_ = ANY ([1, NULL, 3]) FROM small ORDER BY 1
       SELECT id FROM small WHERE (integer_, boolean_) IN (SELECT integer_, boolean_ FROM unkeyed) ORDER BY 1

@@ -133,9 +133,13 @@ final class GeneratedTables {
             .collect(joining(", "));
     List<StatementGenerator.Source> created = new ArrayList<>();
     for (TableSpec table : TABLES) {
-      for (String name : listNames(table)) {
-        warehouse.createTable(
-            name, definitions, table.hasPrimaryKey ? new String[] {"id"} : new String[0]);
+      List<String> names = listNames(table);
+      for (int layout = 0; layout < names.size(); layout++) {
+        warehouse.createClusteredTable(
+            names.get(layout),
+            definitions,
+            listClusteringIds(layout),
+            table.hasPrimaryKey ? new String[] {"id"} : new String[0]);
       }
       reference.execute("CREATE TABLE %s (%s)".formatted(table.name, definitions));
       // Statements that use few columns often filter, join and group by the same one.
@@ -165,6 +169,21 @@ final class GeneratedTables {
                 new StatementGenerator.Term("s", GeneratedType.VARCHAR)),
             3));
     return created;
+  }
+
+  /**
+   * Clustering decides which statements run in key ranges. Most use one of the first two columns.
+   */
+  private static List<Integer> listClusteringIds(int layout) {
+    GeneratedType key =
+        switch (layout % 3) {
+          case 1 -> GeneratedType.CODE;
+          case 2 -> GeneratedType.INTEGER;
+          default ->
+              List.of(GeneratedType.VARCHAR, GeneratedType.EVENT_TIME, GeneratedType.DECIMAL)
+                  .get(layout / 3 % 3);
+        };
+    return layout == 0 ? List.of() : List.of(TYPES.indexOf(key) + 2);
   }
 
   private void upsertRows(TableSpec table) throws SQLException {

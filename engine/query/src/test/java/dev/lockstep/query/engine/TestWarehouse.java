@@ -89,6 +89,12 @@ final class TestWarehouse {
 
   /** Creates a table, and its dataset if needed. Each column is a name and a type. */
   void createTable(String name, String columnList, String... primaryKey) {
+    createClusteredTable(name, columnList, List.of(), primaryKey);
+  }
+
+  /** Columns have ids from 1, in their order. */
+  void createClusteredTable(
+      String name, String columnList, List<Integer> clusteringIds, String... primaryKey) {
     TableName table = TableName.parse(name);
     if (getSnapshot().findDataset(table.dataset()).isEmpty()) {
       commit(new Change.CreateDataset(table.dataset()));
@@ -108,7 +114,7 @@ final class TestWarehouse {
         columns.stream().filter(column -> !column.nullable()).map(Column::id).toList();
     commit(
         new Change.CreateTable(
-            table, ++lastTableId, TableSchema.create(columns, keyIds, List.of())));
+            table, ++lastTableId, TableSchema.create(columns, keyIds, clusteringIds)));
   }
 
   static ColumnType parseType(String type) {

@@ -189,7 +189,9 @@ public final class PackedCodes {
     for (int block = firstRow / BLOCK_ROWS; block * BLOCK_ROWS < firstRow + count; block++) {
       for (long word = nullWords[block]; word != 0; word &= word - 1) {
         int index = block * BLOCK_ROWS + Long.numberOfTrailingZeros(word) - firstRow;
-        if (index >= 0 && index < count) { target[offset + index] = true; }
+        if (index >= 0 && index < count) {
+          target[offset + index] = true;
+        }
       }
     }
   }

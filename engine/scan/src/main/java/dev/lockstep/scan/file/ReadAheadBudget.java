@@ -1,6 +1,7 @@
 package dev.lockstep.scan.file;
 
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.scan.ScanContext;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,6 +30,10 @@ public final class ReadAheadBudget {
   private static final Duration SHORT_SCAN_PERIOD = Duration.ofMillis(100);
 
   private volatile long lastShortScanNanos = MonotonicClock.SYSTEM.getNanos();
+
+  /** The identity hash of its statement, which a reference would keep in memory. */
+  private volatile int lastShortScanOwner;
+
   private final AtomicLong reservedBytes = new AtomicLong();
 
   private final Semaphore decoders = new Semaphore(DECODER_COUNT, true);
@@ -50,20 +55,25 @@ public final class ReadAheadBudget {
   }
 
   /** Slows long scans for a moment, so that a stream of short ones finds idle cores. */
-  public void recordShortScan() {
+  public void recordShortScan(ScanContext statement) {
+    lastShortScanOwner = System.identityHashCode(statement);
     lastShortScanNanos = MonotonicClock.SYSTEM.getNanos();
   }
 
-  public boolean hasRecentShortScan() {
-    return !MonotonicClock.SYSTEM.hasElapsed(lastShortScanNanos, SHORT_SCAN_PERIOD);
+  /**
+   * A statement is not slowed for its own short scans, such as those of the tables that it joins.
+   */
+  public boolean hasRecentShortScan(ScanContext statement) {
+    return lastShortScanOwner != System.identityHashCode(statement)
+        && !MonotonicClock.SYSTEM.hasElapsed(lastShortScanNanos, SHORT_SCAN_PERIOD);
   }
 
   /** Waits for a core, and then runs {@code task} on this thread. */
-  public <T> T runDecoder(boolean isBulk, Supplier<T> task) {
+  public <T> T runDecoder(ScanContext statement, boolean isBulk, Supplier<T> task) {
     if (!isBulk) {
       return runWithPermits(decoders, 1, task);
     }
-    int permitCount = hasRecentShortScan() ? PERMITS_BESIDE_SHORT_SCANS : 1;
+    int permitCount = hasRecentShortScan(statement) ? PERMITS_BESIDE_SHORT_SCANS : 1;
     return runWithPermits(bulkDecoders, permitCount, () -> runWithPermits(decoders, 1, task));
   }
 

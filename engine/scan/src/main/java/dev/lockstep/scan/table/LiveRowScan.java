@@ -8,6 +8,7 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.scan.KeyDistribution;
 import dev.lockstep.scan.ParquetSplit;
 import dev.lockstep.scan.RollupRequest;
 import dev.lockstep.scan.RollupSplit;
@@ -222,6 +223,20 @@ public final class LiveRowScan implements Scan {
   @Override
   public long estimateMatchCount() {
     return new MatchEstimator(context, queue.getFilter()).estimateMatchCount(root);
+  }
+
+  @Override
+  public void restrictToRange(Filter range, double share) {
+    narrow(range);
+    queue.setShare(share);
+  }
+
+  @Override
+  public KeyDistribution computeDistribution(Column column, int rangeCount) {
+    KeyDistributionBuilder builder =
+        new KeyDistributionBuilder(column, ColumnRef.of(request.columns()));
+    TableView.visitKnownSplits(root, queue.getFilter(), builder::addSplit);
+    return builder.build(rangeCount);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.lockstep.scan.table;
 
 import dev.lockstep.common.Futures;
+import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.FileRange;
@@ -70,6 +71,10 @@ final class ReadAhead {
   private final FileStore store;
   private final SegmentPreparer preparer;
   private final Demand demand;
+
+  /** See {@link Scan#restrictToRange}. */
+  private final double share;
+
   private final boolean reordersLoads;
   private final SequencedSet<Load> loads = new LinkedHashSet<>();
 
@@ -87,7 +92,13 @@ final class ReadAhead {
   private boolean mayStall;
 
   ReadAhead(
-      Object lock, ScanContext context, TableView view, SegmentPreparer preparer, Demand demand) {
+      Object lock,
+      ScanContext context,
+      TableView view,
+      SegmentPreparer preparer,
+      Demand demand,
+      double share) {
+    this.share = share;
     this.lock = lock;
     this.context = context;
     this.view = view;
@@ -135,7 +146,7 @@ final class ReadAhead {
     }
     if (isBulk()
         && loads.size() >= WINDOW_BESIDE_SHORT_SCANS
-        && store.getReadAheadBudget().hasRecentShortScan()) {
+        && store.getReadAheadBudget().hasRecentShortScan(context)) {
       return true;
     }
     return loads.size() >= (isHeapExhausted ? Math.min(window, INITIAL_WINDOW) : window)
@@ -211,7 +222,7 @@ final class ReadAhead {
     // The rest of a larger scan would only evict its start.
     boolean writesToDisk =
         preparer.mayFitIn(store.getDiskCapacityBytes())
-            && fetchedBytes <= store.getDiskCapacityBytes() / 2;
+            && fetchedBytes <= share * store.getDiskCapacityBytes() / 2;
     addLoad(
         load,
         store
@@ -223,7 +234,7 @@ final class ReadAhead {
   }
 
   private boolean isBulk() {
-    return mayStall || loadCount >= MIN_BULK_LOAD_COUNT;
+    return mayStall || loadCount >= MIN_BULK_LOAD_COUNT * share;
   }
 
   private static long sumLengths(List<FileRange> ranges) {

@@ -51,19 +51,21 @@ final class SegmentPreparer {
       DeletionVectors deletions,
       List<ColumnRef> outputColumns,
       CompiledFilter filter,
-      boolean isReadInFull) {
+      boolean isReadInFull,
+      double share) {
     this.capacityBytes = view.getStore().getMemoryBudget().getCapacityBytes();
     this.context = context;
     this.deletions = deletions;
     this.outputColumns = outputColumns;
     this.budget = view.getStore().getReadAheadBudget();
     this.lookup = view.getRowCount() > capacityBytes / Long.BYTES ? filter.findLookup() : null;
-    this.cacheableBytes = new AtomicLong(capacityBytes / 2);
+    this.cacheableBytes = new AtomicLong((long) (share * capacityBytes / 2));
     this.estimatedBytes =
         Suppliers.memoize(
             () ->
                 isReadInFull
-                    ? estimateRowCount(view, filter) * Math.max(1, outputColumns.size())
+                    ? Math.round(estimateRowCount(view, filter) / share)
+                        * Math.max(1, outputColumns.size())
                     : 0);
   }
 
@@ -94,6 +96,7 @@ final class SegmentPreparer {
       SegmentSplit split, CompiledFilter filter, Map<FileRange, byte[]> chunks, boolean isBulk) {
     Optional<Segment> decoded =
         budget.runDecoder(
+            context,
             isBulk,
             () -> isClosed ? Optional.empty() : decodeSegment(split.segment(), filter, chunks));
     // This may wait for the store, and so holds no core.

@@ -2,6 +2,7 @@ package dev.lockstep.scan.table;
 
 import com.google.common.collect.Comparators;
 import dev.lockstep.format.filter.Value;
+import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters.Counter;
 import dev.lockstep.scan.ScanRequest;
@@ -45,6 +46,7 @@ final class SplitQueue {
   private Predicate<Split> interceptor = _ -> false;
   private @Nullable ReadOrder readOrder;
   private Demand demand;
+  private double share = 1;
 
   /** Null while all splits have been in memory. */
   private @Nullable ReadAhead readAhead;
@@ -100,6 +102,11 @@ final class SplitQueue {
     if (readAhead != null) {
       readAhead.recordThreshold();
     }
+  }
+
+  /** See {@link Scan#restrictToRange}. */
+  synchronized void setShare(double newShare) {
+    share = newShare;
   }
 
   synchronized void expectFullRead() {
@@ -254,8 +261,9 @@ final class SplitQueue {
               context,
               view,
               new SegmentPreparer(
-                  context, view, deletions, outputColumns, filter, demand == Demand.FULL),
-              demand);
+                  context, view, deletions, outputColumns, filter, demand == Demand.FULL, share),
+              demand,
+              share);
     }
     return readAhead;
   }
@@ -342,12 +350,12 @@ final class SplitQueue {
 
   /** Returns whether any split had not been reached. */
   synchronized boolean discardSplits() {
-    boolean hasPendingSplits = !pending.isEmpty();
+    boolean hasPendingSplits = !pending.isEmpty() || share < 1;
     pending.clear();
     if (readAhead != null) {
       readAhead.discardLoads();
-    } else {
-      view.getStore().getReadAheadBudget().recordShortScan();
+    } else if (share == 1) {
+      view.getStore().getReadAheadBudget().recordShortScan(context);
     }
     return hasPendingSplits;
   }
