@@ -1,10 +1,10 @@
 package dev.lockstep.executor.operator;
 
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.scan.vector.Batch;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 final class KeyRangeReader implements Operator {
   /** The run of one range, which the last of its readers closes. */
   private record RangeRun(
-      PlanExecution execution, MemoryScope memory, long firstPosition, AtomicInteger readerCount, CompletableFuture<Boolean> closure) {}
+      PlanExecution execution,
+      MemoryScope memory,
+      long firstPosition,
+      AtomicInteger readerCount,
+      CompletableFuture<Boolean> closure) {}
 
   private final KeyRangeOperator owner;
   private final KeyRanges ranges;
@@ -57,7 +61,8 @@ final class KeyRangeReader implements Operator {
             execution,
             memory,
             range.start() * UnionOperator.POSITIONS_PER_INPUT,
-            new AtomicInteger(1), new CompletableFuture<>());
+            new AtomicInteger(1),
+            new CompletableFuture<>());
     rows = execution.getRoot();
     if (!ranges.isConcurrent()) {
       rows.setProgressListener(listener);
@@ -68,7 +73,7 @@ final class KeyRangeReader implements Operator {
   private void finishRange(RangeRun finished) {
     run = null;
     rows = null;
-    
+
     if (finished.readerCount.decrementAndGet() == 0) {
       owner.closeRange(finished.execution);
       finished.memory.close();
@@ -77,7 +82,9 @@ final class KeyRangeReader implements Operator {
       // The next range needs the memory that a slower fork still holds.
       context.getWorkers().awaitWorkers(List.of(finished.closure));
     }
-    if (pollsRanges) { ranges.recordPeakBytes(finished.memory.getPeakBytes()); }
+    if (pollsRanges) {
+      ranges.recordPeakBytes(finished.memory.getPeakBytes());
+    }
   }
 
   @Override

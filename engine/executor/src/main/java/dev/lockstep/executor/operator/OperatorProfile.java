@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CaseFormat;
-import dev.lockstep.executor.plan.JoinGraph;
 import com.google.common.collect.Iterables;
+import dev.lockstep.executor.plan.JoinGraph;
 import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.format.table.Table;
 import java.util.ArrayList;

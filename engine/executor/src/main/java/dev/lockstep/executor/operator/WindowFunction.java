@@ -38,6 +38,7 @@ final class WindowFunction {
   private static final long FREE_AGGREGATED_ROW_COUNT = 4_000_000;
 
   private static final int AGGREGATED_ROWS_PER_ROW = 128;
+  private static final Set<String> SHIFT_NAMES = Set.of("lag", "lead");
 
   /** Returns a value in the form of {@link Vector#getValue}. It is called for each row in order. */
   @FunctionalInterface
@@ -55,7 +56,7 @@ final class WindowFunction {
     this.execution = execution;
     List<Expression> inputs = call.function().listInputs();
     String name = call.function().name();
-    if (Set.of("lag", "lead").contains(name)
+    if (SHIFT_NAMES.contains(name)
         && inputs.size() == 3
         && !inputs.getLast().type().equals(call.function().type())) {
       inputs.set(2, new Call("cast", List.of(inputs.getLast()), call.function().type()));
@@ -84,16 +85,18 @@ final class WindowFunction {
                       (double) (window.getPeers().getEnd(row) - window.partitions.getStart(row))
                           / window.partitions.getLength(row);
           case "ntile" -> (window, _) -> createNtile(window.partitions);
-          case "lag", "lead" -> this::createShift;
+
           case "first_value", "last_value", "nth_value" -> this::createFrameValue;
           default -> FrameAggregate::new;
         };
   }
 
   Vector evaluate(WindowRows window, ExecutionContext context) {
-    RowFunction function =
-        factory.apply(
-            window, new Projection(inputExpressions, context).evaluate(window.rows).vectors());
+    List<Vector> inputs = new Projection(inputExpressions, context).evaluate(window.rows).vectors();
+    if (SHIFT_NAMES.contains(call.function().name())) {
+      return shiftValues(window.partitions, inputs, window.rows.rowCount());
+    }
+    RowFunction function = factory.apply(window, inputs);
     Vector results = new Vector(call.function().type().getLayout());
     results.resize(window.rows.rowCount());
     for (int row = 0; row < results.getSize(); row++) {
@@ -131,15 +134,20 @@ final class WindowFunction {
     };
   }
 
-  private RowFunction createShift(WindowRows window, List<Vector> inputs) {
+  private Vector shiftValues(WindowRows.Runs partitions, List<Vector> inputs, int rowCount) {
     long offset = evaluateCountArgument(1) * (call.function().name().equals("lag") ? -1L : 1L);
-    return row -> {
-      long source = row + offset;
-      if (source >= window.partitions.getStart(row) && source < window.partitions.getEnd(row)) {
-        return inputs.getFirst().getValue((int) source);
+    int[] sources = new int[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      sources[row] = Math.clamp(row + offset, 0, rowCount - 1);
+    }
+    Vector results = new Vector(call.function().type().getLayout());
+    results.appendSelected(inputs.getFirst(), sources, rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      if (row + offset < partitions.getStart(row) || row + offset >= partitions.getEnd(row)) {
+        results.setValue(row, inputs.size() == 3 ? inputs.getLast().getValue(row) : null);
       }
-      return inputs.size() == 3 ? inputs.getLast().getValue(row) : null;
-    };
+    }
+    return results;
   }
 
   private RowFunction createFrameValue(WindowRows window, List<Vector> inputs) {

@@ -19,6 +19,8 @@ final class WindowOperator extends BlockingOperator {
   /** A sorted copy or a result, and the arrays of frame bounds. */
   private static final int BYTES_PER_VALUE = 24;
 
+  private static final int MAX_CACHED_ROW_COUNT = 1 << 18;
+
   private final PlanNode.Window node;
   private final Operator input;
 
@@ -45,8 +47,12 @@ final class WindowOperator extends BlockingOperator {
   List<Batch> computeChunks() {
     try (MemoryScope inputMemory = new MemoryScope(context)) {
       List<Batch> chunks = RowChunks.readChunks(keyed.operator, inputMemory);
-      int hashCount =
-          node.partitionKeys().isEmpty() ? 1 : RowChunks.countPartitions(chunks, context);
+      // Rows that fit in the CPU caches gain only from further cores.
+      boolean isWhole =
+          node.partitionKeys().isEmpty()
+              || (context.getWorkers().equals(Workers.NONE)
+                  && RowChunks.countRows(chunks) <= MAX_CACHED_ROW_COUNT);
+      int hashCount = isWhole ? 1 : RowChunks.countPartitions(chunks, context);
       return RowChunks.mapPartitions(
           chunks,
           hashCount,

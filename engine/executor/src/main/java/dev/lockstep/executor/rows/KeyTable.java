@@ -30,6 +30,7 @@ public final class KeyTable implements KeyIds {
   private static final int MAX_SPARSE_SLOT_COUNT = 1 << 16;
 
   private static final int MIN_DENSE_ROW_COUNT = 128;
+  private static final int MIN_RUN_ROW_COUNT = Batch.TARGET_ROW_COUNT;
 
   private final RowBuffer keys;
   private final HashLookup insertion = new HashLookup(/* inserts= */ true);
@@ -158,6 +159,8 @@ public final class KeyTable implements KeyIds {
     private boolean hasAbsentRows;
 
     private @Nullable DenseIndex denseIndex;
+    private @Nullable KeyRuns runs;
+    private long hashedRowCount;
     private final boolean inserts;
 
     private HashLookup(boolean inserts) {
@@ -171,6 +174,15 @@ public final class KeyTable implements KeyIds {
         int[] cachedIds = denseIndex.findIds(batch);
         if (cachedIds != null) {
           return cachedIds;
+        }
+      }
+      // A short statement is spared the buffers.
+      hashedRowCount += batch.rowCount();
+      if (hashedRowCount > MIN_RUN_ROW_COUNT && !batch.vectors().isEmpty()) {
+        runs = runs == null ? new KeyRuns(this::findByHashes) : runs;
+        int[] runIds = runs.findIds(batch);
+        if (runIds != null) {
+          return runIds;
         }
       }
       return findByHashes(batch);

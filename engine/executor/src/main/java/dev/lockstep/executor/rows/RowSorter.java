@@ -191,10 +191,15 @@ public final class RowSorter {
     long[] codes = levels.get(level);
     long min = Long.MAX_VALUE;
     long max = Long.MIN_VALUE;
+    boolean isAscending = true;
     for (int i = start; i < end; i++) {
       packed[i] = codes[rows[i]];
+      isAscending &= packed[i] > max;
       min = Math.min(min, packed[i]);
       max = Math.max(max, packed[i]);
+    }
+    if (isAscending) {
+      return;
     }
     int droppedBitCount = Math.max(0, indexBitCount + 1 - Long.numberOfLeadingZeros(max - min));
     for (int i = start; i < end; i++) {
@@ -212,7 +217,9 @@ public final class RowSorter {
     int runStart = start;
     for (int i = start + 1; i <= end; i++) {
       if (i == end || (packed[i] ^ packed[runStart]) >>> indexBitCount != 0) {
-        sortRange(rows, packed, runStart, i, droppedBitCount == 0 ? level + 1 : level);
+        if (i - runStart > 1) {
+          sortRange(rows, packed, runStart, i, droppedBitCount == 0 ? level + 1 : level);
+        }
         runStart = i;
       }
     }

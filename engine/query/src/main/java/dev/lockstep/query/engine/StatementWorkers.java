@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +81,8 @@ final class StatementWorkers implements Workers {
     try {
       ScopedValue.where(CURRENT, worker).run(task);
     } catch (RuntimeException | Error e) {
-failure.complete(e instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(e));
+      failure.complete(
+          e instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(e));
       throw e;
     } finally {
       worker.chargeTime(System.nanoTime());
@@ -97,9 +97,9 @@ failure.complete(e instanceof RuntimeException unchecked ? unchecked : new Illeg
     LockSupport.unpark(pausedThreads.poll());
     try {
       for (CompletableFuture<?> worker : workers) {
-var _ = Futures.await(CompletableFuture.anyOf(worker, failure));
-checkFailure();
-}
+        var _ = Futures.await(CompletableFuture.anyOf(worker, failure));
+        checkFailure();
+      }
     } finally {
       isOwnerWaiting = false;
     }
@@ -116,7 +116,9 @@ checkFailure();
   /** Throws the exception of a worker that has failed. */
   void checkFailure() {
     CompletableFuture<RuntimeException> current = failure;
-if (current.isDone()) { throw current.join(); }
+    if (current.isDone()) {
+      throw current.join();
+    }
   }
 
   private @Nullable Worker findCurrentWorker() {
