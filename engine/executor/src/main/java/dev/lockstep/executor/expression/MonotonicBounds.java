@@ -64,7 +64,8 @@ final class MonotonicBounds {
    */
   static boolean isTotal(Expression function) {
     return function instanceof Call call
-        ? Set.of("cast", "date_trunc", "datetrunc").contains(call.name())
+        ? Set.of("cast", "date_trunc", "datetrunc", "time_bucket").contains(call.name())
+            && call.arguments().size() <= 2
             && isTotal(call.arguments().getLast())
         : function.type().isTimestamp();
   }
@@ -100,6 +101,17 @@ final class MonotonicBounds {
         : new Call(call.name(), arguments, call.type());
   }
 
+  /** Returns the threshold for a function that rounds a timestamp down. It affects only speed. */
+  private static long guessThreshold(
+      ColumnRef column, Expression function, Object value, boolean mustExceed) {
+    if (!(value instanceof Long time) || !function.type().isTemporal()) {
+      return 0;
+    }
+    long micros = function.type().isTimestamp() ? time : time * EpochTimes.DAY_MICROS;
+    long stepMicros = TimeSteps.findSteps(function).getOrDefault(column, 1L);
+    return Math.ceilDiv(micros + (mustExceed ? 1 : 0), stepMicros) * stepMicros;
+  }
+
   /** Returns the least input that reaches, or exceeds, {@code value}; null outside 1900 to 2200. */
   private static @Nullable Value findThreshold(
       ColumnRef column, Expression function, Object value, boolean mustExceed) {
@@ -110,8 +122,11 @@ final class MonotonicBounds {
     long unitsPerDay = column.type().isTimestamp() ? EpochTimes.DAY_MICROS : 1;
     long low = FIRST_DAY * unitsPerDay;
     long high = LAST_DAY * unitsPerDay;
+    long guess = guessThreshold(column, function, value, mustExceed);
     while (low < high) {
-      long middle = (low + high) >> 1;
+      // The first probes are the guess and its predecessor, which end the search if it is right.
+      long probe = guess < high ? guess : guess - 1;
+      long middle = probe >= low && probe < high ? probe : (low + high) >> 1;
       input.getLongs()[0] = middle;
       if (Ordering.compare(requireNonNull(evaluator.evaluate(batch).getValue(0)), value)
           >= (mustExceed ? 1 : 0)) {

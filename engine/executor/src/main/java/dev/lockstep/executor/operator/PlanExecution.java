@@ -75,7 +75,7 @@ public final class PlanExecution implements BatchSource {
     this.rewritesPlan = rewritesPlan;
     this.rollups =
         rewritesPlan && Iterables.any(tables, table -> !table.getSchema().rollups().isEmpty())
-            ? new RollupScans(this)
+            ? new RollupScans(this, tables, parameters)
             : null;
     this.context = context;
     this.resultForecast =

@@ -3,12 +3,13 @@ package dev.lockstep.executor.operator;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.executor.expression.Expression;
+import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.plan.PlanNode;
-import dev.lockstep.executor.rollup.BoundPlan;
-import dev.lockstep.executor.rollup.RollupDefinition;
-import dev.lockstep.executor.rollup.RollupRewriter;
+import dev.lockstep.executor.rollup.RollupMatch;
+import dev.lockstep.executor.rollup.RollupMatcher;
 import dev.lockstep.executor.rollup.TableRows;
 import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableName;
@@ -17,9 +18,9 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.RollupRequest;
 import dev.lockstep.scan.RollupSplit;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,39 +31,35 @@ final class RollupScans {
   /** Aggregating this many rows takes about as long as opening the scans of another rollup. */
   private static final long PLANNING_COST_ROWS = 4_096;
 
-  private record Match(
-      TableName view,
+  private record Candidate(
       Table table,
       Rollup rollup,
-      RollupDefinition definition,
-      RollupRewriter.Rewrite rewrite) {}
-
-  private record Candidate(
-      TableName view,
-      TableSchema schema,
-      RollupRewriter.Rewrite rewrite,
+      RollupMatch match,
+      @Nullable TableRows edgeRows,
       ScanPlan groups,
       ScanPlan rows,
       List<Expression> rowValues,
       RollupSplit split) {}
 
   private final PlanExecution execution;
-  private final BoundPlan plan;
-  private final List<RollupDecision> decisions = new ArrayList<>();
+  private final List<Table> tables;
+  private final List<List<Constant>> parameters;
+  private final List<Supplier<RollupDecision>> decisions = new ArrayList<>();
   private final IdentityHashMap<PlanNode.TableScan, Operator> operators = new IdentityHashMap<>(2);
   private final List<ScanOperator> groupScans = new ArrayList<>();
 
-  RollupScans(PlanExecution execution) {
+  RollupScans(PlanExecution execution, List<Table> tables, List<List<Constant>> parameters) {
     this.execution = execution;
-    this.plan = new BoundPlan(execution::bindExpression);
+    this.tables = tables;
+    this.parameters = parameters;
   }
 
   int countUsedRollups() {
-    return operators.size();
+    return groupScans.size();
   }
 
   List<RollupDecision> getDecisions() {
-    return decisions;
+    return Lists.transform(decisions, Supplier::get);
   }
 
   /** Returns the operator of a scan that {@link #rewriteAggregate} created, or else null. */
@@ -75,86 +72,83 @@ final class RollupScans {
    * if none fits.
    */
   PlanNode.Aggregate rewriteAggregate(PlanNode.Aggregate aggregate) {
-    List<Match> matches = listMatches(aggregate);
+    List<RollupMatcher.Outcome> outcomes =
+        RollupMatcher.matchRollups(aggregate, tables, parameters);
     Candidate best = null;
-    long bestRowCount = Long.MAX_VALUE;
-    for (Match match : matches) {
-      if (bestRowCount < PLANNING_COST_ROWS) {
-        decisions.add(new RollupDecision.Unused(match.view, "another view reads few rows"));
+    long bestRowCount = -1;
+    for (RollupMatcher.Outcome outcome : outcomes) {
+      Table table = tables.get(outcome.tableIndex());
+      Rollup rollup = table.getSchema().rollups().get(outcome.rollupIndex());
+      if (outcome.match() == null) {
+        rejectRollup(table, rollup, outcome.reason());
+        continue;
+      }
+      if (best != null && bestRowCount < 0) {
+        bestRowCount = estimateRowCount(best);
+      }
+      if (best != null && bestRowCount < PLANNING_COST_ROWS) {
+        rejectRollup(table, rollup, "another view reads few rows");
         continue;
       }
       try {
-        Candidate candidate = createCandidate(match);
-        long rowCount = matches.size() == 1 ? 0 : estimateRowCount(candidate);
-        checkSupported(rowCount < bestRowCount, "another view reads no more rows");
+        Candidate candidate = createCandidate(table, rollup, outcome.match());
         if (best != null) {
-          decisions.add(new RollupDecision.Unused(best.view, "another view reads fewer rows"));
+          long rowCount = estimateRowCount(candidate);
+          checkSupported(rowCount < bestRowCount, "another view reads no more rows");
+          rejectRollup(best.table, best.rollup, "another view reads fewer rows");
+          bestRowCount = rowCount;
         }
         best = candidate;
-        bestRowCount = rowCount;
       } catch (UnsupportedPlanException e) {
-        decisions.add(new RollupDecision.Unused(match.view, requireNonNull(e.getMessage())));
+        rejectRollup(table, rollup, requireNonNull(e.getMessage()));
       }
     }
-    if (best == null) {
-      return aggregate;
-    }
+    return best == null ? aggregate : useCandidate(best);
+  }
+
+  private PlanNode.Aggregate useCandidate(Candidate candidate) {
     decisions.add(
-        new RollupDecision.Used(
-            best.view, best.split.aggregatedFileCount(), best.split.rawFileCount()));
-    operators.put(best.rewrite.groups(), createOperator(best));
-    return best.rewrite.aggregate();
+        () ->
+            new RollupDecision.Used(
+                getViewName(candidate.table, candidate.rollup),
+                candidate.split.aggregatedFileCount(),
+                candidate.split.rawFileCount()));
+    operators.put(candidate.match.placeholder(), createOperator(candidate));
+    return candidate.match.aggregate();
   }
 
-  /** Returns the rollups that fit {@code aggregate}, those with the fewest keys first. */
-  private List<Match> listMatches(PlanNode.Aggregate aggregate) {
-    List<Match> matches = new ArrayList<>();
-    for (int tableIndex : RollupRewriter.listTables(aggregate.input()).stream().toArray()) {
-      Table table = execution.getTable(tableIndex);
-      for (Rollup rollup : table.getSchema().rollups()) {
-        TableName view = new TableName(table.getName().dataset(), rollup.viewName());
-        try {
-          RollupDefinition definition = RollupDefinition.decode(rollup);
-          matches.add(
-              new Match(
-                  view,
-                  table,
-                  rollup,
-                  definition,
-                  RollupRewriter.rewriteAggregate(
-                      aggregate, tableIndex, table.getSchema(), definition, plan)));
-        } catch (UnsupportedPlanException e) {
-          decisions.add(new RollupDecision.Unused(view, requireNonNull(e.getMessage())));
-        }
-      }
-    }
-    matches.sort(Comparator.comparingInt(match -> match.definition.countKeys()));
-    return matches;
+  private void rejectRollup(Table table, Rollup rollup, String reason) {
+    decisions.add(() -> new RollupDecision.Unused(getViewName(table, rollup), reason));
   }
 
-  private Candidate createCandidate(Match match) {
-    TableSchema schema = match.table.getSchema();
-    RollupRewriter.Rewrite rewrite = match.rewrite;
-    PlanNode.Project projection = rewrite.wholeBucketRows().createPlan(schema);
+  private static TableName getViewName(Table table, Rollup rollup) {
+    return new TableName(table.getName().dataset(), rollup.viewName());
+  }
+
+  private Candidate createCandidate(Table table, Rollup rollup, RollupMatch match) {
+    TableSchema schema = table.getSchema();
+    RollupMatch.Sources sources =
+        match.planSources(execution.bindExpressions(match.conjuncts()), schema);
+    PlanNode.Project projection = sources.wholeBucketRows().createPlan(schema);
     ScanPlan rows = planInput(projection);
-    ScanPlan groups = execution.planScan(rewrite.groups());
+    ScanPlan groups = execution.planScan(sources.groups());
     RollupSplit split =
         execution
             .getContext()
             .openScan(rows.request())
             .splitByRollup(
                 new RollupRequest(
-                    match.rollup.id(),
-                    match.definition.getSchema(),
-                    match.definition.getGroupedColumnIds(),
+                    rollup.id(),
+                    match.definition().getSchema(),
+                    match.definition().getGroupedColumnIds(),
                     groups.request().columns(),
                     groups.request().filter(),
-                    new RollupAggregator(match.table, match.rollup)))
+                    new RollupAggregator(table, rollup)))
             .orElseThrow(
                 () ->
                     new UnsupportedPlanException("no selected file has usable partial aggregates"));
     return new Candidate(
-        match.view, schema, rewrite, groups, rows, projection.expressions(), split);
+        table, rollup, match, sources.edgeRows(), groups, rows, projection.expressions(), split);
   }
 
   private ScanPlan planInput(PlanNode.Project projection) {
@@ -162,13 +156,13 @@ final class RollupScans {
   }
 
   private long estimateRowCount(Candidate candidate) {
-    TableRows edgeRows = candidate.rewrite.edgeRows();
+    TableRows edgeRows = candidate.edgeRows;
     long edgeRowCount =
         edgeRows == null
             ? 0
             : execution
                 .getContext()
-                .openScan(planInput(edgeRows.createPlan(candidate.schema)).request())
+                .openScan(planInput(edgeRows.createPlan(candidate.table.getSchema())).request())
                 .estimateRowCount();
     return candidate.split.groups().estimateRowCount()
         + candidate.split.rows().estimateRowCount()
@@ -191,9 +185,9 @@ final class RollupScans {
             execution.addScan(candidate.rows, candidate.split.rows()),
             candidate.rowValues,
             context));
-    TableRows edgeRows = candidate.rewrite.edgeRows();
+    TableRows edgeRows = candidate.edgeRows;
     if (edgeRows != null) {
-      inputs.add(execution.createOperator(edgeRows.createPlan(candidate.schema)));
+      inputs.add(execution.createOperator(edgeRows.createPlan(candidate.table.getSchema())));
     }
     return new UnionOperator(inputs);
   }

@@ -27,9 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class RollupColumns {
   private final RollupDefinition definition;
   private final TableSchema tableSchema;
-  private final List<Column> usedColumns = new ArrayList<>();
+  private final List<Column> usedColumns;
 
-  RollupColumns(RollupDefinition definition, TableSchema tableSchema) {
+  RollupColumns(RollupDefinition definition, TableSchema tableSchema, List<Column> usedColumns) {
+    this.usedColumns = new ArrayList<>(usedColumns);
     this.definition = definition;
     this.tableSchema = tableSchema;
   }
@@ -52,19 +53,27 @@ final class RollupColumns {
   }
 
   /** Returns whether {@code expression} has one value for all rows of a group. */
-  boolean canResolve(Expression expression) {
+  private boolean canResolve(Expression expression) {
     return findMissingColumn(expression).isEmpty();
+  }
+
+  Optional<Expression> tryResolveExpression(Expression expression) {
+    return canResolve(expression)
+        ? Optional.of(
+            replaceTableColumns(replaceComputedKeys(expression, (id, _) -> useColumn(id))))
+        : Optional.empty();
   }
 
   /** Throws {@link UnsupportedPlanException} unless {@link #canResolve}. */
   Expression resolveExpression(Expression expression) {
-    ColumnRef missing = findMissingColumn(expression).orElse(null);
-    if (missing != null) {
-      throw new UnsupportedPlanException(
-          (getStepMicros(missing) == 0 ? "not grouped by " : "buckets too coarse for ")
-              + tableSchema.getColumn(TableRows.getColumnId(missing)).name());
-    }
-    return replaceTableColumns(replaceComputedKeys(expression, (id, _) -> useColumn(id)));
+    return tryResolveExpression(expression).orElseThrow(() -> createMismatchError(expression));
+  }
+
+  UnsupportedPlanException createMismatchError(Expression unresolvable) {
+    ColumnRef missing = findMissingColumn(unresolvable).orElseThrow();
+    return new UnsupportedPlanException(
+        (getStepMicros(missing) == 0 ? "not grouped by " : "buckets too coarse for ")
+            + tableSchema.getColumn(TableRows.getColumnId(missing)).name());
   }
 
   /**

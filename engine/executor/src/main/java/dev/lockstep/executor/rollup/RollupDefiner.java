@@ -49,7 +49,7 @@ public final class RollupDefiner {
         expression -> TableRows.inlineColumns(binder.apply(expression), rows.outputs());
     aggregate.keys().forEach(key -> addKey(inliner.apply(key)));
     aggregate.calls().forEach(call -> addCall(call.rewriteExpressions(inliner)));
-    conjuncts.addAll(rows.conjuncts());
+    rows.conjuncts().forEach(conjunct -> conjuncts.add(binder.apply(conjunct)));
   }
 
   private void addAggregates(PlanNode node, UnaryOperator<Expression> binder) {

@@ -2,7 +2,6 @@ package dev.lockstep.executor.rollup;
 
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.ColumnRef;
@@ -10,38 +9,20 @@ import dev.lockstep.executor.plan.Expressions;
 import dev.lockstep.executor.plan.JoinKey;
 import dev.lockstep.executor.plan.JoinType;
 import dev.lockstep.executor.plan.PlanNode;
+import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites an aggregation to read one table as groups of a rollup. The filters and joins in between
  * treat all rows of a group alike if they read only its dimensions. They then keep, drop or repeat
  * a group as they would its rows, whatever a join's cardinality.
  */
-public final class RollupRewriter {
-  /**
-   * The scan {@code groups} within {@code aggregate} stands for the union of three sources.
-   *
-   * @param groups the scan of the partial aggregates
-   * @param wholeBucketRows the same groups as single rows, for the files whose partial aggregates
-   *     are not read
-   * @param edgeRows the rows of all files in buckets that the query selects in part; null if there
-   *     are none
-   */
-  public record Rewrite(
-      PlanNode.Aggregate aggregate,
-      PlanNode.TableScan groups,
-      TableRows wholeBucketRows,
-      @Nullable TableRows edgeRows) {}
-
+final class RollupRewriter {
   /**
    * A rewritten operator, whose first columns are those of the rollup.
    *
@@ -50,23 +31,20 @@ public final class RollupRewriter {
    */
   private record Branch(PlanNode node, List<Expression> outputs) {}
 
-  private final RollupDefinition definition;
   private final int tableIndex;
-  private final TableSchema tableSchema;
-  private final BoundPlan plan;
+  private final UnaryOperator<Expression> binder;
   private final RollupColumns columns;
-  private final List<Expression> groupConjuncts = new ArrayList<>();
-  private final List<Expression> movedBounds = new ArrayList<>();
   private List<Expression> conjuncts = List.of();
   private PlanNode.TableScan groups;
 
   private RollupRewriter(
-      RollupDefinition definition, int tableIndex, TableSchema tableSchema, BoundPlan plan) {
-    this.definition = definition;
+      RollupDefinition definition,
+      int tableIndex,
+      TableSchema tableSchema,
+      UnaryOperator<Expression> binder) {
     this.tableIndex = tableIndex;
-    this.tableSchema = tableSchema;
-    this.plan = plan;
-    this.columns = new RollupColumns(definition, tableSchema);
+    this.binder = binder;
+    this.columns = new RollupColumns(definition, tableSchema, List.of());
     this.groups = new PlanNode.TableScan(tableIndex, List.of(), 0, List.of());
   }
 
@@ -74,7 +52,7 @@ public final class RollupRewriter {
    * Returns the indexes of the tables that reach {@code node} through only filters, projections and
    * joins.
    */
-  public static BitSet listTables(PlanNode node) {
+  static BitSet listTables(PlanNode node) {
     BitSet tableIndexes = new BitSet();
     switch (node) {
       case PlanNode.TableScan scan -> tableIndexes.set(scan.tableIndex());
@@ -90,26 +68,23 @@ public final class RollupRewriter {
    *
    * @throws UnsupportedPlanException with the reason why the rollup does not fit
    */
-  public static Rewrite rewriteAggregate(
+  static RollupMatch rewriteAggregate(
       PlanNode.Aggregate aggregate,
       int tableIndex,
       TableSchema tableSchema,
       RollupDefinition definition,
-      BoundPlan plan) {
-    RollupRewriter rewriter = new RollupRewriter(definition, tableIndex, tableSchema, plan);
-    // This pass rejects most rollups, and finds the columns.
-    PlanNode.Aggregate draft = rewriter.createAggregate(aggregate);
-    rewriter.groups = rewriter.createGroupScan();
-    // The indexes above a join depend on the number of columns.
-    return rewriter.createRewrite(
-        draft.input() instanceof PlanNode.TableScan
-            ? new PlanNode.Aggregate(
-                rewriter.groups,
-                draft.keys(),
-                draft.calls(),
-                draft.groupingSets(),
-                draft.groupingCalls())
-            : rewriter.createAggregate(aggregate));
+      UnaryOperator<Expression> binder) {
+    RollupRewriter rewriter = new RollupRewriter(definition, tableIndex, tableSchema, binder);
+    // The first pass finds the columns, on whose number the indexes above a join depend.
+    var _ = rewriter.createAggregate(aggregate);
+    List<Column> outputs = rewriter.columns.listUsedColumns();
+    rewriter.groups = new PlanNode.TableScan(tableIndex, outputs, outputs.size(), List.of());
+    return new RollupMatch(
+        rewriter.createAggregate(aggregate),
+        rewriter.groups,
+        definition,
+        rewriter.conjuncts,
+        outputs.stream().map(definition::createRowValue).toList());
   }
 
   private PlanNode.Aggregate createAggregate(PlanNode.Aggregate aggregate) {
@@ -127,31 +102,8 @@ public final class RollupRewriter {
         aggregate.groupingCalls());
   }
 
-  private Rewrite createRewrite(PlanNode.Aggregate aggregate) {
-    List<Expression> rowValues =
-        groups.columns().stream()
-            .limit(groups.outputCount())
-            .map(definition::createRowValue)
-            .toList();
-    Function<List<Expression>, TableRows> rowSelector =
-        predicates ->
-            new TableRows(
-                tableIndex,
-                Stream.concat(conjuncts.stream(), predicates.stream()).toList(),
-                rowValues);
-    return new Rewrite(
-        aggregate,
-        groups,
-        rowSelector.apply(movedBounds),
-        movedBounds.stream()
-            .map(bound -> Expression.createPredicate("not", bound))
-            .reduce((left, right) -> Expression.createPredicate("or", left, right))
-            .map(isEdge -> rowSelector.apply(List.of(isEdge)))
-            .orElse(null));
-  }
-
   private Expression inlineExpression(Expression expression, Branch input) {
-    return TableRows.inlineColumns(plan.bindExpression(expression), input.outputs);
+    return TableRows.inlineColumns(binder.apply(expression), input.outputs);
   }
 
   private List<Expression> inlineExpressions(List<? extends Expression> expressions, Branch input) {
@@ -163,7 +115,7 @@ public final class RollupRewriter {
   }
 
   private Branch rewriteNode(PlanNode node) {
-    Optional<TableRows> rows = plan.flattenPlan(node);
+    Optional<TableRows> rows = TableRows.flattenPlan(node, binder);
     if (rows.isPresent()) {
       conjuncts = rows.get().conjuncts();
       return new Branch(groups, rows.get().outputs());
@@ -184,44 +136,14 @@ public final class RollupRewriter {
         : new Branch(input.node, inlineExpressions(((PlanNode.Project) node).expressions(), input));
   }
 
-  /** Returns a scan whose outputs are the columns that have been used so far. */
-  private PlanNode.TableScan createGroupScan() {
-    int outputCount = columns.listUsedColumns().size();
-    checkSupported(
-        conjuncts.containsAll(definition.conjuncts), "the query lacks the view's filter");
-    List<WholeBuckets.Bound> allBounds = new ArrayList<>();
-    for (Expression conjunct : conjuncts) {
-      if (definition.conjuncts.contains(conjunct)) {
-        continue;
-      }
-      List<WholeBuckets.Bound> bounds =
-          columns.canResolve(conjunct)
-              ? List.of()
-              : WholeBuckets.listBounds(conjunct, columns, tableSchema);
-      if (bounds.isEmpty()) {
-        groupConjuncts.add(columns.resolveExpression(conjunct));
-      }
-      for (WholeBuckets.Bound bound : bounds) {
-        checkSupported(
-            !Iterables.any(allBounds, bound::isDisjointFrom), "the time range has no whole bucket");
-        allBounds.add(bound);
-        groupConjuncts.add(columns.replaceTableColumns(bound.predicate()));
-        if (bound.isMoved()) {
-          movedBounds.add(bound.predicate());
-        }
-      }
-    }
-    return new PlanNode.TableScan(
-        tableIndex, columns.listUsedColumns(), outputCount, groupConjuncts);
-  }
-
   private Branch rewriteLeftInput(PlanNode.Join join) {
     checkSupported(join.type().canFilterLeft(), "the table is the optional side of a join");
     Branch left = rewriteNode(join.left());
     int addedCount = left.node.listTypes().size() - join.leftColumnCount();
     UnaryOperator<Expression> inliner =
         expression ->
-            plan.bindExpression(expression)
+            binder
+                .apply(expression)
                 .replaceColumns(
                     column ->
                         column.index() < join.leftColumnCount()

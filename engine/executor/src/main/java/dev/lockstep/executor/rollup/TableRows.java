@@ -16,13 +16,13 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * A scan with the filters and projections above it. Its expressions have no parameters, and refer
- * to a column of the table by the negated column id, which no rename changes and no operator's
- * column has as its index.
+ * A scan with the filters and projections above it. Its expressions refer to a column of the table
+ * by the negated column id, which no rename changes and no operator's column has as its index.
  */
 public record TableRows(int tableIndex, List<Expression> conjuncts, List<Expression> outputs) {
   /**
-   * Returns empty if {@code node} has any other operator. {@code binder} substitutes parameters.
+   * Returns empty if {@code node} has any other operator. {@code binder} substitutes the parameters
+   * of the outputs; the conjuncts keep their own.
    */
   static Optional<TableRows> flattenPlan(PlanNode node, UnaryOperator<Expression> binder) {
     return switch (node) {
@@ -50,12 +50,16 @@ public record TableRows(int tableIndex, List<Expression> conjuncts, List<Express
       List<Expression> predicates,
       List<? extends Expression> projections,
       UnaryOperator<Expression> binder) {
-    UnaryOperator<Expression> inliner =
-        expression -> inlineColumns(binder.apply(expression), outputs);
+
     return new TableRows(
         tableIndex,
-        Stream.concat(conjuncts.stream(), predicates.stream().map(inliner)).toList(),
-        projections.stream().map(inliner).toList());
+        Stream.concat(
+                conjuncts.stream(),
+                predicates.stream().map(predicate -> inlineColumns(predicate, outputs)))
+            .toList(),
+        projections.stream()
+            .map(projection -> inlineColumns(binder.apply(projection), outputs))
+            .toList());
   }
 
   static Expression inlineColumns(Expression expression, List<Expression> definitions) {

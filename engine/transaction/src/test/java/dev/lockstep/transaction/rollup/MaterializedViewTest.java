@@ -69,6 +69,26 @@ final class MaterializedViewTest extends WarehouseTestBase {
   }
 
   @Test
+  void matchesASharedPlanAgainForOtherConstantsAndViews() {
+    String query =
+        "SELECT meters %% %d AS k, count(*) AS n FROM fleet.trips WHERE meters < %d GROUP BY 1 ORDER BY 1";
+    warehouse.execute("CREATE MATERIALIZED VIEW fleet.classes AS " + query.formatted(2, 600));
+    compactTrips();
+
+    assertThat(queryPartials(query.formatted(2, 600))).containsExactly("0|300", "1|300");
+    assertThat(warehouse.query(query.formatted(3, 600))).containsExactly("0|200", "1|200", "2|200");
+    assertThat(warehouse.query(query.formatted(2, 800))).containsExactly("0|400", "1|400");
+
+    warehouse.execute(
+        "DROP MATERIALIZED VIEW fleet.classes",
+        "CREATE MATERIALIZED VIEW fleet.classes AS " + query.formatted(3, 600));
+    compactTrips();
+
+    assertThat(warehouse.query(query.formatted(2, 600))).containsExactly("0|300", "1|300");
+    assertThat(queryPartials(query.formatted(3, 600))).containsExactly("0|200", "1|200", "2|200");
+  }
+
+  @Test
   void givesATenantPartialsOnlyIfTheyAreGroupedByThePolicysColumns() {
     warehouse.execute(
         "CREATE TABLE fleet.rides AS SELECT range % 4 AS tenant, range % 3 AS kind, range AS meters FROM range(6000)",
