@@ -77,7 +77,7 @@ public final class RollupDefinition {
     return RollupCodec.encodeDefinition(this);
   }
 
-  static Optional<ColumnType> findColumnType(ValueType type) {
+  public static Optional<ColumnType> findColumnType(ValueType type) {
     return Enums.getIfPresent(TypeKind.class, type.kind().name())
         .toJavaUtil()
         .map(kind -> new ColumnType(kind, type.precision(), type.scale()));

@@ -4,8 +4,8 @@ import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.TableScan;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 
 /**
  * A statement whose names are resolved and authorized.
@@ -33,7 +33,18 @@ public record BoundStatement(
   /** Produces SQL, given the subquery for each scan. */
   @FunctionalInterface
   public interface Renderer {
-    String render(Function<BoundScan, String> subqueries);
+    String render(Subqueries subqueries);
+  }
+
+  /** Supplies the rows of a statement. */
+  @FunctionalInterface
+  public interface Subqueries {
+    String renderScan(BoundScan scan);
+
+    /** Returns empty to have the view computed from the scan of its table. */
+    default Optional<String> renderView(BoundView view) {
+      return Optional.empty();
+    }
   }
 
   public List<TableScan> listTableScans() {

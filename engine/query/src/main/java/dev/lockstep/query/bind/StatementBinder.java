@@ -8,6 +8,7 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryLogRows;
 import dev.lockstep.query.sql.Arguments;
@@ -28,6 +29,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -336,22 +338,37 @@ public final class StatementBinder {
         compiler.pruningEnabled ? restriction.toFilter(schema::findColumn) : Filter.all();
     BoundScan bound = new BoundScan(source, scan.selectColumns(schema), filter);
     findings.scans.add(bound);
-    return subqueries -> subqueries.apply(bound);
+    return subqueries -> subqueries.renderScan(bound);
   }
 
   private BoundStatement.Renderer bindView(
       TableName name, String sql, FilterBinder.Restriction restriction, Findings findings) {
     findings.enterView(name, sql);
     try {
+      int scanCount = findings.scans.size();
       BoundStatement.Renderer query =
           bindTemplate(parse(sql), List.of(), name.dataset(), restriction, findings);
       BoundStatement.Renderer subquery = subqueries -> "(" + query.render(subqueries) + ")";
       // Inside a statement, a column that the view's table has lost could bind to another table.
-      var _ = describeSubquery(subquery);
-      return subquery;
+      List<ResultColumn> columns = describeSubquery(subquery);
+      if (findings.scans.size() != scanCount + 1
+          || !hasRollupOf(findings.scans.getLast().table(), name)) {
+        return subquery;
+      }
+      BoundView view = new BoundView(name, columns, restriction);
+      return subqueries -> {
+        Optional<String> computed = subqueries.renderView(view);
+        return computed.isPresent() ? computed.get() : subquery.render(subqueries);
+      };
     } finally {
       findings.exitView();
     }
+  }
+
+  private static boolean hasRollupOf(Table table, TableName view) {
+    return table.getSchema().rollups().stream()
+        .anyMatch(
+            rollup -> view.equals(new TableName(table.getName().dataset(), rollup.viewName())));
   }
 
   private List<ResultColumn> describeRelation(

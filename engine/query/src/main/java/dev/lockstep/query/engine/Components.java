@@ -21,7 +21,8 @@ record Components(
     Database database,
     Compiler compiler,
     ScanService scanner,
-    TemporaryFiles temporaryFiles) {
+    TemporaryFiles temporaryFiles,
+    ExecutorResources executorResources) {
 
   /** {@code directory} must be absolute, and its subdirectory {@code temporary} must be empty. */
   static Components create(
@@ -44,7 +45,8 @@ record Components(
         database,
         new Compiler(wallClock, config.pruningEnabled(), scanner::isFollowed),
         scanner,
-        new TemporaryFiles(directory.resolve("temporary"), config.diskCacheBytes()));
+        new TemporaryFiles(directory.resolve("temporary"), config.diskCacheBytes()),
+        new ExecutorResources(config));
   }
 
   Duration getTimeout(QueryContext context) {

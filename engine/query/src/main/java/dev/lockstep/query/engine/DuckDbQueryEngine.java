@@ -67,7 +67,6 @@ public final class DuckDbQueryEngine implements QueryEngine {
   private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[]");
 
   private final Components components;
-  private final ExecutorResources executorResources;
   private final LongAdder statementCount = new LongAdder();
 
   public DuckDbQueryEngine(QueryConfig config, ObjectStore store) {
@@ -78,7 +77,6 @@ public final class DuckDbQueryEngine implements QueryEngine {
   public DuckDbQueryEngine(
       QueryConfig config, ObjectStore store, MonotonicClock clock, InstantSource wallClock) {
     Path directory = prepareDirectory(config.directory());
-    this.executorResources = new ExecutorResources(config);
     this.components = Components.create(config, directory, store, clock, wallClock);
     getMemoryBudget().setCacheListener(components.scanner()::setBorrowedBytes);
   }
@@ -163,7 +161,12 @@ public final class DuckDbQueryEngine implements QueryEngine {
       List<? extends @Nullable Object> parameters) {
     statementCount.increment();
     return new JavaRun(
-        components, executorResources, execution, context, sql, SqlLiterals.renderAll(parameters));
+        components,
+        components.executorResources(),
+        execution,
+        context,
+        sql,
+        SqlLiterals.renderAll(parameters));
   }
 
   @Override
@@ -215,7 +218,8 @@ public final class DuckDbQueryEngine implements QueryEngine {
     if (CharMatcher.anyOf("$?").matchesNoneOf(sql) && Explain.parse(sql).isEmpty()) {
       try (LazyExecution execution = new LazyExecution(components, context)) {
         Optional<StatementDescription> description =
-            new JavaRun(components, executorResources, execution, context, sql, List.of())
+            new JavaRun(
+                    components, components.executorResources(), execution, context, sql, List.of())
                 .describeStatement();
         if (description.isPresent()) {
           return description.get();
@@ -358,8 +362,8 @@ public final class DuckDbQueryEngine implements QueryEngine {
     ScanCounters totals = components.scanner().getTotals();
     return new QueryMetrics(
         statementCount.sum(),
-        executorResources.statementCount.sum(),
-        executorResources.fallbackCount.sum(),
+        components.executorResources().statementCount.sum(),
+        components.executorResources().fallbackCount.sum(),
         components.compiler().getPlans().getPlanCount(),
         totals.get(ScanCounters.Counter.SCANS),
         totals.get(ScanCounters.Counter.COLD_SCANS),

@@ -54,8 +54,10 @@ record Explain(String statement, boolean analyze) {
         new ArrayList<>(
             Lists.transform(
                 scans.map(Scans::requests).orElse(run.listScans()), Explain::describeScan));
-    scans.ifPresent(
-        planned -> lines.addAll(Lists.transform(planned.rollups(), Explain::describeRollup)));
+    lines.addAll(
+        Lists.transform(
+            scans.isPresent() ? scans.get().rollups() : run.listRollupDecisions(),
+            Explain::describeRollup));
     if (analyze) {
       long rowCount = 0;
       javaRun.enableProfiling();

@@ -9,6 +9,7 @@ import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.operator.FilterDeriver;
 import dev.lockstep.executor.operator.PlanExecution;
+import dev.lockstep.executor.operator.RollupDecision;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.ColumnarResult;
@@ -164,6 +165,36 @@ final class JavaRun {
       if (result.isEmpty()) {
         runContext.releaseMemory();
       }
+    }
+  }
+
+  /**
+   * Returns all rows, which take memory until the execution ends, or empty unless they come from
+   * partial aggregates.
+   */
+  Optional<ViewSources.Rows> computeFromPartials() {
+    resources.threadCount.incrementAndGet();
+    Optional<ViewSources.Rows> rows = Optional.empty();
+    try {
+      rows = runOrFallBack(this::readFromPartials);
+      return rows;
+    } finally {
+      resources.threadCount.decrementAndGet();
+      if (rows.isEmpty()) {
+        runContext.releaseMemory();
+      } else {
+        execution.get().register(runContext::releaseMemory);
+      }
+    }
+  }
+
+  private ViewSources.Rows readFromPartials() {
+    PlannedStatement statement = planStatement();
+    try (PlanExecution running = startPlan(statement)) {
+      checkSupported(
+          Iterables.any(running.listRollupDecisions(), RollupDecision.Used.class::isInstance),
+          "no partial aggregates");
+      return ViewSources.Rows.read(statement.plan().types(), running, runContext);
     }
   }
 

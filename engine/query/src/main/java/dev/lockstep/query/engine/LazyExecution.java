@@ -24,6 +24,12 @@ final class LazyExecution implements Supplier<Execution>, AutoCloseable {
     this.timeoutNanos = TimeUnit.NANOSECONDS.convert(components.getTimeout(context));
   }
 
+  /** Runs within {@code opened}, and so shares its timeout. */
+  LazyExecution(Components components, QueryContext context, Execution opened) {
+    this(components, context);
+    this.execution = opened;
+  }
+
   @Override
   public synchronized Execution get() {
     if (execution == null) {

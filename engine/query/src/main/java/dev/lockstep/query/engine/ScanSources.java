@@ -63,6 +63,7 @@ final class ScanSources {
   private final Execution execution;
   private final ScanContext context;
   private final ParquetSources parquetSources;
+  private final ViewSources viewSources;
   private final RelationResolver resolver;
   private long maxSerialRows;
   private boolean hasLargeOperator;
@@ -72,6 +73,7 @@ final class ScanSources {
     this.execution = execution;
     this.context = components.createScanContext(execution, queryContext);
     this.parquetSources = new ParquetSources(components.temporaryFiles(), execution);
+    this.viewSources = new ViewSources(components, execution, queryContext);
     this.resolver = new RelationResolver(queryContext);
     this.maxSerialRows = components.config().maxSerialRows();
   }
@@ -102,23 +104,21 @@ final class ScanSources {
       filters.merge(bound, derived.filter(), (left, right) -> Filter.or(List.of(left, right)));
     }
     Map<BoundScan, String> subqueries = new HashMap<>();
-    return statement
-        .renderer()
-        .render(
-            bound ->
-                subqueries.computeIfAbsent(
-                    bound,
-                    _ -> {
-                      String source =
-                          openSource(
-                              statement,
-                              bound.restrictTo(filters.getOrDefault(bound, Filter.all())));
-                      // DuckDB's cast to VARIANT turns malformed JSON into NULL.
-                      return bound.render(
-                          statement.usesVariant()
-                              ? StoredValues.renderJsonValidation(source, bound.columns())
-                              : source);
-                    }));
+    return viewSources.renderStatement(
+        statement,
+        bound ->
+            subqueries.computeIfAbsent(
+                bound,
+                _ -> {
+                  String source =
+                      openSource(
+                          statement, bound.restrictTo(filters.getOrDefault(bound, Filter.all())));
+                  // DuckDB's cast to VARIANT turns malformed JSON into NULL.
+                  return bound.render(
+                      statement.usesVariant()
+                          ? StoredValues.renderJsonValidation(source, bound.columns())
+                          : source);
+                }));
   }
 
   /** Notes, before any source is opened, that a join, sort or aggregation is known to be large. */

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
+import dev.lockstep.executor.operator.RollupDecision;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
@@ -101,6 +102,10 @@ final class StatementRun {
 
   List<ScanRequest> listScans() {
     return Lists.transform(statement.scans(), ScanSources::createRequest);
+  }
+
+  List<RollupDecision> listRollupDecisions() {
+    return new ViewSources(components, execution, context).listDecisions(statement);
   }
 
   QueryStats getStats() {

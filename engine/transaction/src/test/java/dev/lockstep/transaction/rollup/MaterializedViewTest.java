@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
@@ -86,6 +87,38 @@ final class MaterializedViewTest extends WarehouseTestBase {
 
     assertThat(warehouse.query(query.formatted(2, 600))).containsExactly("0|300", "1|300");
     assertThat(queryPartials(query.formatted(3, 600))).containsExactly("0|200", "1|200", "2|200");
+  }
+
+  @Test
+  void givesDuckDbAndWritesTheViewWithoutScanningItsRows() {
+    warehouse.execute(
+        "CREATE TABLE fleet.rides AS SELECT range % 4 AS tenant, 9000000000000000000 AS meters FROM range(6000)",
+        "CREATE MATERIALIZED VIEW fleet.sums AS SELECT tenant AS \"The Tenant\", sum(meters) FROM fleet.rides GROUP BY 1",
+        "CREATE POLICY own ON fleet.rides USING (tenant = lockstep_claim('tenant'))");
+    TableName rides = TableName.parse("fleet.rides");
+    compactTable(rides);
+    warehouse
+        .getSnapshot(warehouse.getLatestVersion())
+        .getTable(rides)
+        .listEntries(Filter.all())
+        .forEach(
+            entry ->
+                warehouse
+                    .getStore()
+                    .deleteObjects(
+                        List.of(entry.content().findFile().orElseThrow().location().objectKey())));
+    warehouse.getEngine().clearCaches();
+    String query = "FROM fleet.Sums WHERE \"the tenant\" > 1 AND random() < 2 ORDER BY 1";
+
+    assertThat(explainQuery(query)).contains("aggregated_file_count=1", "executor duckdb");
+    assertThat(warehouse.query(query))
+        .containsExactly("2|13500000000000000000000", "3|13500000000000000000000");
+    assertThat(warehouse.queryAsTenant(Map.of("tenant", "3"), query).readAllRows())
+        .hasToString("[[3, 13500000000000000000000]]");
+    warehouse.execute(
+        "CREATE TABLE fleet.tenant_ids AS SELECT \"The Tenant\" AS id FROM fleet.sums");
+    assertThat(warehouse.query("FROM fleet.tenant_ids ORDER BY 1"))
+        .containsExactly("0", "1", "2", "3");
   }
 
   @Test

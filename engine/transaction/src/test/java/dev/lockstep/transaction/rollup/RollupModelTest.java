@@ -279,6 +279,10 @@ final class RollupModelTest {
       if (sql.startsWith("FROM") || random.nextInt(8) == 0) {
         checkResult(duckDbEngine, context, sql, expected);
       }
+      if (!sql.contains("d.events")) {
+        // The volatile function needs DuckDB, which gets the view's rows from the Java executor.
+        checkResult(javaEngine, context, "FROM (%s) WHERE random() < 2".formatted(sql), expected);
+      }
       if (!acceleratedQueries.contains(query)
           && javaEngine
               .execute(context, "EXPLAIN " + sql, List.of())
