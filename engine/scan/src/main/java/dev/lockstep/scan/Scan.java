@@ -34,6 +34,9 @@ public interface Scan extends ScanReader {
   /** Lets the scan omit any rows that have none of {@code keys} in a column of 64-bit integers. */
   void narrowToKeys(Column column, KeyBitmap keys);
 
+  /** Also reads the segments in the order of {@code firstRows}. Call it before reading. */
+  void narrowToFirstRows(FirstRowsRequest firstRows);
+
   /**
    * Returns only the rows that satisfy {@code range}, as one of several scans that together read
    * all rows. Call it before reading.

@@ -63,6 +63,7 @@ public final class ExpressionReader {
               ValueType.BOOLEAN);
       case "CONJUNCTION_AND", "CONJUNCTION_OR" ->
           createCall(getOperatorName(type), readChildren(node), ValueType.BOOLEAN);
+      case "COMPARE_BETWEEN" -> readBetween(node);
       case "CASE_EXPR" -> readCase(node, ExpressionReader::read);
       default -> createCall(getOperatorName(type), readChildren(node), readType(node));
     };
@@ -82,6 +83,21 @@ public final class ExpressionReader {
       return createCall(TextFunctions.SPLIT_ELEMENT, arguments, readType(node));
     }
     return createCall(name, readChildren(node), readType(node));
+  }
+
+  /** DuckDB expands BETWEEN itself unless its operand has a parameter. */
+  private static Expression readBetween(JsonNode node) {
+    JsonNode bounds = node.path("function_data");
+    checkSupported(
+        bounds.path("lower_inclusive").asBoolean() && bounds.path("upper_inclusive").asBoolean(),
+        "BETWEEN with an exclusive bound");
+    List<Expression> operands = readChildren(node);
+    return createCall(
+        "and",
+        List.of(
+            createCall(">=", List.of(operands.getFirst(), operands.get(1)), ValueType.BOOLEAN),
+            createCall("<=", List.of(operands.getFirst(), operands.get(2)), ValueType.BOOLEAN)),
+        ValueType.BOOLEAN);
   }
 
   private static Expression readCase(JsonNode node, Function<JsonNode, Expression> branchReader) {

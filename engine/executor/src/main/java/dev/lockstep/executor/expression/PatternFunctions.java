@@ -8,7 +8,6 @@ import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.lockstep.executor.expression.Expression.Call;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -17,8 +16,6 @@ import java.util.stream.Stream;
 
 /** LIKE, and regular expressions in the syntax of RE2, which DuckDB uses too. */
 final class PatternFunctions {
-  private static final int ANY_TEXT = -1;
-  private static final int ANY_CHARACTER = -2;
   private static final int MAX_REGEX_LENGTH = 256;
 
   /** For one row. A match may run every instruction on every character, without interruption. */
@@ -47,60 +44,24 @@ final class PatternFunctions {
         "escape character");
     UnaryOperator<String> normalizer =
         ignoresCase ? TextFunctions::toLowerCase : UnaryOperator.identity();
-    int[] pattern = compileLike(normalizer.apply(call.getConstant(1, String.class)), escape);
-    return MemoizingKernel.create(
-        call,
-        values ->
-            matchesLike(normalizer.apply((String) values[0]), pattern) == isNegated ? 0L : 1L);
-  }
-
-  private static int[] compileLike(String pattern, String escape) {
-    int[] symbols = pattern.codePoints().toArray();
-    int count = 0;
-    for (int i = 0; i < symbols.length; i++) {
-      if (escape.indexOf(symbols[i]) >= 0) {
-        checkSupported(++i < symbols.length, "pattern that ends with its escape");
-        symbols[count++] = symbols[i];
-      } else {
-        symbols[count++] =
-            switch (symbols[i]) {
-              case '%' -> ANY_TEXT;
-              case '_' -> ANY_CHARACTER;
-              default -> symbols[i];
-            };
+    String patternText = normalizer.apply(call.getConstant(1, String.class));
+    LikePattern pattern = new LikePattern(patternText, escape);
+    if (ignoresCase || !pattern.hasOnlyLiterals()) {
+      return MemoizingKernel.create(
+          call,
+          values -> pattern.matches(normalizer.apply((String) values[0])) == isNegated ? 0L : 1L);
+    }
+    return (inputs, result, rowCount) -> {
+      Object[] texts = inputs[0].getObjects();
+      long[] output = result.getLongs();
+      TextBudget budget = new TextBudget();
+      for (int i = 0; i < rowCount; i++) {
+        if (!result.isNull(i)) {
+          budget.addSearch((String) texts[i], patternText);
+          output[i] = pattern.matches((String) texts[i]) == isNegated ? 0 : 1;
+        }
       }
-    }
-    return Arrays.copyOf(symbols, count);
-  }
-
-  /** Backtracks only to the last {@code %}, so its time is at most the product of the lengths. */
-  private static boolean matchesLike(String text, int[] pattern) {
-    int textIndex = 0;
-    int patternIndex = 0;
-    int resumeTextIndex = 0;
-    int resumePatternIndex = -1;
-    while (textIndex < text.length()) {
-      int codePoint = text.codePointAt(textIndex);
-      boolean hasSymbol = patternIndex < pattern.length;
-      if (hasSymbol && pattern[patternIndex] == ANY_TEXT) {
-        resumePatternIndex = ++patternIndex;
-        resumeTextIndex = textIndex;
-      } else if (hasSymbol
-          && (pattern[patternIndex] == ANY_CHARACTER || pattern[patternIndex] == codePoint)) {
-        patternIndex++;
-        textIndex += Character.charCount(codePoint);
-      } else if (resumePatternIndex >= 0) {
-        resumeTextIndex = text.offsetByCodePoints(resumeTextIndex, 1);
-        textIndex = resumeTextIndex;
-        patternIndex = resumePatternIndex;
-      } else {
-        return false;
-      }
-    }
-    while (patternIndex < pattern.length && pattern[patternIndex] == ANY_TEXT) {
-      patternIndex++;
-    }
-    return patternIndex == pattern.length;
+    };
   }
 
   private static Kernel createExtraction(Call call) {
@@ -136,7 +97,9 @@ final class PatternFunctions {
           int endIndex = 0;
           while ((isGlobal || endIndex == 0) && matcher.find()) {
             checkSupported(matcher.end() > matcher.start(), "replacement of an empty match");
-            output.append(text, endIndex, matcher.start()).append(parts.getFirst());
+            output
+                .append(text, /* start= */ endIndex, /* end= */ matcher.start())
+                .append(parts.getFirst());
             for (String part : references) {
               output
                   .append(Objects.requireNonNullElse(matcher.group(part.charAt(0) - '0'), ""))

@@ -19,14 +19,18 @@ final class TextBudget {
     if (values.length > 1
         && values[0] instanceof String text
         && values[1] instanceof String pattern) {
-      comparisonCount += (long) text.length() * pattern.length();
-      checkSupported(comparisonCount <= MAX_COMPARISON_COUNT, "long string");
+      addSearch(text, pattern);
     }
     Object result = function.apply(values);
     if (result instanceof String text) {
       addResult(text);
     }
     return result;
+  }
+
+  void addSearch(String text, String pattern) {
+    comparisonCount += (long) text.length() * pattern.length();
+    checkSupported(comparisonCount <= MAX_COMPARISON_COUNT, "long string");
   }
 
   void addResult(String text) {

@@ -6,6 +6,7 @@ import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.plan.AggregateCall;
 import dev.lockstep.executor.plan.Expressions;
+import dev.lockstep.executor.plan.FirstRowsDemand;
 import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.Layout;
@@ -44,6 +45,7 @@ final class AggregateOperator extends BlockingOperator {
     super(execution.getContext());
     this.node = node;
     this.execution = execution;
+    FirstRowsDemand.findForAggregate(node).ifPresent(execution::addDemand);
     this.input = execution.createOperator(node.input());
     this.onlyCall =
         node.keys().isEmpty()

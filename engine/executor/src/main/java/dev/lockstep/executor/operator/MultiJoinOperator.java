@@ -9,6 +9,8 @@ import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.scan.vector.Batch;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +43,20 @@ final class MultiJoinOperator implements Operator {
     return joined.readBatch();
   }
 
+  /** Assumes that each other input with a filter removes half the rows of the largest one. */
   @Override
   public long estimateRowCount() {
-    return inputs.stream().mapToLong(JoinRelation::estimateRowCount).max().orElseThrow();
+    JoinRelation largest =
+        Collections.max(inputs, Comparator.comparingLong(JoinRelation::estimateRowCount));
+    long rowCount = largest.estimateRowCount();
+    for (JoinRelation input : inputs) {
+      if (!input.equals(largest)
+          && input.node instanceof PlanNode.TableScan scan
+          && !scan.conjuncts().isEmpty()) {
+        rowCount = Math.ceilDiv(rowCount, 2);
+      }
+    }
+    return rowCount;
   }
 
   @Override

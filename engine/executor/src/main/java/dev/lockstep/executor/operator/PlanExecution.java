@@ -11,6 +11,7 @@ import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.plan.AggregateCall;
+import dev.lockstep.executor.plan.FirstRowsDemand;
 import dev.lockstep.executor.plan.JoinGraph;
 import dev.lockstep.executor.plan.JoinType;
 import dev.lockstep.executor.plan.PlanNode;
@@ -22,8 +23,10 @@ import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.scan.vector.Vector;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
@@ -43,6 +46,7 @@ public final class PlanExecution implements BatchSource {
   private final List<List<Constant>> parameters;
   private final List<ScanOperator> scans = new ArrayList<>();
   private final Map<Integer, SharedRows> ctes = new HashMap<>();
+  private final IdentityHashMap<PlanNode, FirstRowsDemand> demandsByScan = new IdentityHashMap<>(1);
   private final @Nullable RollupScans rollups;
   private final boolean rewritesPlan;
 
@@ -314,7 +318,15 @@ public final class PlanExecution implements BatchSource {
   /** Returns the rows of {@code plan}, which come from {@code openedScan} if there is one. */
   Operator addScan(ScanPlan plan, @Nullable Scan openedScan) {
     scans.add(new ScanOperator(plan.node().tableIndex(), plan.request(), openedScan, context));
+    Optional.ofNullable(demandsByScan.remove(plan.node()))
+        .flatMap(demand -> demand.toRequest(plan.request().columns(), plan.residual()))
+        .ifPresent(scans.getLast()::setFirstRows);
     return plan.applyResidual(scans.getLast(), context);
+  }
+
+  /** Applies {@code demand} to the next operator that is created for its scan. */
+  void addDemand(FirstRowsDemand demand) {
+    demandsByScan.put(demand.node(), demand);
   }
 
   private Operator createCteScan(PlanNode.CteScan node, SharedRows cte) {

@@ -4,6 +4,7 @@ import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.ColumnRef;
 import dev.lockstep.executor.expression.ScanFilters;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.scan.FirstRowsRequest;
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanReader;
 import dev.lockstep.scan.ScanRequest;
@@ -28,6 +29,7 @@ final class ScanOperator implements Operator {
 
   private Filter initialFilter;
   private boolean isStarted;
+  private @Nullable FirstRowsRequest firstRows;
   private Runnable startListener = () -> {};
   private ProgressListener progressListener = ProgressListener.NONE;
   private final LongSupplier remainingWork = this::estimateRemainingWork;
@@ -67,10 +69,18 @@ final class ScanOperator implements Operator {
     startListener = listener;
   }
 
+  /** A short scan ignores {@code newFirstRows}, which costs a lookup for each key. */
+  void setFirstRows(FirstRowsRequest newFirstRows) {
+    firstRows = newFirstRows;
+  }
+
   private Scan startScan() {
     if (!isStarted) {
       isStarted = true;
       startListener.run();
+      if (firstRows != null && estimateMaxRowCount() >= context.getRowsPerWorker() / 2) {
+        getScan().narrowToFirstRows(firstRows);
+      }
       getScan().setSegmentListener(this::reportProgress);
     }
     return getScan();

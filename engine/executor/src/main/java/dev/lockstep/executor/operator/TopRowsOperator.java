@@ -3,6 +3,7 @@ package dev.lockstep.executor.operator;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.plan.Expressions;
+import dev.lockstep.executor.plan.FirstRowsDemand;
 import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.executor.plan.SortKey;
 import dev.lockstep.executor.rows.Batches;
@@ -22,6 +23,7 @@ final class TopRowsOperator extends BlockingOperator {
 
   private final Operator input;
   private final List<SortKey> sortKeys;
+  private final List<Expression> partitionKeys;
   private final int maxCount;
   private final boolean isPartitioned;
   private final int partitionKeyCount;
@@ -32,6 +34,9 @@ final class TopRowsOperator extends BlockingOperator {
 
   TopRowsOperator(PlanNode.TopRows node, PlanExecution execution) {
     super(execution.getContext());
+    FirstRowsDemand.findForTopRows(node, execution.evaluateRowCount(node.count()))
+        .ifPresent(execution::addDemand);
+    partitionKeys = node.partitionKeys();
     input = execution.createOperator(node.input());
     // DISTINCT ON repeats its keys in ORDER BY, where they decide nothing.
     sortKeys = new ArrayList<>(node.sortKeys());
@@ -130,5 +135,12 @@ final class TopRowsOperator extends BlockingOperator {
     return isPartitioned
         ? AggregateOperator.estimateGroupCount(input)
         : Math.min(maxCount, input.estimateRowCount());
+  }
+
+  @Override
+  public void narrowRows(Expression predicate) {
+    if (Expressions.readsOnlyKeys(predicate, partitionKeys)) {
+      input.narrowRows(predicate);
+    }
   }
 }

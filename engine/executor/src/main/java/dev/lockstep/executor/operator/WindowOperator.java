@@ -1,5 +1,6 @@
 package dev.lockstep.executor.operator;
 
+import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.plan.Expressions;
 import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.executor.plan.SortKey;
@@ -99,5 +100,12 @@ final class WindowOperator extends BlockingOperator {
   @Override
   public long estimateRowCount() {
     return input.estimateRowCount();
+  }
+
+  @Override
+  public void narrowRows(Expression predicate) {
+    if (Expressions.readsOnlyKeys(predicate, node.partitionKeys())) {
+      input.narrowRows(predicate);
+    }
   }
 }

@@ -114,10 +114,14 @@ final class FilterPushdown {
     List<Expression> pushed = new ArrayList<>();
     List<Expression> kept = new ArrayList<>();
     for (Expression conjunct : conjuncts) {
-      translator
-          .apply(conjunct)
-          .ifPresentOrElse(
-              translated -> pushed.addAll(translated.splitConjuncts()), () -> kept.add(conjunct));
+      Optional<Expression> translated = translator.apply(conjunct);
+      if (translated.isEmpty()) {
+        kept.add(conjunct);
+        translated =
+            Expressions.findImpliedPredicate(conjunct, part -> translator.apply(part).isPresent())
+                .flatMap(translator);
+      }
+      translated.ifPresent(predicate -> pushed.addAll(predicate.splitConjuncts()));
     }
     return addFilter(parentFactory.apply(pushConjuncts(input, pushed)), kept);
   }

@@ -1,11 +1,13 @@
 package dev.lockstep.executor.plan;
 
+import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Call;
 import dev.lockstep.executor.expression.Expression.ColumnRef;
 import dev.lockstep.executor.expression.Expression.Constant;
+import dev.lockstep.executor.expression.ScanFilters;
 import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.executor.expression.ValueType.Kind;
 import java.util.ArrayList;
@@ -73,10 +75,12 @@ final class JoinPushdown {
       Constant mark = new Constant(type == JoinType.SEMI ? 1L : 0L, ValueType.BOOLEAN);
       return pushdown.pushConjuncts(
           new PlanNode.Project(
-              PlanNode.Join.of(type, join.left(), join.right(), keys, List.of()),
+              PlanNode.Join.of(type, join.left(), join.right(), keys, join.conditions()),
               Expressions.concat(join.left().listColumnRefs(), List.of(mark))),
           conjuncts);
     }
+    checkSupported(
+        type != JoinType.MARK || join.conditions().isEmpty(), JoinReader.INEQUALITY_REASON);
     List<Expression> kept = new ArrayList<>();
     join.conditions().forEach(this::addCondition);
     for (Expression conjunct : conjuncts) {
@@ -88,6 +92,7 @@ final class JoinPushdown {
       }
     }
     if (!type.keepsUnmatchedLeft()) {
+      leftConjuncts.addAll(listNullTests(join.left(), JoinKey::left));
       leftConjuncts.addAll(
           transferConjuncts(
               Expressions.concat(List.copyOf(rightConjuncts), listKnownConjuncts(join.right())),
@@ -96,6 +101,9 @@ final class JoinPushdown {
     }
     PlanNode left = pushdown.pushConjuncts(join.left(), List.copyOf(leftConjuncts));
     if (!type.keepsUnmatchedRight()) {
+      if (type != JoinType.MARK) {
+        rightConjuncts.addAll(listNullTests(join.right(), JoinKey::right));
+      }
       rightConjuncts.addAll(
           transferConjuncts(
               Expressions.concat(List.copyOf(leftConjuncts), listKnownConjuncts(left)),
@@ -104,6 +112,35 @@ final class JoinPushdown {
     }
     PlanNode right = pushdown.pushConjuncts(join.right(), List.copyOf(rightConjuncts));
     return FilterPushdown.addFilter(PlanNode.Join.of(type, left, right, keys, conditions), kept);
+  }
+
+  /** A NULL key has no match, which can make an outer join in {@code input} an inner one. */
+  private List<Expression> listNullTests(PlanNode input, Function<JoinKey, Expression> side) {
+    return keys.stream()
+        .filter(key -> !key.isNullSafe())
+        .map(side)
+        .filter(key -> isOptionalColumn(key, input))
+        .map(key -> Expression.createPredicate("is_not_null", key))
+        .toList();
+  }
+
+  /** Returns whether {@code key} is a column that an outer join in {@code node} fills with NULL. */
+  private static boolean isOptionalColumn(Expression key, PlanNode node) {
+    if (!(ScanFilters.removeCasts(key) instanceof ColumnRef column)) {
+      return false;
+    }
+    return switch (node) {
+      case PlanNode.Project project ->
+          isOptionalColumn(project.expressions().get(column.index()), project.input());
+      case PlanNode.Filter filter -> isOptionalColumn(column, filter.input());
+      case PlanNode.Join inner when column.index() < inner.leftColumnCount() ->
+          inner.type().keepsUnmatchedRight() || isOptionalColumn(column, inner.left());
+      case PlanNode.Join inner when inner.type().returnsPairs() ->
+          inner.type().keepsUnmatchedLeft()
+              || isOptionalColumn(
+                  Expressions.shiftColumns(column, -inner.leftColumnCount()), inner.right());
+      default -> false;
+    };
   }
 
   private boolean pushToInput(Expression conjunct, boolean allowsLeft, boolean allowsRight) {

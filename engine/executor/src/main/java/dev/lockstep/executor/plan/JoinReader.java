@@ -4,6 +4,7 @@ import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSup
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Enums;
+import com.google.common.collect.Iterables;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.ColumnRef;
 import dev.lockstep.executor.expression.Expression.Constant;
@@ -15,6 +16,8 @@ import java.util.List;
 
 /** Translates DuckDB's serialized joins, and the set operations that become joins. */
 final class JoinReader {
+  static final String INEQUALITY_REASON = "subquery with an inequality comparison";
+
   private JoinReader() {}
 
   static PlanNode readJoin(JsonNode node, PlanNode left, PlanNode right) {
@@ -69,7 +72,15 @@ final class JoinReader {
       }
     }
     if (type == JoinType.MARK) {
-      checkSupported(conditions.isEmpty(), "subquery with an inequality comparison");
+      // These comparisons are never NULL, so neither is the mark.
+      boolean isExists =
+          Iterables.all(keys, JoinKey::isNullSafe)
+              && Iterables.all(
+                  conditions,
+                  condition ->
+                      condition instanceof Expression.Call call
+                          && call.name().equals("is_distinct"));
+      checkSupported(conditions.isEmpty() || isExists, INEQUALITY_REASON);
     }
     return applyProjectionMaps(node, PlanNode.Join.of(type, left, right, keys, conditions));
   }

@@ -3,6 +3,7 @@ package dev.lockstep.executor.plan;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Call;
@@ -23,6 +24,7 @@ import java.util.function.Consumer;
 
 /** Translates the operators of DuckDB's serialized plan, and refuses all that it does not know. */
 final class PlanReader {
+  private static final int MAX_INLINED_JOIN_COUNT = 3;
   private static final Constant NO_LIMIT = new Constant(Long.MAX_VALUE, ValueType.BIGINT);
   private static final Constant ZERO = new Constant(0L, ValueType.BIGINT);
   private static final Constant ONE = new Constant(1L, ValueType.BIGINT);
@@ -201,13 +203,35 @@ final class PlanReader {
     long referenceCount =
         node.findValues("cte_index").stream().filter(index -> index.asInt() == id).count();
     PlanNode definition = readChild(node, 0);
-    boolean isInlined = referenceCount <= 1 || isPlainScan(definition);
+    boolean isInlined =
+        referenceCount <= 1
+            || isPlainScan(definition)
+            || (referenceCount <= MAX_INLINED_JOIN_COUNT && isUnfilteredJoin(definition));
     List<ColumnRef> columns = definition.listColumnRefs();
     cteReplacements.put(id, isInlined ? definition : new PlanNode.CteScan(id, columns));
     PlanNode body = readChild(node, 1);
     return isInlined
         ? body
         : new PlanNode.With(id, definition, Lists.transform(columns, ColumnRef::index), body);
+  }
+
+  /** Such a join is about as large as its tables, and each reference can narrow its own copy. */
+  private static boolean isUnfilteredJoin(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Project project -> isUnfilteredJoin(project.input());
+      case PlanNode.Filter filter ->
+          Iterables.all(
+                  filter.predicate().splitConjuncts(),
+                  conjunct -> conjunct.listColumns().cardinality() > 1)
+              && isUnfilteredJoin(filter.input());
+      case PlanNode.Join join ->
+          join.type() == JoinType.INNER
+              && isUnfilteredJoin(join.left())
+              && isUnfilteredJoin(join.right())
+              && isPlainScan(join.left())
+              && isPlainScan(join.right());
+      default -> node instanceof PlanNode.TableScan;
+    };
   }
 
   private static boolean isPlainScan(PlanNode node) {

@@ -3,6 +3,7 @@ package dev.lockstep.query.bind;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.scan.FirstRowsRequest;
 import dev.lockstep.scan.KeyDistribution;
 import dev.lockstep.scan.ParquetSplit;
 import dev.lockstep.scan.RollupRequest;
@@ -75,6 +76,12 @@ record RestrictedScan(Scan filtered, Filter rowFilter) implements Scan {
   @Override
   public void narrowToKeys(Column column, KeyBitmap keys) {
     filtered.narrowToKeys(column, keys);
+  }
+
+  /** Only a row that satisfies {@code rowFilter} displaces another. */
+  @Override
+  public void narrowToFirstRows(FirstRowsRequest firstRows) {
+    filtered.narrowToFirstRows(firstRows);
   }
 
   /** A sampled row counts only if it satisfies {@code rowFilter}. */

@@ -13,7 +13,7 @@ final class ReportGenerator {
   private static final String FILTERS =
       "#.code_ <> @CODE@|#.code_ >= @CODE@|#.id % 3 <> 1|#.id % 2 = 0|#.quantity_ < @QUANTITY@|#.amount_ > @AMOUNT@"
           + "|#.integer_ IS NOT NULL|#.boolean_ IS NULL|#.name_ LIKE '%e%1%'|#.varchar_ NOT LIKE '%a'"
-          + "|(CASE WHEN #.id > 3 THEN #.code_ END) BETWEEN 1 AND @CODE@";
+          + "|(CASE WHEN #.id > @CODE@ THEN #.code_ END) BETWEEN 1 AND @CODE@";
   private static final String KEYS = "id|id|code_|quantity_|quantity_ * 1000003::BIGINT|id % 7";
 
   private final Random random;
@@ -95,6 +95,7 @@ final class ReportGenerator {
           chooseText(
                   "#.id IN (SELECT id FROM small s WHERE %s)|EXISTS (FROM small s WHERE s.id = #.code_ AND s.integer_ <> $.integer_ AND %s)"
                       + "|NOT EXISTS (FROM small s WHERE s.id = #.code_ AND s.integer_ < $.integer_ AND %s)"
+                      + "|NOT EXISTS (FROM small s WHERE s.id = #.code_ AND s.boolean_ <> $.boolean_ AND %s)"
                       + "|#.integer_ < ANY (SELECT integer_ FROM tiny s WHERE %s)")
               .formatted(generateFilter("s"));
       default -> generateFilter("#");

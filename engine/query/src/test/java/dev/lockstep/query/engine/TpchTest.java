@@ -54,9 +54,7 @@ class TpchTest extends EngineTestBase {
       RowBatch expected = new RowReader(plain, sql, Long.MAX_VALUE).readAllRows();
       QueryResult result =
           engine.execute(createContext().withDefaultDataset("tpch"), sql, List.of());
-      assertThat(result.getStats().getExecutor())
-          .as(sql)
-          .isEqualTo(number == 21 ? "duckdb" : "java");
+      assertThat(result.getStats().getExecutor()).as(sql).isEqualTo("java");
       assertThat(result.getColumns()).as(sql).isEqualTo(expected.columns());
       assertThat(result.readAllRows()).as(sql).isEqualTo(expected.rows());
       awaitBackgroundWork(engine);

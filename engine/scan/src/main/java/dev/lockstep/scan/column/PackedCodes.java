@@ -111,7 +111,7 @@ public final class PackedCodes {
   }
 
   /** Returns any value for a NULL. */
-  long getCode(int row) {
+  public long getCode(int row) {
     if (array instanceof byte[] bytes) {
       return base + (bytes[row] & 0xFF);
     }
@@ -208,7 +208,7 @@ public final class PackedCodes {
     return nullWords.length > 0;
   }
 
-  boolean isNull(int row) {
+  public boolean isNull(int row) {
     return (getNullMask(row / BLOCK_ROWS) >>> row & 1) != 0;
   }
 
@@ -279,9 +279,7 @@ public final class PackedCodes {
   /** Returns the rows among {@code candidates} of a block whose codes {@code keys} may contain. */
   public long matchKeys(int block, long candidates, KeyBitmap keys) {
     long rows = candidates & ~getNullMask(block);
-    if (getBlockMin(block) == getBlockMax(block)) {
-      return rows & -keys.testKey(getBlockMin(block));
-    }
+
     int firstRow = block * BLOCK_ROWS;
     int lastRow = Math.min(firstRow + BLOCK_ROWS, rowCount) - 1;
     boolean isDense = Long.bitCount(rows) >= BLOCK_ROWS / 2;

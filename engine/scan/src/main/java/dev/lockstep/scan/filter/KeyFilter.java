@@ -15,8 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Matches at least the rows whose value in a column of 64-bit integers is one of {@code keys}. */
 public record KeyFilter(ColumnRef column, KeyBitmap keys) implements CompiledFilter {
-  /** After a block in which nearly all rows match, this many blocks pass without a test. */
-  private static final int UNTESTED_BLOCK_COUNT = 7;
+  /** After a streak of blocks in which nearly all rows match, this many pass without a test. */
+  private static final int UNTESTED_BLOCK_COUNT = 15;
+
+  private static final int MIN_STREAK_LENGTH = 4;
 
   private static final int NEARLY_ALL_ROW_COUNT = 56;
 
@@ -69,6 +71,7 @@ public record KeyFilter(ColumnRef column, KeyBitmap keys) implements CompiledFil
   private static final class KeyMatcher implements RowMatcher {
     private final PackedCodes codes;
     private final KeyBitmap keys;
+    private int streakLength;
     private int lastUnselectiveBlock = -UNTESTED_BLOCK_COUNT - 1;
 
     KeyMatcher(PackedCodes codes, KeyBitmap keys) {
@@ -86,11 +89,13 @@ public record KeyFilter(ColumnRef column, KeyBitmap keys) implements CompiledFil
       if (!keys.mayOverlap(codes.getBlockMin(block), codes.getBlockMax(block))) {
         return 0;
       }
-      if (Math.abs(block - lastUnselectiveBlock) <= UNTESTED_BLOCK_COUNT) {
+      if (codes.getBlockMin(block) == codes.getBlockMax(block)
+          || Math.abs(block - lastUnselectiveBlock) <= UNTESTED_BLOCK_COUNT) {
         return candidates;
       }
       long matches = codes.matchKeys(block, candidates, keys);
-      if (Long.bitCount(matches) >= NEARLY_ALL_ROW_COUNT) {
+      streakLength = Long.bitCount(matches) >= NEARLY_ALL_ROW_COUNT ? streakLength + 1 : 0;
+      if (streakLength >= MIN_STREAK_LENGTH) {
         lastUnselectiveBlock = block;
       }
       return matches;

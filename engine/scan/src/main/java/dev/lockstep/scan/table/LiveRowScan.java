@@ -8,6 +8,7 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.scan.FirstRowsRequest;
 import dev.lockstep.scan.KeyDistribution;
 import dev.lockstep.scan.ParquetSplit;
 import dev.lockstep.scan.RollupRequest;
@@ -218,6 +219,11 @@ public final class LiveRowScan implements Scan {
   @Override
   public void narrowToKeys(Column column, KeyBitmap keys) {
     queue.narrowFilter(new KeyFilter(new ColumnRef(column.id(), column.type().scale()), keys));
+  }
+
+  @Override
+  public void narrowToFirstRows(FirstRowsRequest firstRows) {
+    queue.setThresholds(new KeyThresholds(context, firstRows));
   }
 
   @Override

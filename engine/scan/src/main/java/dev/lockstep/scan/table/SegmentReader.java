@@ -5,6 +5,7 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanReader;
 import dev.lockstep.scan.ScanRequest;
+import dev.lockstep.scan.column.RowSet;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.filter.CompiledFilter;
@@ -104,13 +105,23 @@ final class SegmentReader implements ScanReader {
       testedRowCount = getTestedRowCount();
       lastCursor = cursor;
       if (cursor.hasRows()) {
-        cursor.excludeRows(deletions.findDeletedRows(split.entry(), segment, filter));
+        cursor.excludeRows(findOmittedRows(split, filter));
         if (cursor.hasRows()) {
           return new OpenSegment(segment, filter, cursor);
         }
       }
     }
     return null;
+  }
+
+  private RowSet findOmittedRows(SegmentSplit split, CompiledFilter filter) {
+    Segment segment = split.segment();
+    RowSet deletedRows = deletions.findDeletedRows(split.entry(), segment, filter);
+    KeyThresholds thresholds = queue.getThresholds();
+    return thresholds == null
+        ? deletedRows
+        : new FirstRowSelector(context, thresholds, segment)
+            .findOmittedRows(filter.bindSegment(context, segment), deletedRows);
   }
 
   private @Nullable SegmentSplit pollSegment(boolean mayBlock) {

@@ -2,6 +2,7 @@ package dev.lockstep.scan.table;
 
 import com.google.common.collect.Comparators;
 import dev.lockstep.format.filter.Value;
+import dev.lockstep.scan.FirstRowsRequest;
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters.Counter;
@@ -38,9 +39,10 @@ final class SplitQueue {
   private final List<ColumnRef> outputColumns;
 
   private volatile CompiledFilter filter;
+  private volatile @Nullable KeyThresholds thresholds;
 
   // Guarded by this.
-  private final Queue<Split> pending;
+  private Queue<Split> pending;
 
   private final List<ColumnRef> usedColumns;
   private Predicate<Split> interceptor = _ -> false;
@@ -107,6 +109,24 @@ final class SplitQueue {
   /** See {@link Scan#restrictToRange}. */
   synchronized void setShare(double newShare) {
     share = newShare;
+  }
+
+  @Nullable KeyThresholds getThresholds() {
+    return thresholds;
+  }
+
+  /** Returns the splits with the highest ranks first, and drops those that rank too low. */
+  synchronized void setThresholds(KeyThresholds newThresholds) {
+    FirstRowsRequest request = newThresholds.getRequest();
+    Queue<Split> ordered =
+        new PriorityQueue<>(
+            createOrder(
+                new ScanRequest.OrderHint(request.orderColumn().id(), request.descending())));
+    ordered.addAll(pending);
+    pending = ordered;
+    demand = Demand.ORDERED;
+    thresholds = newThresholds;
+    interceptor = interceptor.or(split -> newThresholds.isSuperseded(split, filter));
   }
 
   synchronized void expectFullRead() {
@@ -264,6 +284,10 @@ final class SplitQueue {
                   context, view, deletions, outputColumns, filter, demand == Demand.FULL, share),
               demand,
               share);
+
+      if (thresholds != null) {
+        readAhead.recordThreshold();
+      }
     }
     return readAhead;
   }
