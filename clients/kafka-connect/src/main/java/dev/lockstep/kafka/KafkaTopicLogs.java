@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -27,6 +29,9 @@ final class KafkaTopicLogs implements TopicLogs {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(10);
   private static final int MAX_POLL_COUNT = 100;
 
+  /** The admin client waits this long for a cached leader that has left the cluster. */
+  private static final int LIST_OFFSETS_TIMEOUT_MILLIS = 5_000;
+
   private final Map<String, Object> consumerProperties;
   private final Admin admin;
   private @Nullable KafkaConsumer<byte[], byte[]> openedConsumer;
@@ -40,8 +45,8 @@ final class KafkaTopicLogs implements TopicLogs {
 
   @Override
   public Map<TopicPartition, LogRange> fetchRanges(Set<TopicPartition> partitions) {
-    var starts = admin.listOffsets(Maps.toMap(partitions, partition -> OffsetSpec.earliest()));
-    var ends = admin.listOffsets(Maps.toMap(partitions, partition -> OffsetSpec.latest()));
+    var starts = listOffsets(partitions, OffsetSpec.earliest());
+    var ends = listOffsets(partitions, OffsetSpec.latest());
     List<String> names = partitions.stream().map(TopicPartition::topic).distinct().toList();
     var topics = FutureResults.awaitResult(admin.describeTopics(names).allTopicNames());
     return Maps.toMap(
@@ -54,6 +59,12 @@ final class KafkaTopicLogs implements TopicLogs {
               FutureResults.awaitResult(starts.partitionResult(partition)).offset(),
               end.offset());
         });
+  }
+
+  private ListOffsetsResult listOffsets(Set<TopicPartition> partitions, OffsetSpec spec) {
+    return admin.listOffsets(
+        Maps.toMap(partitions, partition -> spec),
+        new ListOffsetsOptions().timeoutMs(LIST_OFFSETS_TIMEOUT_MILLIS));
   }
 
   @Override

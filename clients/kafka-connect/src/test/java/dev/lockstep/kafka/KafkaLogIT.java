@@ -131,6 +131,8 @@ class KafkaLogIT extends KafkaTestBase {
         dataset.createConnectorConfig(
             "lockstep.tables=" + topic + "=events",
             "consumer.override.metadata.max.age.ms=500",
+            // The task must not wait this long for a broker that has stopped.
+            "lockstep.kafka.default.api.timeout.ms=3600000",
             "consumer.override.allow.auto.create.topics=false"));
     kafka.startExtraBroker(2);
     kafka.startExtraBroker(3);
