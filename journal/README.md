@@ -23,6 +23,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [embedded-files](embedded-files.md): One object for a batch's data and metadata
 - [commit-throughput](commit-throughput.md): Writing manifests on several threads
 - [commit-rate-limit](commit-rate-limit.md): Where the serial section spends its wall time at 500 to 2,000 commits/s
+- [commit-pipeline](commit-pipeline.md): Applying commits on workers, across the commits of one dataset and across packs
 - [commit-window](commit-window.md): A sliding window of commits, and blocks in the write log
 - [seal-interval](seal-interval.md): Fewer PUTs per commit without a longer tail
 - [sequencer-load](sequencer-load.md): One sequencer at ten times the load

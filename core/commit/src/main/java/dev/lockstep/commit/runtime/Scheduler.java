@@ -49,6 +49,9 @@ public interface Scheduler extends MonotonicClock, Executor {
   /** Lets the tasks that wait for a core run first, if there are any. It is only a hint. */
   default void yieldToQueuedTasks() {}
 
+  /** Precedes a long computation, for which a simulation suspends the caller. */
+  default void markComputation() {}
+
   default void sleep(Duration duration) {
     waitFor(new CompletableFuture<>(), duration);
   }

@@ -10,8 +10,6 @@ import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.request.Responses;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.format.change.ChangeSource;
-import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.edit.ChangeRefusedException;
 import dev.lockstep.format.edit.HeadEditor;
 import dev.lockstep.format.edit.HeadEditor.KeyedChanges;
@@ -25,7 +23,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -40,11 +37,7 @@ final class BatchBuilder {
   /** Later packs wait for a slow PUT and grow meanwhile, so large packs would stay large. */
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
-  /** In the units of {@link WriteLog.Probe#estimateCost}. A costlier commit is undecided. */
-  private static final long MAX_SCREEN_COST = 2_000_000;
-
   private final SequencerContext context;
-  private final long epoch;
   private final OutcomeWriter outcomeWriter;
   private final Reservations reservations;
   private final Publisher publisher;
@@ -68,7 +61,7 @@ final class BatchBuilder {
 
   BatchBuilder(
       SequencerContext context,
-      long epoch,
+      TermFence fence,
       OutcomeWriter outcomeWriter,
       Reservations reservations,
       WriteLog writeLog,
@@ -77,14 +70,14 @@ final class BatchBuilder {
     this.writeLog = writeLog;
     this.indexWriter = indexWriter;
     this.context = context;
-    this.epoch = epoch;
     this.outcomeWriter = outcomeWriter;
     this.reservations = reservations;
     this.publisher = publisher;
-    this.window = new CommitWindow(context.scheduler());
+    this.window = new CommitWindow(context.scheduler(), fence);
     this.cachedReader = pinnedNodes.createReader(context.nodeCache().getCachedOnlyReader());
     RootPointer root = publisher.getSealedPointer();
-    this.editor = HeadEditor.open(pinnedNodes.createReader(context.nodeCache()), root, epoch);
+    this.editor =
+        HeadEditor.open(pinnedNodes.createReader(context.nodeCache()), root, fence.getEpoch());
     this.latestPublication = CompletableFuture.completedFuture(root);
   }
 
@@ -130,41 +123,55 @@ final class BatchBuilder {
     return window;
   }
 
-  /**
-   * Adds {@code submission} to the window, whose datasets it must not use. Returns false if it
-   * needs {@link #decideProposal} instead.
-   */
-  boolean tryStartCommit(Submission submission) {
-    Proposal.Commit commit = submission.getCommit();
-    pinnedNodes.pinAll(commit.pinnedNodes());
-    if (isUndecided(commit) || !submission.intent.startCommitting()) {
-      return false;
-    }
-    window.addCommit(
-        submission, editor.startCommit(toKeyedChanges(submission.intent, commit), cachedReader));
-    return true;
+  boolean canStartCommit() {
+    return !window.isFull() && !editor.mayHaveStaleCommits();
   }
 
-  /** Answers the oldest commit of the window. A failure affects only that commit. */
+  /**
+   * Adds {@code submission} to the window. Returns false if it needs {@link #decideProposal}
+   * instead.
+   */
+  boolean tryStartCommit(Submission submission) {
+    if (submission.proposal instanceof Proposal.Commit commit
+        && !commit.independentDatasets().isEmpty()
+        && submission.intent.startCommitting()) {
+      window.addTask(new CommitWindow.Task(submission, startCommit(submission.intent, commit)));
+      return true;
+    }
+    return false;
+  }
+
+  private PendingCommit startCommit(OpenIntent intent, Proposal.Commit commit) {
+    Set<String> datasets = commit.independentDatasets();
+    OrderedScreen screen = new OrderedScreen(commit, writeLog, window.listTasks(datasets));
+    return editor.startCommit(
+        toKeyedChanges(intent, commit), datasets, getReader(commit), screen::checkReads);
+  }
+
+  /**
+   * Answers the oldest commit of the window, which must have a result. Its failure affects no other
+   * commit.
+   */
   void finishOldestCommit() {
     CommitWindow.Task task = window.removeOldest();
-    Submission submission = task.submission;
+    Submission submission = task.submission();
     try {
-      submission.answerWith(answerCommit(submission.intent, submission.getCommit(), task.commit));
+      submission.answerWith(answerCommit(submission.intent, submission.getCommit(), task.commit()));
     } catch (RuntimeException e) {
       submission.intent.cancelDeciding();
       submission.response.completeExceptionally(e);
     }
-  }
-
-  void drainWindow() {
-    while (!window.isEmpty()) {
-      finishOldestCommit();
+    if (editor.isComplete()) {
+      editor.fillVersions();
+      latestPublication = sealPack();
     }
   }
 
   private NodeReader getReader(Proposal.Commit commit) {
-    return commit.mayBlock() ? pinnedNodes.createReader(context.nodeCache()) : cachedReader;
+    return commit
+        .pinnedNodes()
+        .createReader(
+            commit.mayBlock() ? pinnedNodes.createReader(context.nodeCache()) : cachedReader);
   }
 
   private static KeyedChanges toKeyedChanges(OpenIntent intent, Proposal.Commit commit) {
@@ -175,51 +182,25 @@ final class BatchBuilder {
         commit.attachedPack());
   }
 
-  private boolean isUndecided(Proposal.Commit commit) {
-    long remainingCost = MAX_SCREEN_COST;
-    for (WriteLog.Probe probe : commit.probes() == null ? createProbes(commit) : commit.probes()) {
-      List<RecordedChange> changes = findChanges(commit, probe).orElse(null);
-      if (changes == null) {
-        return true;
-      }
-      remainingCost -= probe.estimateCost(changes);
-      if (remainingCost < 0 || !probe.findConflictCandidates(changes).isEmpty()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private List<WriteLog.Probe> createProbes(Proposal.Commit commit) {
-    return WriteLog.Probe.createForPresentTables(
-        commit.changeSet(), editor.getSnapshot(getReader(commit)));
-  }
-
-  /** Returns the changes since the screened version, or empty if they are too many. */
-  private Optional<List<RecordedChange>> findChanges(Proposal.Commit commit, WriteLog.Probe probe) {
-    long version = commit.screenedVersion();
-    WriteLog.Lookup logged = writeLog.findChanges(probe, version, Long.MAX_VALUE);
-    if (logged.startVersion() <= version) {
-      return Optional.of(logged.changes());
-    }
-    // Applying the change set refuses a table that was dropped or replaced.
-    return probe
-        .read()
-        .findTable(editor.getSnapshot(getReader(commit)))
-        .map(table -> ChangeSource.MANIFESTS.listChanges(table, version))
-        .orElse(Optional.of(List.of()))
-        .map(changes -> changes.stream().map(RecordedChange::create).toList());
-  }
-
   /** Stores {@code refusal} again unless it has expired, and returns the batch's publication. */
   CompletableFuture<RootPointer> renewRefusal(StoredOutcome refusal) {
     renewedRefusals.add(refusal);
     return batch.getPublication();
   }
 
-  /** Hands the batch to the publisher. A batch that only discards attempts needs no pack. */
-  void sealBatch() {
-    if (batch.listOutcomes().isEmpty() && renewedRefusals.isEmpty()) {
+  /** Returns whether the batch waits only for its pending commits, and new ones join the next. */
+  boolean isClosed() {
+    return editor.isClosed();
+  }
+
+  /**
+   * Hands the batch to the publisher, once its pending commits have finished. A batch that only
+   * discards attempts needs no pack.
+   */
+  void closeBatch() {
+    if (!window.isEmpty()) {
+      editor.closePack();
+    } else if (batch.listOutcomes().isEmpty() && renewedRefusals.isEmpty()) {
       publisher.addBatch(batch, null);
       batch = new Batch();
     } else {
@@ -258,29 +239,27 @@ final class BatchBuilder {
     publisher.addBatch(batch, new Publisher.Content(pack, update));
     batch = new Batch();
     pinnedNodes.releaseAll();
-    editor =
-        HeadEditor.open(pinnedNodes.createReader(context.nodeCache()), pack.getPointer(), epoch);
+    editor = editor.openNext(pack);
     return publication;
   }
 
   private CompletableFuture<SequencerResponse> decideCommit(
       OpenIntent intent, Proposal.Commit commit) {
-    pinnedNodes.pinAll(commit.pinnedNodes());
-    if (isUndecided(commit)) {
-      intent.cancelDeciding();
-      reservations.recordRound(intent.getIntent(), commit.changeSet(), commit.validatedVersion());
-      return latestPublication.thenApply(Responses::createNeedsValidation);
-    }
-    PendingCommit pending = editor.startCommit(toKeyedChanges(intent, commit), getReader(commit));
+    PendingCommit pending = startCommit(intent, commit);
     pending.applyChanges();
     return answerCommit(intent, commit, pending);
   }
 
   private CompletableFuture<SequencerResponse> answerCommit(
       OpenIntent intent, Proposal.Commit commit, PendingCommit pending) {
+    pinnedNodes.pinAll(commit.pinnedNodes());
     long version;
     try {
       version = editor.finishCommit(pending, context.clusterClock().getTime());
+    } catch (OrderedScreen.UndecidedException _) {
+      intent.cancelDeciding();
+      reservations.recordRound(intent.getIntent(), commit.changeSet(), commit.validatedVersion());
+      return latestPublication.thenApply(Responses::createNeedsValidation);
     } catch (PositionMovedException e) {
       return recordConflict(intent, e.getMessage());
     } catch (ChangeRefusedException e) {

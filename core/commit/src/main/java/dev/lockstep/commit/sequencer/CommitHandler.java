@@ -230,7 +230,7 @@ final class CommitHandler {
             ? new AttachedPack(
                 intent.getIntent().stagingPrefix().getDataPackKey(), request.getDataPack())
             : null;
-    Set<String> datasets = changeSet.findIndependentDatasets().orElse(Set.of());
+    Set<String> datasets = changeSet.findIndependentDatasets().map(Set::copyOf).orElse(Set.of());
     List<WriteLog.Write> writes =
         digester.createWrites(
             Snapshot.open(nodeCache, publisher.getPublishedPointer()),
@@ -256,7 +256,8 @@ final class CommitHandler {
                 attachedPack,
                 mayBlock,
                 pinnedNodes,
-                mayBlock ? Set.of() : datasets));
+                mayBlock ? Set.of() : datasets,
+                request.getChangeSet().size() + request.getDataPack().size()));
       } catch (NodeNotCachedException e) {
         LOG.debug("attempt={} left the serial section", intent.getIntent().getAttemptId(), e);
       }

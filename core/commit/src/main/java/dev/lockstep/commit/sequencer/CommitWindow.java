@@ -1,96 +1,156 @@
 package dev.lockstep.commit.sequencer;
 
+import com.google.common.collect.Iterables;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.edit.PendingCommit;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
-import java.util.Iterator;
+import java.util.Deque;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The commits that have a version but no root yet, oldest first. Their datasets are disjoint, and
- * workers write their manifests while the serial section writes the roots of earlier ones. The
- * serial section never waits for a worker to start, so on a node without idle cores it does all the
- * work itself. See journal/commit-window.md. Not thread-safe.
+ * The commits that have a version but no root yet, oldest first. Workers check their conflicts and
+ * write their manifests, in version order within each dataset. See journal/commit-pipeline.md. Only
+ * the serial section may add and remove commits.
  */
 final class CommitWindow {
-  /** The busiest dataset has one commit in the window, so a long window would starve it. */
-  private static final int MAX_LENGTH = 12;
+  /** Each applies about 1,500 commits a second. */
+  private static final int WORKER_COUNT = 4;
 
-  /** About a millisecond. */
-  private static final int MAX_SPIN_COUNT = 40_000;
+  /** Keeps the workers busy during a seal, and behind a slow compaction. */
+  private static final int MAX_LENGTH = 64;
 
-  /** A commit whose changes the first thread to claim it applies. */
-  static final class Task {
-    final Submission submission;
-    final PendingCommit commit;
-    private final AtomicBoolean isClaimed = new AtomicBoolean();
-    private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+  /** Bounds by how much the pending commits can overfill a pack. */
+  private static final int MAX_REQUEST_BYTES = 1 << 20;
 
-    private Task(Submission submission, PendingCommit commit) {
-      this.submission = submission;
-      this.commit = commit;
-    }
-
-    private void runIfUnclaimed() {
-      if (!isClaimed.get() && isClaimed.compareAndSet(false, true)) {
-        var _ =
-            completion.completeAsync(
-                () -> {
-                  commit.applyChanges();
-                  return true;
-                },
-                Runnable::run);
-      }
-    }
-  }
+  record Task(Submission submission, PendingCommit commit) {}
 
   private final Scheduler scheduler;
+  private final TermFence fence;
   private final Queue<Task> tasks = new ArrayDeque<>();
-  private final Set<String> datasets = new HashSet<>();
+  private long requestBytes;
+  private volatile @Nullable Task oldestTask;
 
-  CommitWindow(Scheduler scheduler) {
+  // Guarded by this.
+  private final Queue<PendingCommit> unclaimedCommits = new ArrayDeque<>();
+  private final Deque<CompletableFuture<Boolean>> idleWorkers = new ArrayDeque<>();
+
+  CommitWindow(Scheduler scheduler, TermFence fence) {
     this.scheduler = scheduler;
+    this.fence = fence;
+  }
+
+  /**
+   * Starts workers for the rest of the term. They run {@code listener} when the oldest commit gets
+   * its result.
+   */
+  void startWorkers(Runnable listener) {
+    fence.addEndListener(this::wakeAllWorkers);
+    for (int count = 0; count < WORKER_COUNT; count++) {
+      fence.startDedicatedTask("applying commits", () -> runWorker(listener));
+    }
   }
 
   boolean isEmpty() {
     return tasks.isEmpty();
   }
 
-  int countFreeSlots() {
-    return MAX_LENGTH - tasks.size();
+  boolean isFull() {
+    return tasks.size() >= MAX_LENGTH || requestBytes >= MAX_REQUEST_BYTES;
   }
 
-  Set<String> getDatasets() {
-    return Collections.unmodifiableSet(datasets);
+  boolean hasIntent(OpenIntent intent) {
+    return tasks.stream().anyMatch(task -> task.submission.intent.equals(intent));
   }
 
-  void addCommit(Submission submission, PendingCommit commit) {
-    Task task = new Task(submission, commit);
-    // The caller runs the first task, so a sequencer that keeps up uses one thread.
-    if (!tasks.isEmpty()) {
-      scheduler.execute(task::runIfUnclaimed);
+  /** Returns the tasks that use any of {@code datasets}. */
+  List<Task> listTasks(Set<String> datasets) {
+    List<Task> found = new ArrayList<>();
+    for (Task task : tasks) {
+      if (!Collections.disjoint(task.submission.getCommit().independentDatasets(), datasets)) {
+        found.add(task);
+      }
     }
+    return found;
+  }
+
+  void addTask(Task task) {
     tasks.add(task);
-    datasets.addAll(submission.getCommit().independentDatasets());
+    requestBytes += task.submission.getCommit().requestBytes();
+    oldestTask = tasks.peek();
+    synchronized (this) {
+      unclaimedCommits.add(task.commit);
+    }
+    wakeWorkerIfNeeded();
   }
 
-  /** Removes the oldest task, once its changes are applied. */
+  boolean canRemoveOldest() {
+    return !tasks.isEmpty() && tasks.element().commit.hasResult();
+  }
+
   Task removeOldest() {
-    Task oldest = tasks.element();
-    for (Iterator<Task> next = tasks.iterator(); next.hasNext() && !oldest.completion.isDone(); ) {
-      next.next().runIfUnclaimed();
+    Task task = tasks.remove();
+    requestBytes -= task.submission.getCommit().requestBytes();
+    oldestTask = tasks.peek();
+    return task;
+  }
+
+  private void runWorker(Runnable listener) {
+    while (!fence.hasEnded()) {
+      CompletableFuture<Boolean> wakeUp = new CompletableFuture<>();
+      PendingCommit commit = claimCommit(wakeUp);
+      if (commit == null) {
+        var _ = scheduler.getResult(wakeUp);
+        continue;
+      }
+      // The previous commit may have had a successor in each of several datasets.
+      wakeWorkerIfNeeded();
+      scheduler.markComputation();
+      commit.applyChanges();
+      Task oldest = oldestTask;
+      if (oldest != null && oldest.commit.equals(commit)) {
+        listener.run();
+      }
     }
-    // A task ends sooner than a virtual machine wakes a parked thread.
-    for (int count = 0; count < MAX_SPIN_COUNT && !oldest.completion.isDone(); count++) {
-      Thread.onSpinWait();
+  }
+
+  /**
+   * Returns the oldest commit that is ready. Without one, {@code wakeUp} completes when there may
+   * be.
+   */
+  private synchronized @Nullable PendingCommit claimCommit(CompletableFuture<Boolean> wakeUp) {
+    PendingCommit commit = findReadyCommit();
+    if (commit != null) {
+      unclaimedCommits.remove(commit);
+    } else if (fence.hasEnded()) {
+      wakeUp.complete(true);
+    } else {
+      idleWorkers.push(wakeUp);
     }
-    scheduler.getResult(oldest.completion);
-    oldest.submission.getCommit().independentDatasets().forEach(datasets::remove);
-    return tasks.remove();
+    return commit;
+  }
+
+  private @Nullable PendingCommit findReadyCommit() {
+    return Iterables.find(unclaimedCommits, PendingCommit::isReady, null);
+  }
+
+  private void wakeWorkerIfNeeded() {
+    CompletableFuture<Boolean> wakeUp;
+    synchronized (this) {
+      if (idleWorkers.isEmpty() || findReadyCommit() == null) {
+        return;
+      }
+      wakeUp = idleWorkers.pop();
+    }
+    wakeUp.complete(true);
+  }
+
+  private synchronized void wakeAllWorkers() {
+    idleWorkers.forEach(wakeUp -> wakeUp.complete(true));
   }
 }

@@ -30,7 +30,8 @@ sealed interface Proposal {
       @Nullable AttachedPack attachedPack,
       boolean mayBlock,
       PinnedNodes pinnedNodes,
-      Set<String> independentDatasets)
+      Set<String> independentDatasets,
+      int requestBytes)
       implements Proposal {}
 
   /** Records a conflict as the key's outcome. */

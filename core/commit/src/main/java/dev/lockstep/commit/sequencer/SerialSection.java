@@ -3,13 +3,11 @@ package dev.lockstep.commit.sequencer;
 import dev.lockstep.commit.outcome.StoredOutcome;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.request.Responses;
-import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.Signal;
 import dev.lockstep.format.root.RootPointer;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -27,6 +25,7 @@ final class SerialSection {
 
   private final TermFence fence;
   private final BatchBuilder builder;
+  private final CommitWindow window;
   private final Publisher publisher;
   private final Reservations reservations;
   private final Admission admission;
@@ -37,6 +36,7 @@ final class SerialSection {
   private final Queue<Submission> deferred = new ArrayDeque<>();
 
   private long sealedAtNanos;
+  private long retriedAtNanos;
 
   SerialSection(
       TermFence fence,
@@ -47,6 +47,7 @@ final class SerialSection {
       Scheduler scheduler) {
     this.fence = fence;
     this.builder = builder;
+    this.window = builder.getWindow();
     this.publisher = publisher;
     this.reservations = reservations;
     this.admission = admission;
@@ -56,6 +57,7 @@ final class SerialSection {
     publisher.setProgressListener(changed::wakeWaiters);
     fence.addEndListener(changed::wakeWaiters);
     this.sealedAtNanos = scheduler.getNanos();
+    this.retriedAtNanos = sealedAtNanos;
   }
 
   /** Queues {@code proposal} and blocks for its answer. Thread-safe. */
@@ -83,18 +85,20 @@ final class SerialSection {
 
   /** Blocks until the term ends. */
   void runBatches() {
+    window.startWorkers(changed::wakeWaiters);
     while (!fence.hasEnded()) {
-      for (int count = deferred.size(); count > 0 && !builder.isFull(); count--) {
-        decideSubmission(deferred.remove());
-      }
+      retryDeferredSubmissions();
       decideQueuedSubmissions();
+      if (window.canRemoveOldest()) {
+        builder.finishOldestCommit();
+      }
       while (!renewals.isEmpty()) {
         Renewal renewal = renewals.remove();
         var _ = builder.renewRefusal(renewal.refusal()).thenAccept(renewal.publication()::complete);
       }
       if (canSeal()) {
         sealedAtNanos = scheduler.getNanos();
-        builder.sealBatch();
+        builder.closeBatch();
       }
       // Freed capacity ends the wait too, because it changes the timeout.
       boolean hadCapacity = publisher.hasCapacity();
@@ -102,6 +106,7 @@ final class SerialSection {
           () ->
               fence.hasEnded()
                   || canDecide()
+                  || window.canRemoveOldest()
                   || !renewals.isEmpty()
                   || canSeal()
                   || publisher.hasCapacity() != hadCapacity,
@@ -109,39 +114,32 @@ final class SerialSection {
     }
   }
 
-  /** Returns with an empty window, once the queue is empty or the batch is due. */
-  private void decideQueuedSubmissions() {
-    CommitWindow window = builder.getWindow();
-    Deadline deadline = Deadline.createAfter(scheduler, DEFERRAL_POLL_INTERVAL);
-    while (canDecide()) {
-      List<Submission> commuting =
-          queue.removeCommuting(window.getDatasets(), window.countFreeSlots(), this::mustDefer);
-      commuting.forEach(this::startSubmission);
-      if (!window.isEmpty()) {
-        builder.finishOldestCommit();
-      } else if (commuting.isEmpty()) {
-        decideSubmission(queue.removeFirst());
-      }
-      if (canSeal() || deadline.hasPassed()) {
-        break;
-      }
+  private void retryDeferredSubmissions() {
+    if (window.isEmpty() || scheduler.hasElapsed(retriedAtNanos, DEFERRAL_POLL_INTERVAL)) {
+      retriedAtNanos = scheduler.getNanos();
+      queue.returnSubmissions(deferred);
+      deferred.clear();
     }
-    builder.drainWindow();
   }
 
-  private void startSubmission(Submission submission) {
-    if (submission.proposal instanceof Proposal.Commit) {
-      try {
-        if (builder.tryStartCommit(submission)) {
-          return;
-        }
-      } catch (RuntimeException e) {
-        submission.response.completeExceptionally(e);
+  private void decideQueuedSubmissions() {
+    while (canDecide()) {
+      decideSubmission(queue.removeFirst());
+      if (canSeal()) {
         return;
       }
-      builder.drainWindow();
     }
-    decideSubmission(submission);
+  }
+
+  /** Returns early if the term ends. */
+  private void drainWindow() {
+    while (!window.isEmpty() && !fence.hasEnded()) {
+      if (window.canRemoveOldest()) {
+        builder.finishOldestCommit();
+      } else {
+        changed.waitUntil(() -> fence.hasEnded() || window.canRemoveOldest(), IDLE_TIMEOUT);
+      }
+    }
   }
 
   private boolean mustDefer(Submission submission) {
@@ -158,6 +156,13 @@ final class SerialSection {
       deferred.add(submission);
       return;
     }
+    if (builder.tryStartCommit(submission)) {
+      return;
+    }
+    if (submission.proposal instanceof Proposal.Commit || window.hasIntent(submission.intent)) {
+      drainWindow();
+      fence.checkActive();
+    }
     try {
       submission.answerWith(builder.decideProposal(submission.intent, submission.proposal));
     } catch (RuntimeException e) {
@@ -166,17 +171,20 @@ final class SerialSection {
   }
 
   private boolean canDecide() {
-    return queue.countSubmissions() > 0 && !builder.isFull();
+    return queue.countSubmissions() > 0 && !builder.isFull() && builder.canStartCommit();
+  }
+
+  private boolean hasSealableBatch() {
+    return !builder.isEmpty() && !builder.isClosed() && publisher.hasCapacity();
   }
 
   private boolean canSeal() {
-    return !builder.isEmpty()
-        && publisher.hasCapacity()
+    return hasSealableBatch()
         && (builder.isFull() || scheduler.hasElapsed(sealedAtNanos, builder.getSealInterval()));
   }
 
   private Duration getWaitTimeout() {
-    if (!builder.isEmpty() && publisher.hasCapacity()) {
+    if (hasSealableBatch()) {
       return builder.getSealInterval().minus(scheduler.getElapsedSince(sealedAtNanos));
     }
     return deferred.isEmpty() ? IDLE_TIMEOUT : DEFERRAL_POLL_INTERVAL;

@@ -119,7 +119,7 @@ final class Term {
     BatchBuilder builder =
         new BatchBuilder(
             context,
-            fence.getEpoch(),
+            fence,
             adoption.outcomeWriter(),
             reservations,
             writeLog,

@@ -22,14 +22,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The row writes of the last seconds by table, unpublished ones included. The serial section checks
- * them, and they spare the screen of a recent base the manifests. Most cost a check one test of a
- * digest. See journal/sequencer-load.md.
+ * The row writes of the last seconds by table, unpublished ones included. The {@link OrderedScreen}
+ * checks them, and they spare the screen of a recent base the manifests. Most cost a check one test
+ * of a digest. See journal/sequencer-load.md.
  *
  * <p>Only the serial section adds commits. Lookups are thread-safe.
  */
@@ -146,6 +147,17 @@ final class WriteLog {
                   rows.keyHashes()));
     }
 
+    long getTableId() {
+      return tableId;
+    }
+
+    /** Returns the change, unless its digest rules out a conflict with {@code probe}. */
+    Optional<RecordedChange> findCandidate(Probe probe) {
+      return digest.findCandidateAge(probe.digest).isPresent()
+          ? Optional.of(change)
+          : Optional.empty();
+    }
+
     private void linkAfter(@Nullable Write previous) {
       older = previous;
       olderThanBlock = previous;
@@ -230,8 +242,8 @@ final class WriteLog {
         write = write.olderThanBlock;
         continue;
       }
-      if (write.version <= maxVersion && write.digest.findCandidateAge(probe.digest).isPresent()) {
-        changes.add(write.change);
+      if (write.version <= maxVersion) {
+        write.findCandidate(probe).ifPresent(changes::add);
       }
       write = write.older;
     }

@@ -1,7 +1,17 @@
 package dev.lockstep.format.edit;
 
+import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.pack.NodeWriter;
+import dev.lockstep.format.root.CommitInfo;
+import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Head;
+import dev.lockstep.format.root.RootManifest;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.Timestamps;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +33,30 @@ record BatchState(
         head.versionIndex(),
         head.droppedTables(),
         head.outcomes());
+  }
+
+  /** Returns the latest version, with {@code newerDatasets} by normalized name. */
+  Snapshot openSnapshot(NodeReader reader, Map<String, Dataset> newerDatasets) {
+    return Snapshot.openProvisional(reader, version, root).withDatasetHints(newerDatasets::get);
+  }
+
+  /**
+   * Writes maintenance versions that change nothing, up to {@code lastVersion}, and returns the
+   * state after each.
+   */
+  List<BatchState> writeEmptyVersions(NodeWriter writer, long lastVersion) {
+    List<BatchState> states = new ArrayList<>();
+    for (BatchState previous = this; previous.version < lastVersion; previous = states.getLast()) {
+      long emptyVersion = previous.version + 1;
+      RootManifest manifest =
+          new RootManifest(
+              new CommitInfo(
+                  emptyVersion, Timestamps.toInstant(timestampMicros), "", "", true, List.of()),
+              writer.read(previous.root, RootManifest.CODEC).datasets());
+      writer.supersede(previous.root);
+      states.add(withRoot(emptyVersion, writer.write(RootManifest.CODEC, manifest)));
+    }
+    return states;
   }
 
   BatchState withOutcomes(@Nullable NodeRef newOutcomes) {

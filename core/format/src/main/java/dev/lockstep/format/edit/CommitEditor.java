@@ -10,6 +10,7 @@ import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.ledger.LedgerEditor;
+import dev.lockstep.format.ledger.ReferenceChange;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.NodeRelocator;
@@ -19,7 +20,6 @@ import dev.lockstep.format.root.CommitInfo;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.root.RootManifest;
-import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.Timestamps;
@@ -52,7 +52,9 @@ final class CommitEditor {
   private final long version;
   private final NamespaceEditor namespace;
   private final RootEditor root;
-  private final LedgerEditor ledger;
+  private LedgerEditor ledger;
+  private List<ReferenceChange> addedReferences = List.of();
+  private List<ReferenceChange> removedReferences = List.of();
   private @Nullable NodeRef versionIndex;
   private @Nullable NodeRef droppedTables;
   private @Nullable NodeRef outcomes;
@@ -84,14 +86,15 @@ final class CommitEditor {
   }
 
   /**
-   * Applies the changes and writes everything below the dataset tree. For a change set with {@link
-   * ChangeSet#findIndependentDatasets independent datasets}, it writes to their scopes only.
+   * Applies the changes and writes everything below the dataset tree.
    *
+   * @param newerDatasets the results of commits that follow the base and have no root yet
    * @param storedHead the head that the batch started from
    */
-  void applyChanges(ChangeSet changeSet, @Nullable NodeRef storedHead) {
-    root.checkReads(
-        changeSet.readSet(), Snapshot.openProvisional(writer, base.version(), base.root()));
+  void applyChanges(
+      ChangeSet changeSet, Map<String, Dataset> newerDatasets, @Nullable NodeRef storedHead) {
+    namespace.overrideDatasets(newerDatasets);
+    root.checkReads(changeSet.readSet(), base.openSnapshot(writer, newerDatasets));
     for (Change change : changeSet.changes()) {
       switch (change) {
         case Change.Checkpoint checkpoint ->
@@ -102,22 +105,34 @@ final class CommitEditor {
       }
     }
     root.writeTables();
+    addedReferences = ReferenceChange.listForEntries(root.addedEntries, 1);
+    removedReferences = ReferenceChange.listForEntries(root.removedEntries, -1);
+  }
+
+  /** Moves the changes, which must be confined to datasets, onto a later state and its ledger. */
+  void rebase(BatchState later, LedgerEditor laterLedger) {
+    namespace.rebase(writer.read(later.root(), RootManifest.CODEC).datasets());
+    ledger = laterLedger;
+    versionIndex = later.versionIndex();
+    droppedTables = later.droppedTables();
+    outcomes = later.outcomes();
+  }
+
+  LedgerEditor getLedger() {
+    return ledger;
   }
 
   /**
    * Writes the root and returns the state after the commit.
    *
-   * @param previous the base, followed by any commits to other datasets
+   * @param previous the base, followed by any empty versions
    */
   BatchState writeRoot(BatchState previous, ChangeSet changeSet, String key, Instant now) {
-    if (previous.version() != base.version()) {
-      namespace.rebase(writer.read(previous.root(), RootManifest.CODEC).datasets());
-    }
     NodeRef datasets = namespace.writeDatasetTree();
-    if (!ledger.addReferences(writer, root.addedEntries, 1, version)) {
+    if (!ledger.addReferences(writer, addedReferences, version)) {
       throw new ChangeRefusedException("the version to restore", "has expired");
     }
-    releaseEntries(root.removedEntries);
+    releaseReferences(removedReferences);
     var dropped = DROPPED_TABLES.createEdits();
     root.droppedTables.forEach(
         (tableId, manifest) ->
@@ -138,27 +153,15 @@ final class CommitEditor {
     return new BatchState(version, timestampMicros, rootRef, versionIndex, droppedTables, outcomes);
   }
 
-  /** Writes a maintenance version that changes nothing, and returns the state after it. */
-  BatchState writeEmptyVersion(BatchState previous) {
-    long emptyVersion = previous.version() + 1;
-    Instant time = Timestamps.toInstant(previous.timestampMicros());
-    RootManifest manifest =
-        new RootManifest(
-            new CommitInfo(emptyVersion, time, "", "", true, List.of()),
-            writer.read(previous.root(), RootManifest.CODEC).datasets());
-    writer.supersede(previous.root());
-    return previous.withRoot(emptyVersion, writer.write(RootManifest.CODEC, manifest));
-  }
-
   Map<String, Optional<Dataset>> getChangedDatasets() {
     return namespace.getChangedDatasets();
   }
 
-  private void releaseEntries(List<FileEntry> entries) {
+  private void releaseReferences(List<ReferenceChange> changes) {
     checkState(
-        ledger.addReferences(writer, entries, -1, version),
-        "the ledger lacks an object of the entries %s",
-        entries);
+        ledger.addReferences(writer, changes, version),
+        "the ledger lacks an object of %s",
+        changes);
   }
 
   private void applyCheckpoint(Change.Checkpoint checkpoint, NodeRef storedHead) {
@@ -222,7 +225,7 @@ final class CommitEditor {
       List<FileEntry> entries =
           new Table(writer, new TableName("dropped", "table"), manifest)
               .listEntries(_ -> true, remainingRecords);
-      releaseEntries(entries);
+      releaseReferences(ReferenceChange.listForEntries(entries, -1));
       remainingRecords -= entries.size();
       if (remainingRecords == 0) {
         TableEditor editor = TableEditor.open(writer, version, /* epochSecond= */ 0, manifest);

@@ -32,6 +32,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,8 @@ public final class HeadEditor {
     }
   }
 
+  private record NextPack(PackWriter writer, long firstVersion) {}
+
   /** Any manifest may use these, whatever its commit changes. */
   private static final FeatureSet ALWAYS_REQUIRED_FEATURES = FeatureSet.of(Feature.ENTRY_GROUPS);
 
@@ -68,6 +72,9 @@ public final class HeadEditor {
   private final List<ChangeSet> changeSets = new ArrayList<>();
   private final List<EmbeddedFile> files = new ArrayList<>();
   private final Deque<PendingCommit> pendingCommits = new ArrayDeque<>();
+  private final Map<String, PendingCommit> lastPendingByDataset = new HashMap<>();
+  private @Nullable NextPack nextPack;
+  private boolean mayHaveStaleCommits;
   private BatchState state;
   private @Nullable NodeRef conflictIndex;
   private OptionalLong publishedVersion = OptionalLong.empty();
@@ -90,13 +97,12 @@ public final class HeadEditor {
    * {@code base}.
    */
   public static HeadEditor open(NodeReader reader, RootPointer base, long epoch) {
+    return open(reader, base, new PackWriter(epoch, base.getSequence() + 1));
+  }
+
+  private static HeadEditor open(NodeReader reader, RootPointer base, PackWriter pack) {
     Head head = Head.read(reader, base);
-    return new HeadEditor(
-        reader,
-        new PackWriter(epoch, base.getSequence() + 1),
-        base,
-        BatchState.of(head),
-        head.ledger());
+    return new HeadEditor(reader, pack, base, BatchState.of(head), head.ledger());
   }
 
   /** Returns the first pack of a warehouse, with the empty version 0. */
@@ -167,14 +173,15 @@ public final class HeadEditor {
     return state.version();
   }
 
+  /** Returns the size of the pack to which the next commit writes. */
   public int getSizeBytes() {
-    return pack.getPackBytes() + pack.getCheckpointBytes();
+    PackWriter open = nextPack == null ? pack : nextPack.writer;
+    return open.getPackBytes() + open.getCheckpointBytes();
   }
 
   /** Returns the latest version of the batch. Stored nodes are read from {@code source}. */
   public Snapshot getSnapshot(NodeReader source) {
-    return Snapshot.openProvisional(
-        pack.openScope(PackWriter.SHARED_SCOPE, source), state.version(), state.root());
+    return state.openSnapshot(pack.openScope(PackWriter.SHARED_SCOPE, source), Map.of());
   }
 
   /** As {@link #apply(ChangeSet, String, Instant, NodeReader)}, blocking on cache misses. */
@@ -190,59 +197,63 @@ public final class HeadEditor {
    * @throws ChangeRefusedException if a change does not fit the latest version
    */
   public long apply(ChangeSet changeSet, String key, Instant now, NodeReader source) {
-    PendingCommit pending = startCommit(new KeyedChanges(changeSet, key), source);
+    PendingCommit pending =
+        startCommit(new KeyedChanges(changeSet, key), Set.of(), source, _ -> {});
     pending.applyChanges();
     return finishCommit(pending, now);
   }
 
   /**
-   * Assigns {@code commit} its version. Pending commits must have disjoint {@link
-   * ChangeSet#findIndependentDatasets independent datasets}.
+   * Assigns {@code commit} its version.
+   *
+   * @param datasets its {@link ChangeSet#findIndependentDatasets independent datasets}; without
+   *     any, it must be the only pending commit
+   * @param precondition fails the commit by throwing; only {@code datasets} are current in its
+   *     argument
    */
-  public PendingCommit startCommit(KeyedChanges commit, NodeReader source) {
+  public PendingCommit startCommit(
+      KeyedChanges commit,
+      Set<String> datasets,
+      NodeReader source,
+      Consumer<Snapshot> precondition) {
     PendingCommit previous = pendingCommits.peekLast();
-    BatchState base = state;
+    checkState(
+        previous == null ? nextPack == null : !previous.datasets.isEmpty() && !datasets.isEmpty(),
+        "a commit to datasets=%s cannot start after version=%s",
+        datasets,
+        state.version());
     PendingCommit pending =
         new PendingCommit(
             commit,
-            (previous == null ? base.version() : previous.version) + 1,
-            ledger.openNested(),
-            pack.createMark(),
-            started -> applyChanges(started, base, source));
-    if (previous == null) {
-      pending.isAlone = true;
-    } else {
-      previous.isAlone = false;
+            (previous == null ? state.version() : previous.version) + 1,
+            datasets,
+            nextPack == null
+                ? createBase(pack, getPackVersion())
+                : createBase(nextPack.writer, nextPack.firstVersion),
+            nextPack == null ? source : pack.openScope(PackWriter.SHARED_SCOPE, source),
+            precondition);
+    for (String key : datasets) {
+      PendingCommit predecessor = lastPendingByDataset.get(key);
+      if (predecessor != null) {
+        pending.predecessors.put(key, predecessor);
+      }
     }
-    pendingCommits.add(pending);
+    addPending(pending);
     return pending;
   }
 
-  /**
-   * Adds the oldest pending commit to the batch, after its {@link PendingCommit#applyChanges}, and
-   * returns its version. After an exception nothing of it applies, and its version becomes an empty
-   * maintenance version if a commit that is already pending succeeds.
-   */
-  public long finishCommit(PendingCommit pending, Instant now) {
-    checkState(
-        pendingCommits.remove().equals(pending),
-        "version=%s is not the oldest pending one",
-        pending.version);
-    try {
-      if (pending.failure != null) {
-        throw pending.failure;
-      }
-      appendCommit(pending, requireNonNull(pending.editor), now);
-      return pending.version;
-    } catch (RuntimeException e) {
-      if (pending.isAlone) {
-        pack.rollBack(pending.mark);
-      } else {
-        pack.discardScopes(
-            pending.mark, pending.commit.changeSet.findIndependentDatasets().orElseThrow());
-      }
-      throw e;
-    }
+  private void addPending(PendingCommit pending) {
+    pendingCommits.add(pending);
+    pending.datasets.forEach(key -> lastPendingByDataset.put(key, pending));
+  }
+
+  private PendingCommit.Base createBase(PackWriter target, long packVersion) {
+    return new PendingCommit.Base(
+        target,
+        packVersion,
+        state,
+        ledger.openNested(),
+        basePointer == null ? null : basePointer.head());
   }
 
   /** Returns the first version of the batch. */
@@ -250,43 +261,124 @@ public final class HeadEditor {
     return basePointer == null ? 0 : basePointer.version() + 1;
   }
 
-  private CommitEditor applyChanges(PendingCommit pending, BatchState base, NodeReader source) {
-    KeyedChanges commit = pending.commit;
-    var editor =
-        new CommitEditor(pack, source, base, pending.version, getPackVersion(), pending.ledger);
-    editor.applyChanges(
-        commit.attachedPack == null
-            ? commit.changeSet
-            : commit.attachedPack.embedFiles(commit.changeSet, pack, pending.files),
-        basePointer == null ? null : basePointer.head());
-    return editor;
+  /**
+   * Returns whether a pending commit may have built on a discarded result. A commit that starts now
+   * could then be applied twice as well, so on a busy dataset that would never end.
+   */
+  public boolean mayHaveStaleCommits() {
+    return mayHaveStaleCommits;
   }
 
-  private void appendCommit(PendingCommit pending, CommitEditor editor, Instant now) {
-    PackWriter.Mark mark = pack.createMark();
-    List<BatchState> states = new ArrayList<>();
-    try {
-      BatchState previous = state;
-      while (previous.version() + 1 < pending.version) {
-        previous = editor.writeEmptyVersion(previous);
-        states.add(previous);
-      }
-      if (files.isEmpty() && !pending.files.isEmpty()) {
-        pending.ledger.addPackWithFiles(pack.getPackId(), getPackVersion());
-      }
-      states.add(editor.writeRoot(previous, pending.commit.changeSet, pending.commit.key, now));
-    } catch (RuntimeException e) {
-      pack.discardScopes(mark, Set.of(PackWriter.SHARED_SCOPE));
-      throw e;
+  /**
+   * Adds the oldest pending commit to the batch, after its {@link PendingCommit#applyChanges}, and
+   * returns its version. After an exception nothing of it applies, and its version becomes an empty
+   * maintenance version unless it can be assigned again.
+   */
+  public long finishCommit(PendingCommit pending, Instant now) {
+    checkState(
+        !isComplete() && pendingCommits.remove().equals(pending),
+        "version=%s is not the oldest pending one of its pack",
+        pending.version);
+    pending.predecessors.clear();
+    boolean hasSuccessor = false;
+    for (String key : pending.datasets) {
+      hasSuccessor |= !lastPendingByDataset.remove(key, pending);
     }
-    pending.ledger.mergeIntoParent();
-    files.addAll(pending.files);
+    try {
+      if (pending.isStale(state)) {
+        mayHaveStaleCommits |= hasSuccessor;
+        pending.applyAgain(createBase(pack, getPackVersion()));
+      }
+      appendCommit(pending, now);
+      return pending.version;
+    } catch (RuntimeException e) {
+      mayHaveStaleCommits |= hasSuccessor && pending.isApplied();
+      pending.getResult().writer().discardNodes();
+      throw e;
+    } finally {
+      mayHaveStaleCommits &= !pendingCommits.isEmpty();
+    }
+  }
+
+  private void appendCommit(PendingCommit pending, Instant now) {
+    PendingCommit.Result result = pending.getResult();
+    CommitEditor editor = result.editor();
+    if (editor == null) {
+      throw requireNonNull(result.failure());
+    }
+    if (!pending.datasets.isEmpty()) {
+      editor.rebase(state, ledger.openNested());
+    }
+    if (files.isEmpty() && !result.files().isEmpty()) {
+      editor.getLedger().addPackWithFiles(pack.getPackId(), getPackVersion());
+    }
+    List<BatchState> emptyVersions =
+        state.writeEmptyVersions(pending.openSharedWriter(), pending.version - 1);
+    BatchState next =
+        editor.writeRoot(
+            emptyVersions.isEmpty() ? state : emptyVersions.getLast(),
+            pending.commit.changeSet,
+            pending.commit.key,
+            now);
+
+    pack.mergeNested(result.writer());
+    editor.getLedger().mergeIntoParent();
+    files.addAll(result.files());
     changedDatasets.putAll(editor.getChangedDatasets());
     changeSets.add(pending.commit.changeSet);
-    for (BatchState next : states) {
-      state = next;
-      indexVersion();
-    }
+    emptyVersions.forEach(this::addVersion);
+    addVersion(next);
+  }
+
+  /**
+   * Ends the pack with the last pending commit, which must exist. Later commits write to the next
+   * pack.
+   */
+  public void closePack() {
+    checkState(nextPack == null, "pack=%s is already closed", pack.getPackId());
+    nextPack = new NextPack(createNextWriter(), pendingCommits.getLast().version + 1);
+  }
+
+  private PackWriter createNextWriter() {
+    return new PackWriter(pack.getPackId().epoch(), pack.getPackId().sequence() + 1);
+  }
+
+  public boolean isClosed() {
+    return nextPack != null;
+  }
+
+  /** Returns whether the pack is closed, and all of its commits have finished. */
+  public boolean isComplete() {
+    return nextPack != null
+        && (pendingCommits.isEmpty() || pendingCommits.getFirst().version >= nextPack.firstVersion);
+  }
+
+  /**
+   * Writes the versions of the failed last commits of a complete pack, which the next pack cannot
+   * have.
+   */
+  public void fillVersions() {
+    checkState(isComplete(), "pack=%s is not complete", pack.getPackId());
+    state
+        .writeEmptyVersions(getSharedWriter(), requireNonNull(nextPack).firstVersion - 1)
+        .forEach(this::addVersion);
+  }
+
+  /**
+   * Returns the editor of the next pack, with the pending commits. The reader must be able to read
+   * {@code sealed}.
+   */
+  public HeadEditor openNext(SealedPack sealed) {
+    HeadEditor next =
+        open(reader, sealed.getPointer(), nextPack == null ? createNextWriter() : nextPack.writer);
+    pendingCommits.forEach(next::addPending);
+    next.mayHaveStaleCommits = mayHaveStaleCommits;
+    return next;
+  }
+
+  private void addVersion(BatchState next) {
+    state = next;
+    indexVersion();
   }
 
   private void indexVersion() {
@@ -328,7 +420,10 @@ public final class HeadEditor {
 
   /** Finishes the pack. Call it once. */
   public SealedPack seal() {
-    checkState(pendingCommits.isEmpty(), "%s commits are pending", pendingCommits.size());
+    checkState(
+        nextPack == null ? pendingCommits.isEmpty() : nextPack.firstVersion == state.version() + 1,
+        "version=%s is not the last of its pack",
+        state.version());
     NodeWriter writer = getSharedWriter();
     long firstVersion = basePointer == null ? 0 : basePointer.version();
     if (files.isEmpty()) {

@@ -1,7 +1,5 @@
 package dev.lockstep.format.edit;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
@@ -148,16 +146,15 @@ final class NamespaceEditor {
     List.copyOf(relationEdits.keySet()).forEach(this::writeRelations);
   }
 
-  /** Moves the edits onto a later dataset tree, in which the edited datasets are unchanged. */
+  /** Reads {@code newerDatasets}, by normalized name, instead of the tree's. Call it first. */
+  void overrideDatasets(Map<String, Dataset> newerDatasets) {
+    newerDatasets.forEach((key, dataset) -> datasetsByKey.put(key, Optional.of(dataset)));
+  }
+
+  /**
+   * Moves the edits onto a later dataset tree, which must have the datasets that they started from.
+   */
   void rebase(@Nullable NodeRef laterDatasets) {
-    for (ByteString key : datasetEdits.keySet()) {
-      checkArgument(
-          Dataset.TREE
-              .find(sharedWriter, datasets, key)
-              .equals(Dataset.TREE.find(sharedWriter, laterDatasets, key)),
-          "two commits change dataset=%s",
-          key.toStringUtf8());
-    }
     datasets = laterDatasets;
   }
 

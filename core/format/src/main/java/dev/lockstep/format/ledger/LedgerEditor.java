@@ -7,15 +7,9 @@ import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.NodeWriter;
 import dev.lockstep.format.pack.PackId;
-import dev.lockstep.format.table.DataFile;
-import dev.lockstep.format.table.FileEntry;
-import dev.lockstep.format.table.PartialAggregate;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,59 +69,35 @@ public final class LedgerEditor {
   }
 
   /**
-   * Adds {@code delta} references, at {@code version}, to the object of each of {@code entries}.
+   * Applies {@code changes} at {@code version}.
    *
    * @return false if one of the objects has already been released for deletion
    */
-  public boolean addReferences(
-      NodeReader reader, List<FileEntry> entries, int delta, long version) {
-    Map<ObjectName, Integer> deltas = new LinkedHashMap<>();
-    for (FileEntry entry : entries) {
-      visitObjects(entry, name -> deltas.merge(name, delta, Integer::sum));
+  public boolean addReferences(NodeReader reader, List<ReferenceChange> changes, long version) {
+    if (reader.mayBlock()) {
+      ObjectLedger.TREE.prefetch(
+          reader,
+          root,
+          changes.stream()
+              .filter(change -> change.firstVersion() < version)
+              .map(ReferenceChange::key)
+              .toList());
     }
-    ObjectLedger.TREE.prefetch(
-        reader,
-        root,
-        deltas.keySet().stream()
-            .filter(name -> name.firstVersion < version)
-            .map(ObjectName::toKey)
-            .toList());
-    for (Map.Entry<ObjectName, Integer> change : deltas.entrySet()) {
-      ObjectName name = change.getKey();
+    for (ReferenceChange change : changes) {
       // The stored tree has only objects of earlier versions.
       Optional<ObjectRecord> existing =
-          find(reader, name.firstVersion < version ? root : null, name.toKey());
-      if (existing.isPresent()) {
-        put(existing.get().addReferences(change.getValue(), version));
-      } else if (name.firstVersion == version) {
-        put(new ObjectRecord(name.objectKey, version, change.getValue(), 0, 0));
-      } else {
+          find(reader, change.firstVersion() < version ? root : null, change.key());
+      if (existing.isEmpty() && change.firstVersion() != version) {
         return false;
       }
+      edits.put(
+          change.key(),
+          Optional.of(
+              existing.isPresent()
+                  ? existing.get().addReferences(change.delta(), version)
+                  : new ObjectRecord(change.objectKey(), version, change.delta(), 0, 0)));
     }
     return true;
-  }
-
-  private static void visitObjects(FileEntry entry, Consumer<ObjectName> visitor) {
-    DataFile file = entry.content().findFile().orElse(null);
-    if (file == null) {
-      return;
-    }
-    if (!file.location().isImported()) {
-      visitor.accept(new ObjectName(entry.objectVersion(), file.location().objectKey()));
-    }
-    for (PartialAggregate partial : file.partials()) {
-      if (partial.file() != null) {
-        visitor.accept(
-            new ObjectName(partial.objectVersion(), partial.file().location().objectKey()));
-      }
-    }
-  }
-
-  private record ObjectName(long firstVersion, String objectKey) {
-    ByteString toKey() {
-      return ObjectLedger.toKey(firstVersion, objectKey);
-    }
   }
 
   /**
@@ -170,8 +140,9 @@ public final class LedgerEditor {
   private Optional<ObjectRecord> find(
       NodeReader reader, @Nullable NodeRef storedRoot, ByteString key) {
     for (LedgerEditor editor = this; editor != null; editor = editor.parent) {
-      if (editor.edits.containsKey(key)) {
-        return editor.edits.get(key);
+      Optional<ObjectRecord> edit = editor.edits.get(key);
+      if (edit != null) {
+        return edit;
       }
     }
     return ObjectLedger.TREE.find(reader, storedRoot, key);

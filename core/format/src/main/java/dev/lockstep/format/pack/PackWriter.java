@@ -4,10 +4,10 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -16,33 +16,60 @@ import org.jspecify.annotations.Nullable;
  * Collects the nodes of one metadata pack and of its companion checkpoint. A node's reference is
  * final as soon as it is written.
  *
- * <p>Different threads may write to different scopes concurrently. Meanwhile one thread may create
- * marks, and discard scopes that no other writes to. All other methods require that no thread is
- * writing.
+ * <p>A writer is not thread-safe, but each {@link #openNested nested} one may have its own thread.
  */
 public final class PackWriter {
-  /** A state that {@link #rollBack} returns to. */
-  public record Mark(int generation, int packBytes, int checkpointBytes) {}
-
   // `node` is null for a node that was superseded rather than written.
-  private record Event(int generation, NodeRef ref, @Nullable Node node) {}
+  private record Event(NodeRef ref, @Nullable Node node) {}
+
+  /** One writer's bytes in an object whose size all writers share. */
+  private static final class Allocator {
+    final AtomicInteger objectBytes;
+    private int firstOffset;
+    private int ownBytes;
+
+    Allocator(AtomicInteger objectBytes) {
+      this.objectBytes = objectBytes;
+    }
+
+    int allocateBytes(int length) {
+      int offset = objectBytes.getAndAccumulate(length, Math::addExact);
+      firstOffset = ownBytes == 0 ? offset : firstOffset;
+      ownBytes += length;
+      return offset;
+    }
+
+    /** Leaves a gap of zeros if another writer has allocated since this one's first offset. */
+    void releaseBytes() {
+      objectBytes.compareAndSet(firstOffset + ownBytes, firstOffset);
+      ownBytes = 0;
+    }
+  }
 
   /** The scope of nodes that belong to no dataset. */
   public static final String SHARED_SCOPE = "";
 
   private final PackId pack;
   private final PackId checkpoint;
-  private final Map<String, List<Event>> eventsByScope = new ConcurrentHashMap<>();
-  private final Map<NodeRef, Node> nodes = new ConcurrentHashMap<>();
-  private final AtomicInteger packBytes = new AtomicInteger();
-  private final AtomicInteger checkpointBytes = new AtomicInteger();
-
-  /** The number of marks so far. */
-  private final AtomicInteger generation = new AtomicInteger();
+  private final Map<String, List<Event>> eventsByScope = new HashMap<>();
+  private final Map<NodeRef, Node> nodes;
+  private final Allocator packAllocator;
+  private final Allocator checkpointAllocator;
 
   public PackWriter(long epoch, long sequence) {
     this.pack = new PackId(false, epoch, sequence);
     this.checkpoint = pack.toCheckpoint();
+    this.nodes = new ConcurrentHashMap<>();
+    this.packAllocator = new Allocator(new AtomicInteger());
+    this.checkpointAllocator = new Allocator(new AtomicInteger());
+  }
+
+  private PackWriter(PackWriter parent) {
+    this.pack = parent.pack;
+    this.checkpoint = parent.checkpoint;
+    this.nodes = parent.nodes;
+    this.packAllocator = new Allocator(parent.packAllocator.objectBytes);
+    this.checkpointAllocator = new Allocator(parent.checkpointAllocator.objectBytes);
   }
 
   public PackId getPackId() {
@@ -54,11 +81,11 @@ public final class PackWriter {
   }
 
   public int getPackBytes() {
-    return packBytes.get();
+    return packAllocator.objectBytes.get();
   }
 
   public int getCheckpointBytes() {
-    return checkpointBytes.get();
+    return checkpointAllocator.objectBytes.get();
   }
 
   /**
@@ -79,26 +106,34 @@ public final class PackWriter {
 
       @Override
       public List<Node> readNodes(List<NodeRef> refs) {
-        return NodeFetcher.fillMissing(refs, nodes::get, source);
+        return NodeFetcher.fillMissing(refs, PackWriter.this::findNode, source);
       }
 
       @Override
       public Node readNode(NodeRef ref) {
-        Node node = nodes.get(ref);
+        Node node = findNode(ref);
         return node != null ? node : source.readNode(ref);
+      }
+
+      @Override
+      public boolean mayBlock() {
+        return source.mayBlock();
       }
     };
   }
 
+  private @Nullable Node findNode(NodeRef ref) {
+    return ref.pack().sequence() == pack.sequence() ? nodes.get(ref) : null;
+  }
+
   /** Returns the offset of {@code length} bytes of the pack, which {@link #toBytes} leaves zero. */
   public int reserveBytes(int length) {
-    return packBytes.getAndAccumulate(length, Math::addExact);
+    return packAllocator.allocateBytes(length);
   }
 
   NodeRef append(String scope, Node node, boolean toCheckpoint) {
     ByteString bytes = node.toBytes();
-    int offset =
-        (toCheckpoint ? checkpointBytes : packBytes).getAndAccumulate(bytes.size(), Math::addExact);
+    int offset = (toCheckpoint ? checkpointAllocator : packAllocator).allocateBytes(bytes.size());
     NodeRef ref =
         NodeRef.create(toCheckpoint ? checkpoint : pack, offset, bytes, node.getChildren());
     addEvent(scope, ref, node);
@@ -107,33 +142,32 @@ public final class PackWriter {
   }
 
   private void addEvent(String scope, NodeRef ref, @Nullable Node node) {
-    eventsByScope
-        .computeIfAbsent(scope, _ -> new ArrayList<>())
-        .add(new Event(generation.get(), ref, node));
+    eventsByScope.computeIfAbsent(scope, _ -> new ArrayList<>()).add(new Event(ref, node));
   }
 
-  public Mark createMark() {
-    return new Mark(generation.incrementAndGet(), packBytes.get(), checkpointBytes.get());
+  /**
+   * Returns a writer to the same pack, whose nodes all writers can read at once. It must be merged
+   * or discarded before the pack's content is used.
+   */
+  public PackWriter openNested() {
+    return new PackWriter(this);
   }
 
-  /** Discards everything written since {@code mark}. */
-  public void rollBack(Mark mark) {
-    discardScopes(mark, eventsByScope.keySet());
-    packBytes.set(mark.packBytes);
-    checkpointBytes.set(mark.checkpointBytes);
+  public void mergeNested(PackWriter nested) {
+    nested.eventsByScope.forEach(
+        (scope, events) ->
+            eventsByScope.computeIfAbsent(scope, _ -> new ArrayList<>()).addAll(events));
   }
 
-  /** Discards what was written to {@code scopes} since {@code mark}. Its bytes become zeros. */
-  public void discardScopes(Mark mark, Set<String> scopes) {
-    for (String scope : scopes) {
-      List<Event> events = eventsByScope.getOrDefault(scope, List.of());
-      while (!events.isEmpty() && events.getLast().generation >= mark.generation) {
-        Event event = events.removeLast();
-        if (event.node != null) {
-          nodes.remove(event.ref);
-        }
-      }
-    }
+  /** Removes all that this writer has written. */
+  public void discardNodes() {
+    eventsByScope.values().stream()
+        .flatMap(List::stream)
+        .filter(event -> event.node != null)
+        .forEach(event -> nodes.remove(event.ref));
+    eventsByScope.clear();
+    packAllocator.releaseBytes();
+    checkpointAllocator.releaseBytes();
   }
 
   /** Returns the content of the object {@code id}, the pack or its checkpoint. */

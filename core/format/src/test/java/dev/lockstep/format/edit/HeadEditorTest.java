@@ -72,9 +72,7 @@ class HeadEditorTest {
 
     // Three are pending at a time, and their changes are applied in reverse order.
     List<PendingCommit> pending = new ArrayList<>();
-    commits
-        .subList(0, 3)
-        .forEach(commit -> pending.add(editor.startCommit(commit, warehouse.createColdReader())));
+    commits.subList(0, 3).forEach(commit -> pending.add(startCommit(editor, commit)));
     pending.reversed().forEach(PendingCommit::applyChanges);
     for (int index = 0; index < commits.size(); index++) {
       PendingCommit oldest = pending.get(index);
@@ -85,7 +83,7 @@ class HeadEditorTest {
         assertThat(editor.finishCommit(oldest, Instant.EPOCH)).isEqualTo(baseVersion + 1 + index);
       }
       if (pending.size() < commits.size()) {
-        pending.add(editor.startCommit(commits.get(pending.size()), warehouse.createColdReader()));
+        pending.add(startCommit(editor, commits.get(pending.size())));
         pending.getLast().applyChanges();
       }
     }
@@ -108,6 +106,14 @@ class HeadEditorTest {
             .orElseThrow();
     assertThat(emptyVersion.getTable(tables.get(0).name()).countFiles()).isEqualTo(2);
     assertThat(emptyVersion.getTable(tables.get(2).name()).countFiles()).isZero();
+  }
+
+  private PendingCommit startCommit(HeadEditor editor, HeadEditor.KeyedChanges commit) {
+    return editor.startCommit(
+        commit,
+        commit.changeSet().findIndependentDatasets().orElseThrow(),
+        warehouse.createColdReader(),
+        _ -> {});
   }
 
   @Test

@@ -70,12 +70,17 @@ final class SequencerLoad {
     this.commits = commits;
   }
 
-  /** Takes a node's config file, the scale and the number of seconds. */
+  /**
+   * Takes a node's config file, the scale, the number of seconds, and optionally the numbers of
+   * writers and of followers.
+   */
   public static void main(String[] arguments) throws IOException {
     Path configFile = Path.of(arguments[0]);
     int scale = Integer.parseInt(arguments[1]);
-    SequencerLoad load = new SequencerLoad(joinCluster(configFile, 90 * scale));
-    load.startWriters(60 * scale, 200 * scale);
+    int writerCount = arguments.length > 3 ? Integer.parseInt(arguments[3]) : 200 * scale;
+    int followerCount = arguments.length > 4 ? Integer.parseInt(arguments[4]) : 90 * scale;
+    SequencerLoad load = new SequencerLoad(joinCluster(configFile, followerCount));
+    load.startWriters(60 * scale, writerCount);
     for (long elapsed = 0;
         elapsed < Long.parseLong(arguments[2]);
         elapsed += REPORT_INTERVAL.toSeconds()) {

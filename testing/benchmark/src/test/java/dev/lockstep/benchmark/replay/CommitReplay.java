@@ -43,6 +43,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -233,7 +234,7 @@ public final class CommitReplay {
       NodeCache cache, RootPointer base, List<KeyedChanges> batch) {
     HeadEditor editor = HeadEditor.open(cache, base, 1);
     for (KeyedChanges commit : batch) {
-      PendingCommit pending = editor.startCommit(commit, cache);
+      PendingCommit pending = editor.startCommit(commit, Set.of(), cache, _ -> {});
       pending.applyChanges();
       var _ = editor.finishCommit(pending, Instant.now());
     }

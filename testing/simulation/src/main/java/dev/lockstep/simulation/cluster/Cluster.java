@@ -194,6 +194,7 @@ public final class Cluster {
 
   private void startProcess(int nodeIndex) {
     SimulatedProcess process = new SimulatedProcess(loop, false);
+    process.setComputationTime(faults::drawComputationTime);
     processes.put(nodeIndex, process);
     var _ =
         process

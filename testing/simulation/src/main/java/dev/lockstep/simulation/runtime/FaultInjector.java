@@ -25,7 +25,9 @@ public final class FaultInjector {
     /** A node reaches no witness for a while, so that its root swap stays unrevealed. */
     WITNESS_OUTAGE(0.02),
     STALE_READ(0.3),
-    FAILED_DELETE(0.6);
+    FAILED_DELETE(0.6),
+    /** A sequencer's worker is slow, so that later commits and seals overlap its commit. */
+    SLOW_COMPUTATION(1);
 
     private final double maxProbability;
 
@@ -84,6 +86,12 @@ public final class FaultInjector {
       Duration jump = drawDuration(Duration.ofMinutes(1), MAX_CLOCK_JUMP);
       process.shiftWallClock(random.nextBoolean() ? jump : jump.negated());
     }
+  }
+
+  public Duration drawComputationTime() {
+    return drawFault(Fault.SLOW_COMPUTATION)
+        ? drawDuration(Duration.ofMillis(10), Duration.ofSeconds(1))
+        : Duration.ZERO;
   }
 
   /** Draws log-uniformly, so that every order of magnitude is equally likely. */

@@ -4,6 +4,7 @@ import dev.lockstep.commit.runtime.Scheduler;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** A group of tasks that crash and pause together, with clocks of their own. */
@@ -24,6 +25,7 @@ public final class SimulatedProcess implements Scheduler {
 
   private Duration wallClockOffset = Duration.ZERO;
   private long pausedUntilNanos;
+  private Supplier<Duration> computationTime = () -> Duration.ZERO;
 
   /** A reliable process is never chosen for a random fault. */
   public SimulatedProcess(EventLoop loop, boolean isReliable) {
@@ -87,6 +89,18 @@ public final class SimulatedProcess implements Scheduler {
       loop.suspendRunningTask(future, timeout);
     }
     return future.isDone();
+  }
+
+  public void setComputationTime(Supplier<Duration> newComputationTime) {
+    computationTime = newComputationTime;
+  }
+
+  @Override
+  public void markComputation() {
+    Duration duration = computationTime.get();
+    if (duration.isPositive()) {
+      sleep(duration);
+    }
   }
 
   public Duration getRemainingPause() {
