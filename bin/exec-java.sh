@@ -20,7 +20,17 @@ get_duties() {
   if [[ -f $config_file && -r $config_file ]]; then
     file_value=$(sed -nE 's/^[[:space:]]*duties[[:space:]=:]+//p' "$config_file" | tail -n 1)
   fi
-  echo "${flag_value:-${file_value:-${LOCKSTEP_DUTIES:-query}}}" | tr '[:upper:]' '[:lower:]'
+  echo "${flag_value:-${file_value:-${LOCKSTEP_DUTIES:-query,ingest,sequencer,maintenance}}}" | tr '[:upper:]' '[:lower:]'
+}
+
+# Only queries gain from ZGC's short pauses, and beside other duties it needs spare cores and heap.
+# Options that name a collector start from G1. See journal/one-core-machines.md.
+prefers_zgc() {
+  local duties
+  duties=$(get_duties "$@")
+  [[ $duties == *query* && ! $* =~ Use[A-Za-z0-9]+GC|-Xmx[0-9]{1,3}[mM] ]] || return 1
+  [[ $duties =~ ingest|sequencer|maintenance ]] || return 0
+  (($(nproc) >= 4)) && [[ ! $* =~ -Xmx([1-3][gG]|[1-3][0-9]{3}[mM]) ]]
 }
 
 # DuckDB loads native code; Arrow uses direct buffers and sun.misc.Unsafe.
@@ -42,10 +52,7 @@ fi
 # Short pauses and few page faults; see journal/node-runtime.md.
 if [[ $command == node ]]; then
   java_options+=(-XX:MaxHeapFreeRatio=100 -XX:MaxTenuringThreshold=1)
-  # ZGC needs spare cores and heap, and only queries gain from its short pauses. Options that name
-  # a collector start from G1.
-  if (($(nproc) >= 4)) && [[ $(get_duties "$@") == *query* ]] &&
-    [[ ! $* =~ Use[A-Za-z0-9]+GC|-Xmx([1-3][gG]|[1-3]?[0-9]{1,3}[mM]) ]]; then
+  if prefers_zgc "$@"; then
     # Without the interval, even a light load makes the whole heap resident.
     java_options+=(-XX:+UseZGC -XX:-ZUncommit -XX:ZCollectionIntervalMinor=8)
   else

@@ -40,3 +40,34 @@ bin/measure-cluster bench CONFIG run --shard I/2 --history-rows 2000000 --warm-u
 
 Which of the compiler and the collector sets the p99? The tunnel's wake-ups compete for the same core, which pinned cores do not reproduce.
 Five variants run side by side, on six nodes each.
+
+| Variant | Requests above 25 ms at the entry, median node | Statements/s per node at 8,000 queries/s | Warm-up, s |
+|---|--:|--:|--:|
+| G1 with 1 GiB | 1.8% | 205 | 40; 60 |
+| The same, with slices of 100 ms for compilers and concurrent collection | 1.6% | 201 | 41; 41 |
+| Those slices, and ZGC with 1.7 GiB | 1.4% | 277 | 38; 46 |
+| The same, with C2 at `SCHED_IDLE` | 1.3% | 262 | 29; 30 |
+| Those slices, and generational Shenandoah with 1.7 GiB | 2.0% | 237 | 74; 83, unfinished |
+
+**Side by side was the wrong design for a tail.** Every entry node shares the slow replicas of all variants, and nodes of one variant differed by up to 3 points.
+A heap of 1.7 GiB also does not fit beside DuckDB's limit in 4 GiB. So the third run gives all nodes one variant at a time, with the default heap: is ZGC better there,
+and does a warm-up with cold reads and version checks shorten the first seconds?
+
+## Third run: the collector
+
+The same machines ran both variants, one after the other, once each. Round trips were not kept. Both had the new warm-up, and C2 at nice 10 with a slice of 100 ms after it.
+Figures are the ranges of both generators' 10 s intervals.
+
+| Collector, 1 GiB | Query p99 in the first 10 s; the next | Steady p50 | Steady p99; its median | Answered of 7,700/s, third interval |
+|---|--:|--:|--:|--:|
+| G1 | 1,735 to 3,166; 41 to 66 | 5.8 to 8.0 | 34 to 56; 41 | 7,298 |
+| **ZGC** | 2,396 to 2,492; 47 to 49 | 5.8 to 9.9 | 22 to 42; 25 | 7,089 |
+
+- **A node with only the query duty now gets ZGC on any number of cores.** The earlier verdict against it came from nodes that followed every table. The 30 nodes logged six allocation stalls,
+  and at most 474 MiB after a major collection.
+- **The guess that C2 set the steady p99 was wrong:** with G1 it is as in the first run. The lower priority stays for the start, where C2 had 70% of a pinned node's CPU samples.
+  `SCHED_IDLE` was rejected, because a saturated node would never compile. The priority drops only after the warm-up, whose purpose is to compile.
+- The warm-up now clears its caches in each round, has a witness, and sends seven times the queries, so one core takes 65 to 80 s instead of 40 to 60. Readiness does not wait for that.
+  With the priority, it lowered the median of the first 10 s from 31 to 42 ms to 11 to 16, and the p99 of the next from 120 to 149 to 41 to 66. The two were not measured apart,
+  and three runs on pinned cores of a busy machine showed no gain.
+- The first seconds still have a p99 of 2 to 3 s, mostly for fetches: a cluster that has never been queried holds no file.

@@ -2,20 +2,15 @@ package dev.lockstep.common;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * Starts the few threads that the whole cluster waits for, such as the sequencer's serial section.
@@ -30,7 +25,6 @@ public final class CriticalThreads {
 
   private static final String THREAD_NAME = "critical";
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(500);
-  private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
   private static final int PRIO_PROCESS = 0;
 
   /** A thread inherits its creator's priority, so this one creates all critical threads. */
@@ -75,23 +69,13 @@ public final class CriticalThreads {
   }
 
   private static void sweepThreads(int niceness) {
-    try (DirectoryStream<Path> tasks = Files.newDirectoryStream(TASK_DIRECTORY)) {
-      for (Path task : tasks) {
-        int threadId = Integer.parseInt(TASK_DIRECTORY.relativize(task).toString());
-        if (Native.getNiceness(threadId) < niceness && !isCriticalOrEnded(task)) {
-          Native.setNiceness(threadId, niceness);
-        }
+    for (int threadId : NativeThreads.listThreadIds()) {
+      if (Native.getNiceness(threadId) < niceness
+          && NativeThreads.findName(threadId)
+              .filter(name -> !name.equals(THREAD_NAME))
+              .isPresent()) {
+        Native.setNiceness(threadId, niceness);
       }
-    } catch (IOException e) {
-      LoggerFactory.getLogger(CriticalThreads.class).debug("cannot list {}", TASK_DIRECTORY, e);
-    }
-  }
-
-  private static boolean isCriticalOrEnded(Path task) {
-    try {
-      return Files.readString(task.resolve("comm")).strip().equals(THREAD_NAME);
-    } catch (IOException _) {
-      return true;
     }
   }
 

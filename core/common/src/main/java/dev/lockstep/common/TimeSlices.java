@@ -23,6 +23,17 @@ public final class TimeSlices {
   /** The shortest slice that the kernel accepts. */
   static final long SHORT_SLICE_NANOS = 100_000;
 
+  /** The longest slice that the kernel accepts. */
+  static final long LONG_SLICE_NANOS = 100_000_000;
+
+  /** Leaves the compiler a tenth of a contended core, so a saturated node still gets faster. */
+  static final int COMPILER_NICENESS_INCREMENT = 10;
+
+  /** The kernel truncates the names of threads. */
+  private static final String COMPILER_THREAD_NAME = "C2 CompilerThre";
+
+  private static final int CURRENT_THREAD_ID = 0;
+
   /** On fewer cores, an event loop that preempts for each request would read no batches. */
   static final int MIN_CORE_COUNT = 4;
 
@@ -30,15 +41,16 @@ public final class TimeSlices {
   private static final long ATTRIBUTES_SIZE = 48;
   private static final long POLICY_OFFSET = 4;
   private static final long FLAGS_OFFSET = 8;
+  private static final long NICE_OFFSET = 16;
   private static final long RUNTIME_OFFSET = 24;
   private static final int SCHED_OTHER = 0;
   private static final long SCHED_FLAG_RESET_ON_FORK = 1;
 
   /** glibc has wrappers for these system calls only since 2.41. */
   private record SystemCalls(MethodHandle syscall, long setNumber, long getNumber) {
-    boolean tryCall(long number, MemorySegment attributes, long sizeOrFlags) {
+    boolean tryCall(long number, long threadId, MemorySegment attributes, long sizeOrFlags) {
       try {
-        return (long) syscall.invokeExact(number, 0L, attributes, sizeOrFlags, 0L) == 0;
+        return (long) syscall.invokeExact(number, threadId, attributes, sizeOrFlags, 0L) == 0;
       } catch (Throwable e) {
         throw new IllegalStateException("cannot invoke system call " + number, e);
       }
@@ -59,19 +71,54 @@ public final class TimeSlices {
    * is a hint, which other systems and older kernels ignore.
    */
   public static void requestShortSlice() {
-    if (SYSTEM_CALLS == null
-        || Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT
-        || Thread.currentThread().isVirtual()) {
+    requestShortSlice(SCHED_FLAG_RESET_ON_FORK);
+  }
+
+  private static void requestShortSlice(long flags) {
+    if (hasSpareCores() && !Thread.currentThread().isVirtual()) {
+      setAttributes(CURRENT_THREAD_ID, flags, SHORT_SLICE_NANOS, /* nicenessIncrement= */ 0);
+    }
+  }
+
+  /** Like {@link #requestShortSlice()}, but also for the threads that the caller starts. */
+  public static void requestInheritedShortSlice() {
+    requestShortSlice(/* flags= */ 0);
+  }
+
+  /**
+   * Lets other threads preempt C2, if there are no spare cores. It cannot be undone. See
+   * journal/one-core-machines.md.
+   */
+  public static void deprioritizeCompiler() {
+    if (hasSpareCores()) {
+      return;
+    }
+    for (int threadId : NativeThreads.listThreadIds()) {
+      if (NativeThreads.findName(threadId).filter(COMPILER_THREAD_NAME::equals).isPresent()) {
+        setAttributes(threadId, /* flags= */ 0, LONG_SLICE_NANOS, COMPILER_NICENESS_INCREMENT);
+      }
+    }
+  }
+
+  private static boolean hasSpareCores() {
+    return Runtime.getRuntime().availableProcessors() >= MIN_CORE_COUNT;
+  }
+
+  private static void setAttributes(
+      int threadId, long flags, long sliceNanos, int nicenessIncrement) {
+    if (SYSTEM_CALLS == null) {
       return;
     }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_SIZE, Long.BYTES);
       // Reading first preserves a nice value or policy that the operator has chosen.
-      if (SYSTEM_CALLS.tryCall(SYSTEM_CALLS.getNumber(), attributes, ATTRIBUTES_SIZE)
+      if (SYSTEM_CALLS.tryCall(SYSTEM_CALLS.getNumber(), threadId, attributes, ATTRIBUTES_SIZE)
           && attributes.get(JAVA_INT, POLICY_OFFSET) == SCHED_OTHER) {
-        attributes.set(JAVA_LONG, FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
-        attributes.set(JAVA_LONG, RUNTIME_OFFSET, SHORT_SLICE_NANOS);
-        SYSTEM_CALLS.tryCall(SYSTEM_CALLS.setNumber(), attributes, 0);
+        attributes.set(JAVA_LONG, FLAGS_OFFSET, flags);
+        attributes.set(JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
+        attributes.set(
+            JAVA_INT, NICE_OFFSET, attributes.get(JAVA_INT, NICE_OFFSET) + nicenessIncrement);
+        SYSTEM_CALLS.tryCall(SYSTEM_CALLS.setNumber(), threadId, attributes, 0);
       }
     }
   }

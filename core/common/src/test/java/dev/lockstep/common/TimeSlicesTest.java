@@ -7,12 +7,17 @@ import java.io.IOException;
 import java.lang.module.ModuleDescriptor.Version;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadFactory;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class TimeSlicesTest {
   private static final Path SCHEDULER_STATE = Path.of("/proc/thread-self/sched");
@@ -34,6 +39,48 @@ final class TimeSlicesTest {
         .isEqualTo(TimeSlices.SHORT_SLICE_NANOS);
     assertThat(runTask(shortFactory, () -> runTask(defaultFactory, TimeSlicesTest::readSliceNanos)))
         .isGreaterThan(TimeSlices.SHORT_SLICE_NANOS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 10", "4, 0"})
+  @EnabledOnOs(OS.LINUX)
+  void deprioritizesCompilerOnlyWithoutSpareCores(int coreCount, int expectedIncrement)
+      throws IOException {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:ActiveProcessorCount=" + coreCount,
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                CompilerProbe.class.getName())
+            .start();
+
+    List<Integer> nicenesses = process.inputReader().lines().map(Integer::valueOf).toList();
+
+    int initial = nicenesses.getFirst();
+    assertThat(nicenesses).containsExactly(initial, Math.min(19, initial + expectedIncrement));
+  }
+
+  static final class CompilerProbe {
+    private CompilerProbe() {}
+
+    public static void main(String[] arguments) throws IOException {
+      printNiceness();
+      TimeSlices.deprioritizeCompiler();
+      printNiceness();
+    }
+
+    private static void printNiceness() throws IOException {
+      int threadId =
+          NativeThreads.listThreadIds().stream()
+              .filter(id -> NativeThreads.findName(id).orElse("").startsWith("C2"))
+              .findFirst()
+              .orElseThrow();
+      String status = Files.readString(Path.of("/proc/self/task/" + threadId + "/stat"));
+      // Niceness is the 17th field after the name; see proc_pid_stat(5).
+      System.out.println(status.substring(status.lastIndexOf(')')).split(" ", -1)[17]);
+    }
   }
 
   private static long runTask(ThreadFactory factory, Callable<Long> task) throws Exception {

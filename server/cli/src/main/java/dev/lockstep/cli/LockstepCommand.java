@@ -28,6 +28,7 @@ import dev.lockstep.cli.role.CatalogCommand;
 import dev.lockstep.cli.role.NodeCommand;
 import dev.lockstep.cli.role.StoreCommand;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.TimeSlices;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
@@ -87,7 +88,7 @@ public final class LockstepCommand {
 
   public static void main(String[] arguments) {
     if (arguments.length > 0 && Set.of("node", "catalog", "bench").contains(arguments[0])) {
-      TimeSlice.requestShortSlices();
+      TimeSlices.requestInheritedShortSlice();
     }
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();

@@ -1,10 +1,13 @@
 package dev.lockstep.server;
 
 import dev.lockstep.catalog.Catalog;
+import dev.lockstep.catalog.InMemoryCatalog;
+import dev.lockstep.commit.witness.LocalWitness;
 import dev.lockstep.commit.witness.WitnessTransport;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.maintenance.backup.BackupLocations;
+import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.RequestSigner;
 import java.net.URI;
@@ -80,5 +83,18 @@ public record Backends(
 
   public Backends {
     storeEndpoints = List.copyOf(storeEndpoints);
+  }
+
+  static Backends createInMemory() {
+    Catalog catalog = new InMemoryCatalog();
+    return new Backends(
+        catalog,
+        new LocalWitness(catalog),
+        new InMemoryObjectStore(),
+        List.of(),
+        "none",
+        null,
+        NO_STORE_FACTORY,
+        BackupLocations.NONE);
   }
 }

@@ -24,6 +24,11 @@ final class SyntheticLoad {
   private static final int TIMEOUT_MILLIS = 30_000;
   private static final int HTTP_TOO_MANY_REQUESTS = 429;
   private static final int ROWS_PER_OPERATION = 40;
+
+  /** Enough for compressed pages. */
+  private static final int HISTORY_ROW_COUNT = 4000;
+
+  private static final int HISTORY_ROWS_PER_MINUTE = 20;
   private static final int TENANT_COUNT = 8;
   private static final int TENANTS_PER_COMMIT = 2;
   private static final int QUERIES_PER_SHAPE = 2;
@@ -92,6 +97,21 @@ final class SyntheticLoad {
 
   void createTables() {
     sendOperations(SCHEMA.stream().map(sql -> Map.of("op", "sql", "sql", sql)).toList());
+    List<Map<String, ?>> rows =
+        IntStream.range(0, HISTORY_ROW_COUNT)
+            .<Map<String, ?>>mapToObj(
+                index ->
+                    createRow(
+                        index % TENANT_COUNT,
+                        index / HISTORY_ROWS_PER_MINUTE,
+                        index % ROWS_PER_OPERATION))
+            .toList();
+    sendOperations(List.of(Map.of("op", "append", "table", "sample.facts", "rows", rows)));
+  }
+
+  /** Makes the next queries fetch and decode their files, as the first real ones will. */
+  void clearCaches() {
+    sendRequest(urls.getLast().resolve("/v1/cache/clear"), Map.of());
   }
 
   void sendCommit() {

@@ -3,15 +3,14 @@ package dev.lockstep.server;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.common.TimeSlices;
 import dev.lockstep.server.query.ReplicaWarmer;
 import dev.lockstep.server.query.StartupReplay;
-import dev.lockstep.storage.InMemoryObjectStore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -70,6 +69,9 @@ final class WarmUp implements AutoCloseable {
   /** C2 compiles a method after thousands of calls, which only spare cores can afford. */
   private static final int CORES_PER_SYNTHETIC_CLIENT = 2;
 
+  /** In all rounds, these bring the request path to C2's threshold even on one core. */
+  private static final int EXTRA_QUERY_BATCHES_PER_ROUND = 6;
+
   private static final int MAX_SYNTHETIC_CLIENTS = 3;
 
   private static final NodeConfig.Resources SYNTHETIC_RESOURCES =
@@ -126,6 +128,9 @@ final class WarmUp implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       LOG.warn("the warm-up failed, so the first requests will be slower", e);
     } finally {
+      if (config.duties().contains(Duty.QUERY)) {
+        TimeSlices.deprioritizeCompiler();
+      }
       warmer.finishStart();
       services.membership().endStandby();
     }
@@ -170,8 +175,7 @@ final class WarmUp implements AutoCloseable {
     String secret = UUID.randomUUID().toString();
     Path directory = config.dataDirectory().resolve("warm-up");
     EnumSet<Duty> queryDuty = EnumSet.of(Duty.QUERY);
-    Backends backends =
-        new Backends(new InMemoryCatalog(), new InMemoryObjectStore(), List.of(), "none");
+    Backends backends = Backends.createInMemory();
     int roundCount = 0;
     try (Node entry =
             Node.start(
@@ -199,6 +203,10 @@ final class WarmUp implements AutoCloseable {
         storeLoad.sendReads();
         // The first rounds can delay readiness.
         runRound(load, roundCount < MIN_SYNTHETIC_ROUNDS ? 1 : getClientCount(), hasCommitLoad);
+        if (roundCount >= MIN_SYNTHETIC_ROUNDS && config.duties().contains(Duty.QUERY)) {
+          load.clearCaches();
+          IntStream.range(0, EXTRA_QUERY_BATCHES_PER_ROUND).forEach(_ -> load.sendQueries());
+        }
         roundCount++;
       }
     }

@@ -19,11 +19,12 @@ class SyntheticLoadTest {
 
       load.createTables();
       load.sendCommit();
+      load.clearCaches();
       load.sendQueries();
       load.sendNewShape();
 
       assertThat(client.query("SELECT count(*) FROM sample.facts").expectRows())
-          .isEqualTo("[[40]]");
+          .isEqualTo("[[4040]]");
       assertThat(cluster.getNode(0).getServices().engine().getMetrics().scanCount())
           .isGreaterThan(10);
     }

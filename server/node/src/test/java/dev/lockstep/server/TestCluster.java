@@ -6,9 +6,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
-import dev.lockstep.commit.witness.Witness;
+import dev.lockstep.commit.witness.LocalWitness;
 import dev.lockstep.commit.witness.WitnessTransport;
-import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.common.TlsFiles;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.maintenance.backup.BackupLocations;
@@ -24,7 +23,6 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -36,21 +34,8 @@ public final class TestCluster implements AutoCloseable {
   static final String CLUSTER_SECRET = "cluster-secret-for-tests";
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
 
-  private record LocalWitness(Witness witness) implements WitnessTransport {
-    @Override
-    public int discoverWitnesses() {
-      return 1;
-    }
-
-    @Override
-    public CompletableFuture<byte[]> sendRequest(int witnessIndex, byte[] request) {
-      return CompletableFuture.completedFuture(witness.handleRequest(request));
-    }
-  }
-
   private final InMemoryCatalog catalog = new InMemoryCatalog();
-  private final WitnessTransport witness =
-      new LocalWitness(new Witness(catalog, /* startId= */ 1, MonotonicClock.SYSTEM));
+  private final WitnessTransport witness = new LocalWitness(catalog);
   private volatile BooleanSupplier dataPutCondition = () -> true;
   private volatile Predicate<String> readCondition = _ -> true;
   private final ObjectStore store =
