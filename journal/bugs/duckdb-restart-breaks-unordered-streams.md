@@ -17,7 +17,7 @@ A tester of that fix (a model) found that this includes a plain scan of over 2 m
 
 ## Fix
 
-Only a serial statement without volatile values or equal scans streams at once. `RemoteSession` first copies any other result of several parts to a
+Only a statement without volatile values streams at once, if it is serial and has no equal scans, or is a plain parallel scan. `RemoteSession` first copies any other result of several parts to a
 `ResultSpool`, an unlinked file with a checksum per part. It does the same for a result that is resumed or isolated. No row has left by then, so a crash
 restarts the statement like any other. Afterwards DuckDB holds nothing for it, however slow the reader is.
 

@@ -46,10 +46,15 @@ final class ParquetSources {
   private final TemporaryFiles files;
   private final Execution execution;
   private long rowCount;
+  private boolean hasDeletedRows;
 
   ParquetSources(TemporaryFiles files, Execution execution) {
     this.files = files;
     this.execution = execution;
+  }
+
+  boolean hasDeletedRows() {
+    return hasDeletedRows;
   }
 
   long getRowCount() {
@@ -109,6 +114,7 @@ final class ParquetSources {
     if (deletedCount == 0) {
       return query;
     }
+    hasDeletedRows = true;
     // DuckDB moves no expression past an OFFSET, so none of a user's is evaluated on a deleted row.
     return "(%s ANTI JOIN %s ON (file_index::BIGINT << 32) + file_row_number = deleted_row OFFSET 0)"
         .formatted(

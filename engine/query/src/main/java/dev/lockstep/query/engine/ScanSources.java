@@ -35,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -46,6 +47,8 @@ final class ScanSources {
   private static final Pattern BLOCKING_CLAUSE =
       Pattern.compile("\\b((GROUP|ORDER) BY\\b|(count|count_star|sum|avg|min|max)\\()");
 
+  private static final Pattern REORDERING_CLAUSE =
+      Pattern.compile("\\b(JOIN|BY|DISTINCT|OVER|UNION|EXCEPT|INTERSECT|PIVOT|SAMPLE)\\b");
   private static final Column SEQUENCE =
       new Column(
           Integer.MAX_VALUE,
@@ -194,6 +197,21 @@ final class ScanSources {
   /** Returns whether the sources so far gain from several threads. */
   boolean isLarge() {
     return hasLargeOperator || parquetSources.getRowCount() > maxSerialRows;
+  }
+
+  /**
+   * Returns whether a second run of the rendered {@code statement} should yield the same order.
+   * Equal scans share a source, which repeats only its latest pass. Several threads keep the order
+   * only of a plain scan. A wrong guess costs a retryable error after a crash.
+   */
+  boolean repeatsOrder(BoundStatement statement) {
+    if (!isLarge()) {
+      return Set.copyOf(statement.scans()).size() == statement.scans().size();
+    }
+    return statement.scans().size() == 1
+        && !hasLargeOperator
+        && !parquetSources.hasDeletedRows()
+        && !REORDERING_CLAUSE.matcher(statement.renderer().render(_ -> "")).find();
   }
 
   /** Returns a subquery for the rows of {@code request}. */

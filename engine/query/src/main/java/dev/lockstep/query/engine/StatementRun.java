@@ -16,7 +16,6 @@ import dev.lockstep.query.sql.StatementParser;
 import dev.lockstep.scan.ScanRequest;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -83,9 +82,8 @@ final class StatementRun {
     fetchTime = components.clock().getElapsedSince(startNanos);
     if (sources.isLarge()) {
       execution.switchToParallel();
-    } else if (!statement.hasVolatileValue()
-        && Set.copyOf(statement.scans()).size() == statement.scans().size()) {
-      // Equal scans share a source, which repeats the order of only its latest pass.
+    }
+    if (!statement.hasVolatileValue() && sources.repeatsOrder(statement)) {
       execution.markRepeatable();
     }
     statement.configureConnection(execution);

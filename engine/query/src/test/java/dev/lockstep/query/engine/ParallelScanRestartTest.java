@@ -9,16 +9,18 @@ import dev.lockstep.duckdb.process.Supervisor;
 import dev.lockstep.query.QueryResult;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restart of DuckDB's process during a scan that its own threads read from Parquet files. */
 class ParallelScanRestartTest extends EngineTestBase {
   private static final int FILE_ROW_COUNT = 100_000;
   private static final int ROW_COUNT = 8 * FILE_ROW_COUNT;
 
-  /** The order depends on thread scheduling. */
-  @Test
-  void continuesAScanWithDeletedRows() {
+  /** With deleted rows, the order depends on thread scheduling. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void continuesAScan(int deletedRowCount) {
     engine = openEngine(config -> config.withMaxSerialRows(0).withThreadCount(4));
     warehouse.createTable("f.t", "id INTEGER");
     for (int first = 0; first < ROW_COUNT; first += FILE_ROW_COUNT) {
@@ -26,7 +28,7 @@ class ParallelScanRestartTest extends EngineTestBase {
           IntStream.range(first, first + FILE_ROW_COUNT).mapToObj(id -> row(id)).toList();
       warehouse.write("f.t", warehouse.stagePaddedRows("f.t", rows, FILE_ROW_COUNT));
     }
-    warehouse.write("f.t", warehouse.bindDelete(engine, "f.t", "id = 0"));
+    warehouse.write("f.t", warehouse.bindDelete(engine, "f.t", "id < " + deletedRowCount));
     IntStream.Builder ids = IntStream.builder();
 
     try (QueryResult result = execute("SELECT [id][1] FROM f.t")) {
@@ -42,6 +44,7 @@ class ParallelScanRestartTest extends EngineTestBase {
       }
     }
 
-    assertThat(ids.build().sorted().toArray()).isEqualTo(IntStream.range(1, ROW_COUNT).toArray());
+    assertThat(ids.build().sorted().toArray())
+        .isEqualTo(IntStream.range(deletedRowCount, ROW_COUNT).toArray());
   }
 }
