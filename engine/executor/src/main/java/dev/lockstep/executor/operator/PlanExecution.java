@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a plan with the values of its parameters. Creating it reads no data. */
 public final class PlanExecution implements BatchSource {
+  /** Above this, DuckDB streams a result sooner than Java buffers it. */
+  private static final long MAX_BUFFERED_RESULT_BYTES = 256 << 20;
+
   /** A CTE, which is evaluated when it is first read. */
   private record SharedRows(
       List<Integer> columnIndexes,
@@ -83,7 +86,9 @@ public final class PlanExecution implements BatchSource {
             : null;
     this.context = context;
     this.resultForecast =
-        new MemoryForecast(context.getMemoryLimitBytes(), UnsupportedPlanException.LARGE_RESULT);
+        new MemoryForecast(
+            Math.min(MAX_BUFFERED_RESULT_BYTES, context.getMemoryLimitBytes()),
+            UnsupportedPlanException.LARGE_RESULT);
     this.tables = tables;
     this.parameters = parameters;
     this.profile = context.isProfiled() ? new OperatorProfile("result") : null;
