@@ -186,6 +186,7 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
 
   void releaseMemory() {
     memory.close();
+workers.recordStatementEnd();
   }
 
   /**

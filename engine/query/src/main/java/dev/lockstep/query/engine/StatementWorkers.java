@@ -49,7 +49,9 @@ final class StatementWorkers implements Workers {
   private final Queue<Thread> pausedThreads = new ConcurrentLinkedQueue<>();
   private final AtomicLong usedNanos = new AtomicLong();
   private volatile CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
-  private volatile boolean isOwnerWaiting;
+  private final long creationNanos = System.nanoTime();
+private volatile boolean hasStartedWorker;
+private volatile boolean isOwnerWaiting;
 
   StatementWorkers(ExecutorResources resources, TenantShare tenant) {
     this.resources = resources;
@@ -59,12 +61,16 @@ final class StatementWorkers implements Workers {
   @Override
   public int countIdleCores() {
     int count = workerCount.get();
-    return Math.max(0, resources.computeWorkerLimit(tenant, count > 0) - count);
-  }
+    return Math.max(0, computeWorkerLimit(count > 0) - count); }
+
+private int computeWorkerLimit(boolean hasWorkers) { return resources.computeWorkerLimit(tenant, hasWorkers, resources.hasShortStatementSince(creationNanos, System.nanoTime())); }
+
+void recordStatementEnd() { if (!hasStartedWorker) { resources.recordShortStatement(System.nanoTime()); } }
 
   @Override
   public CompletableFuture<?> startWorker(Runnable task) {
-    addWorkers(1);
+    hasStartedWorker = true;
+addWorkers(1);
     return CompletableFuture.runAsync(() -> runWorker(task), Futures.VIRTUAL_THREADS);
   }
 
@@ -146,7 +152,7 @@ final class StatementWorkers implements Workers {
   private boolean pauseIfOverLimit() {
     int count = unpausedCount.get();
     int limit =
-        resources.computeWorkerLimit(tenant, /* hasWorkers= */ true) + (isOwnerWaiting ? 1 : 0);
+        computeWorkerLimit(/* hasWorkers= */ true) + (isOwnerWaiting ? 1 : 0);
     if (count <= limit || !unpausedCount.compareAndSet(count, count - 1)) {
       return false;
     }

@@ -1,5 +1,6 @@
 package dev.lockstep.query.engine;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -167,11 +168,22 @@ final class ParallelExecutionTest extends EngineTestBase {
     resources.threadCount.set(3);
     resources.addParallelStatements(heavy, 1);
     resources.addParallelStatements(heavy, 1);
-    assertThat(resources.computeWorkerLimit(heavy, /* hasWorkers= */ true)).isEqualTo(6);
-    assertThat(resources.computeWorkerLimit(light, /* hasWorkers= */ false)).isEqualTo(6);
+    assertThat(resources.computeWorkerLimit(heavy, /* hasWorkers= */ true, /* isBesideShortStatements= */ false)).isEqualTo(6);
+    assertThat(resources.computeWorkerLimit(light, /* hasWorkers= */ false, /* isBesideShortStatements= */ false)).isEqualTo(6);
     resources.addParallelStatements(light, 1);
-    assertThat(resources.computeWorkerLimit(heavy, /* hasWorkers= */ true)).isEqualTo(3);
+    assertThat(resources.computeWorkerLimit(heavy, /* hasWorkers= */ true, /* isBesideShortStatements= */ false)).isEqualTo(3);
     resources.threadCount.set(15);
-    assertThat(resources.computeWorkerLimit(light, /* hasWorkers= */ true)).isZero();
+    assertThat(resources.computeWorkerLimit(light, /* hasWorkers= */ true, /* isBesideShortStatements= */ false)).isZero();
+  }
+
+@Test
+  void leavesHalfOfTheCoresIdleBesideShortStatements() {
+    ExecutorResources resources = new ExecutorResources(QueryConfig.createDefault(directory).withThreadCount(8));
+    long endNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
+    resources.recordShortStatement(endNanos);
+    assertThat(resources.hasShortStatementSince(endNanos - 1, endNanos + 1)).isTrue();
+    assertThat(resources.hasShortStatementSince(endNanos + 1, endNanos + 2)).isFalse();
+    assertThat(resources.hasShortStatementSince(endNanos - 1, endNanos + Duration.ofSeconds(1).toNanos())).isFalse();
+    assertThat(resources.computeWorkerLimit(TenantShare.UNATTRIBUTED, /* hasWorkers= */ false, /* isBesideShortStatements= */ true)).isEqualTo(3);
   }
 }
