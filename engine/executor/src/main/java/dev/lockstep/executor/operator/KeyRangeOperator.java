@@ -42,8 +42,7 @@ final class KeyRangeOperator implements Operator {
   }
 
   private Operator chooseOperator() {
-    // Only a consumer that reads all rows listens, and only such a consumer forks.
-    boolean isConsumed = !listener.equals(ProgressListener.NONE);
+    boolean isConsumed = listener instanceof ProgressListener.Forking;
     boolean mayEndEarly = node instanceof PlanNode.Join && (hasOrderHint || !isConsumed);
     ExecutionContext context = execution.getContext();
     KeyRanges ranges = mayEndEarly ? null : KeyRanges.chooseRanges(plan, scans, context);

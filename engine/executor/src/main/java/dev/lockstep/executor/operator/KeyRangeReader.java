@@ -47,7 +47,7 @@ final class KeyRangeReader implements Operator {
 
   private boolean startRange() {
     if (ranges.isConcurrent()) {
-      listener.addProgress(Integer.MAX_VALUE, ranges::estimateRemainingRows);
+      listener.addProgress(ranges.estimateRangeRows(), ranges::estimateRemainingRows);
     }
     KeyRanges.Range range = pollsRanges ? ranges.pollRange() : null;
     if (range == null) {

@@ -148,7 +148,11 @@ final class KeyRanges {
 
   /** Returns how many ranges fit in memory at once. */
   synchronized long getMaxConcurrency() {
-    return Math.max(1, memoryBytes / BYTES_PER_ROW / Math.ceilDiv(rowCount * step, quantileCount));
+    return Math.max(1, memoryBytes / BYTES_PER_ROW / estimateRangeRows());
+  }
+
+  synchronized long estimateRangeRows() {
+    return Math.ceilDiv(rowCount * step, quantileCount);
   }
 
   synchronized long estimateRemainingRows() {

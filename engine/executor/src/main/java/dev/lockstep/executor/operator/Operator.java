@@ -26,8 +26,8 @@ interface Operator {
 
   /**
    * Returns an operator for another thread, or null if this one cannot be split. Each remaining row
-   * reaches exactly one of them, if all are read to their end. Only a progress listener may call
-   * it.
+   * reaches exactly one of them, if all are read to their end. Only a {@link
+   * ProgressListener.Forking} may call it.
    *
    * @param tracksPositions whether the caller needs {@link #getPosition}
    */

@@ -50,12 +50,13 @@ final class ParallelReader {
   <R> List<R> consumeInput(Function<Operator, R> consumer, ProgressListener observer) {
     List<R> results = Collections.synchronizedList(new ArrayList<>(1));
     Consumer<Operator> forkConsumer = source -> results.add(consumer.apply(source));
+    ProgressListener.Forking listener =
+        (rowCount, remainingRowCount) -> {
+          observer.addProgress(rowCount, remainingRowCount);
+          addProgress(rowCount, remainingRowCount, forkConsumer);
+        };
     try (workers) {
-      input.setProgressListener(
-          (rowCount, remainingRowCount) -> {
-            observer.addProgress(rowCount, remainingRowCount);
-            addProgress(rowCount, remainingRowCount, forkConsumer);
-          });
+      input.setProgressListener(listener);
       R ownResult = consumer.apply(input);
       workers.awaitWorkers();
       results.addFirst(ownResult);

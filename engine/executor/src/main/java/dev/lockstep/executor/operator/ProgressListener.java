@@ -8,9 +8,13 @@ interface ProgressListener {
   ProgressListener NONE = (_, _) -> {};
 
   /**
-   * Reports the work for another {@code rowCount} rows. The listener may fork the pipeline.
+   * Reports the work for another {@code rowCount} rows.
    *
    * @param remainingRowCount estimates the work that forks could share, in the same unit
    */
   void addProgress(long rowCount, LongSupplier remainingRowCount);
+
+  /** The listener of a consumer that reads all rows, and forks the pipeline. */
+  @FunctionalInterface
+  interface Forking extends ProgressListener {}
 }

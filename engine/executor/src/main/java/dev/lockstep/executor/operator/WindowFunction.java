@@ -85,7 +85,6 @@ final class WindowFunction {
                       (double) (window.getPeers().getEnd(row) - window.partitions.getStart(row))
                           / window.partitions.getLength(row);
           case "ntile" -> (window, _) -> createNtile(window.partitions);
-
           case "first_value", "last_value", "nth_value" -> this::createFrameValue;
           default -> FrameAggregate::new;
         };

@@ -11,10 +11,10 @@ import java.util.concurrent.atomic.LongAdder;
 final class ExecutorResources {
   private static final long SHORT_STATEMENT_PERIOD_NANOS = 100_000_000;
 
-/** Spares the cores a write to one cache line for each statement. */
-private static final long RESOLUTION_NANOS = 1_000_000;
+  /** Spares the cores a write to one cache line for each statement. */
+  private static final long RESOLUTION_NANOS = 1_000_000;
 
-final LongAdder statementCount = new LongAdder();
+  final LongAdder statementCount = new LongAdder();
   final LongAdder fallbackCount = new LongAdder();
   final long maxStatementBytes;
   final int coreCount;
@@ -27,7 +27,7 @@ final LongAdder statementCount = new LongAdder();
 
   private volatile long lastShortStatementNanos = System.nanoTime();
 
-ExecutorResources(QueryConfig config) {
+  ExecutorResources(QueryConfig config) {
     this.maxStatementBytes = config.executorMemoryBytes();
     this.coreCount = config.threadCount();
   }
@@ -46,19 +46,24 @@ ExecutorResources(QueryConfig config) {
    * among tenants, and then among their statements.
    */
   int computeWorkerLimit(TenantShare tenant, boolean hasWorkers, boolean isBesideShortStatements) {
-// A request wakes several threads before it counts as a statement, and each needs an idle core.
-int usableCount = isBesideShortStatements ? coreCount / 2 : coreCount;
+    // A request wakes several threads before it counts as a statement, and each needs an idle core.
+    int usableCount = isBesideShortStatements ? coreCount / 2 : coreCount;
     int ownCount = parallelStatements.count(tenant);
     int tenantCount = parallelStatements.elementSet().size() + (ownCount == 0 ? 1 : 0);
     int shareCount = Math.max(1, tenantCount * (ownCount + (hasWorkers ? 0 : 1)));
     return Math.max(0, usableCount - Math.max(1, threadCount.get())) / shareCount;
   }
 
-/** Records the end of a statement that had no workers. */
-void recordShortStatement(long nowNanos) { if (nowNanos - lastShortStatementNanos > RESOLUTION_NANOS) { lastShortStatementNanos = nowNanos; } }
+  /** Records the end of a statement that had no workers. */
+  void recordShortStatement(long nowNanos) {
+    if (nowNanos - lastShortStatementNanos > RESOLUTION_NANOS) {
+      lastShortStatementNanos = nowNanos;
+    }
+  }
 
-/** Returns whether such a statement has ended recently, and after {@code startNanos}. */
-boolean hasShortStatementSince(long startNanos, long nowNanos) {
-long lastNanos = lastShortStatementNanos;
-return lastNanos - startNanos > 0 && nowNanos - lastNanos < SHORT_STATEMENT_PERIOD_NANOS; }
+  /** Returns whether such a statement has ended recently, and after {@code startNanos}. */
+  boolean hasShortStatementSince(long startNanos, long nowNanos) {
+    long lastNanos = lastShortStatementNanos;
+    return lastNanos - startNanos > 0 && nowNanos - lastNanos < SHORT_STATEMENT_PERIOD_NANOS;
+  }
 }

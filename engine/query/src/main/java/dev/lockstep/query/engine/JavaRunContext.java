@@ -186,7 +186,7 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
 
   void releaseMemory() {
     memory.close();
-workers.recordStatementEnd();
+    workers.recordStatementEnd();
   }
 
   /**

@@ -50,8 +50,8 @@ final class StatementWorkers implements Workers {
   private final AtomicLong usedNanos = new AtomicLong();
   private volatile CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
   private final long creationNanos = System.nanoTime();
-private volatile boolean hasStartedWorker;
-private volatile boolean isOwnerWaiting;
+  private volatile boolean hasStartedWorker;
+  private volatile boolean isOwnerWaiting;
 
   StatementWorkers(ExecutorResources resources, TenantShare tenant) {
     this.resources = resources;
@@ -61,16 +61,24 @@ private volatile boolean isOwnerWaiting;
   @Override
   public int countIdleCores() {
     int count = workerCount.get();
-    return Math.max(0, computeWorkerLimit(count > 0) - count); }
+    return Math.max(0, computeWorkerLimit(count > 0) - count);
+  }
 
-private int computeWorkerLimit(boolean hasWorkers) { return resources.computeWorkerLimit(tenant, hasWorkers, resources.hasShortStatementSince(creationNanos, System.nanoTime())); }
+  private int computeWorkerLimit(boolean hasWorkers) {
+    return resources.computeWorkerLimit(
+        tenant, hasWorkers, resources.hasShortStatementSince(creationNanos, System.nanoTime()));
+  }
 
-void recordStatementEnd() { if (!hasStartedWorker) { resources.recordShortStatement(System.nanoTime()); } }
+  void recordStatementEnd() {
+    if (!hasStartedWorker) {
+      resources.recordShortStatement(System.nanoTime());
+    }
+  }
 
   @Override
   public CompletableFuture<?> startWorker(Runnable task) {
     hasStartedWorker = true;
-addWorkers(1);
+    addWorkers(1);
     return CompletableFuture.runAsync(() -> runWorker(task), Futures.VIRTUAL_THREADS);
   }
 
@@ -151,8 +159,7 @@ addWorkers(1);
 
   private boolean pauseIfOverLimit() {
     int count = unpausedCount.get();
-    int limit =
-        computeWorkerLimit(/* hasWorkers= */ true) + (isOwnerWaiting ? 1 : 0);
+    int limit = computeWorkerLimit(/* hasWorkers= */ true) + (isOwnerWaiting ? 1 : 0);
     if (count <= limit || !unpausedCount.compareAndSet(count, count - 1)) {
       return false;
     }

@@ -1,6 +1,5 @@
 package dev.lockstep.query.engine;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -10,6 +9,7 @@ import dev.lockstep.common.TenantShares;
 import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryResult;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -91,6 +91,7 @@ final class ParallelExecutionTest extends EngineTestBase {
         SELECT k, step FROM t QUALIFY row_number() OVER (PARTITION BY step ORDER BY v % 50) <= 3 ORDER BY 2, 1
         SELECT k, step FROM t WHERE v < 900 ORDER BY v
         SELECT sum(d) FROM (SELECT v * lag(v) OVER (PARTITION BY step ORDER BY k) AS d FROM t)
+        SELECT k, step FROM t GROUP BY 1, 2 HAVING sum(v) = 77
         SELECT count(*), count(v) FROM range(9990, 10020) LEFT JOIN t ON v = range
         SELECT sum(step) FROM t WHERE v IN (FROM range(5)) OR v = 77
         SELECT sum(v) FROM (SELECT v FROM t WHERE step = 1 UNION ALL SELECT step FROM t WHERE v = 1)
@@ -168,22 +169,43 @@ final class ParallelExecutionTest extends EngineTestBase {
     resources.threadCount.set(3);
     resources.addParallelStatements(heavy, 1);
     resources.addParallelStatements(heavy, 1);
-    assertThat(resources.computeWorkerLimit(heavy, /* hasWorkers= */ true, /* isBesideShortStatements= */ false)).isEqualTo(6);
-    assertThat(resources.computeWorkerLimit(light, /* hasWorkers= */ false, /* isBesideShortStatements= */ false)).isEqualTo(6);
+    assertThat(
+            resources.computeWorkerLimit(
+                heavy, /* hasWorkers= */ true, /* isBesideShortStatements= */ false))
+        .isEqualTo(6);
+    assertThat(
+            resources.computeWorkerLimit(
+                light, /* hasWorkers= */ false, /* isBesideShortStatements= */ false))
+        .isEqualTo(6);
     resources.addParallelStatements(light, 1);
-    assertThat(resources.computeWorkerLimit(heavy, /* hasWorkers= */ true, /* isBesideShortStatements= */ false)).isEqualTo(3);
+    assertThat(
+            resources.computeWorkerLimit(
+                heavy, /* hasWorkers= */ true, /* isBesideShortStatements= */ false))
+        .isEqualTo(3);
     resources.threadCount.set(15);
-    assertThat(resources.computeWorkerLimit(light, /* hasWorkers= */ true, /* isBesideShortStatements= */ false)).isZero();
+    assertThat(
+            resources.computeWorkerLimit(
+                light, /* hasWorkers= */ true, /* isBesideShortStatements= */ false))
+        .isZero();
   }
 
-@Test
+  @Test
   void leavesHalfOfTheCoresIdleBesideShortStatements() {
-    ExecutorResources resources = new ExecutorResources(QueryConfig.createDefault(directory).withThreadCount(8));
+    ExecutorResources resources =
+        new ExecutorResources(QueryConfig.createDefault(directory).withThreadCount(8));
     long endNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
     resources.recordShortStatement(endNanos);
     assertThat(resources.hasShortStatementSince(endNanos - 1, endNanos + 1)).isTrue();
     assertThat(resources.hasShortStatementSince(endNanos + 1, endNanos + 2)).isFalse();
-    assertThat(resources.hasShortStatementSince(endNanos - 1, endNanos + Duration.ofSeconds(1).toNanos())).isFalse();
-    assertThat(resources.computeWorkerLimit(TenantShare.UNATTRIBUTED, /* hasWorkers= */ false, /* isBesideShortStatements= */ true)).isEqualTo(3);
+    assertThat(
+            resources.hasShortStatementSince(
+                endNanos - 1, endNanos + Duration.ofSeconds(1).toNanos()))
+        .isFalse();
+    assertThat(
+            resources.computeWorkerLimit(
+                TenantShare.UNATTRIBUTED,
+                /* hasWorkers= */ false,
+                /* isBesideShortStatements= */ true))
+        .isEqualTo(3);
   }
 }
