@@ -61,6 +61,8 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [java-executor](java-executor.md): Running DuckDB's plans in Java
 - [scalar-expressions](scalar-expressions.md): Matching DuckDB's function results
 - [executor-kernels](executor-kernels.md): Computing on dictionary codes
+- [parallel-operators](parallel-operators.md): Idle cores in every operator
+- [key-ranges](key-ranges.md): Bounded memory, and scans beyond the cache
 - [one-scan](one-scan.md): One scan instead of five
 - [cold-scans](cold-scans.md): The requests and bytes of a cold scan
 - [partial-aggregates](partial-aggregates.md): Reusing each file's aggregates
