@@ -37,7 +37,7 @@ final class KeyTableTest {
         checkIds(table.getKeys(), IntStream.range(0, table.getSize()).toArray(), expectedIds);
         assertThat(table.getSize()).isEqualTo(expectedIds.size());
 
-        KeyTable.Lookup lookup = table.createLookup();
+        KeyIds.Lookup lookup = table.createLookup();
         for (int extent : new int[] {2, 7, 7}) {
           Batch probed = createBatch(random, bases, extent, true);
           checkIds(probed, lookup.findKeys(probed), expectedIds);
