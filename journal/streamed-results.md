@@ -71,3 +71,4 @@ JSON is still sent only when it is complete, up to 64 MiB, so that a failure get
 
 `SELECT *, upper(kind)` over 5 million rows, which DuckDB must run, took 1,420 ms as Arrow instead of 833 ms, because Java first filled its whole memory limit.
 With the forecast it still took 1,698 against 930 ms. A plain parallel scan now skips DuckDB's spool, and a buffered result may have about 256 MiB.
+Without the spool it took 2,135 against 1,552 ms on a busier machine, and with both changes 949 against 922 ms.
