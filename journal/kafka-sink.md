@@ -47,6 +47,19 @@ The nodes took 2.1 to 4.5 µs per record. The first latency round directly follo
 Wrong guesses: that parsing bytes in the sink beats `JsonConverter`, and that larger batches would double the rate, which equals 50,000 records per commit latency. They were not worth twice the memory.
 The worker's profile is flat: parsing 15%, Connect and its consumer 15%, encoding rows 11%, garbage collection 11%, the request body 9%. None of these was optimized.
 
+With `check_schema` and [leader epochs](kafka-truncation.md), on six cores of a machine at a load average of 25 to 90, two runs gave 213, 210, 172 and 225, 222, 217 thousand records a second.
+Their p99 was 599, 356, 352 and 686, 493, 371 ms, so the first round still misses.
+
+### Beside Debezium
+
+`bin/compare-sinks` loads one backlog with one task of each sink in turn, for 10 s after a warm-up of 5 s, on the same six cores. Debezium 3.3.1 needs schemas, so all sinks read JSON with a schema in each record.
+Upserts cycle through 100,000 keys. Lockstep has the `s3` profile. PostgreSQL 18 has a local disk, `testing/peers/postgresql.conf`, and batches of 5,000 rows that pgjdbc rewrites. Thousand records a second:
+
+| Mode | This sink | Debezium into PostgreSQL | Lowest ratio |
+|---|---|---|--:|
+| Insert | 144, 132, 109 | 43, 49, 49 | 2.2 |
+| Upsert | 105, 128, 106 | 33, 31, 35 | 3.0 |
+
 ## Client modules
 
 `LockstepException` and `Query` are documented names, so the Java 17 modules keep their packages, each of which now spans two jars. New names would have needed a translation layer.

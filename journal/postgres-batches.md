@@ -30,4 +30,32 @@ One node and pgjdbc shared six cores at a load average near 200. Rows a second, 
 | `LATEST BY` (rounds) | 705 / 820 / 790 |
 
 Debezium's task reached only 334 rows a second in one cold run of 1,500 rows. It sends four catalog queries before each 500 rows,
-which took three quarters of its time. Not tried: a cache of catalog results, validated by the digests of their definitions.
+which took three quarters of its time.
+
+### Without DuckDB
+
+`BatchBenchmark` commits every 500 rows of five columns to a node in its own process. Thousand rows a second, in three rounds of one run for each version, not alternated:
+
+| Form | SQL | `DirectBatch` |
+|---|---|---|
+| Whole row, which was direct before | 21, 33, 39 | 35, 42, 40 |
+| Plain insert | 1.0, 1.0, 1.0 | 64, 72, 70 |
+| `DO NOTHING`, with all keys present | 0.9, 0.9, 1.0 | 78, 82, 86 |
+| Partial `DO UPDATE` | 1.0, 0.9, 0.8 | 42, 40, 38 |
+| `LATEST BY` | 1.0, 1.0, 0.9 | 37, 32, 33 |
+
+A `DO UPDATE` with an expression or a `WHERE` still runs in rounds; a counter did 900 to 1,000 rows a second. Not tried: passing the rows to DuckDB as a typed relation instead of `VALUES` text.
+
+### Debezium's sink
+
+`bin/compare-sinks`, one task that upserts, at a load average of 10 to 120. Thousand rows a second:
+
+| Store profile | Settings | Rate |
+|---|---|---|
+| `none` | Default, before [the catalog cache](postgres-catalog-conflicts.md#scopes) | 0.8, 0.9 |
+| `none` | Default, two runs | 12.8, 20.1; 8.1, 11.6, 18.2 |
+| `none` | Default, beside 2,000 tables and 29 to 40 `CREATE TABLE` a second | 4.6, 5.5, 6.4 |
+| `s3` | Default | 5.2, 7.1, 7.5 |
+| `s3` | `batch.size` and `max.poll.records` of 5,000 | 22.0, 23.4, 25.4 |
+
+By default the task waits for a commit after each 500 rows, so 10,000 rows a second leave 50 ms for a batch, including the store's latency. The first round of each run starts with cold JVMs.
