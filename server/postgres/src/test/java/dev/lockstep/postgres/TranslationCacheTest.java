@@ -100,7 +100,7 @@ class TranslationCacheTest extends EndpointTestBase {
     String sql = "SELECT code FROM t WHERE n <> $2 AND " + condition;
     try (var opened = services.snapshots().openSnapshot(new VersionSelector.Latest(), List.of())) {
       QueryContext context = QueryContext.of(opened.snapshot(), AccessPolicy.ALLOW_ALL);
-      // A translation that loads a schema or asks for a type is not cached.
+      // A translation that asks for a type is not cached.
       values.forEach(
           value ->
               dialect.runQuery(
@@ -145,6 +145,22 @@ class TranslationCacheTest extends EndpointTestBase {
         List.of(dataset),
         new Principal("admin", Grants.ADMIN),
         null);
+  }
+
+  @Test
+  void cachesTheFirstTranslationForATable() {
+    NodeServices services = endpoint.node().getServices();
+    Dialect dialect = new Dialect(services.engine(), services.admission().getMemoryBudget());
+    Dialect.Statement statement =
+        createStatement("SELECT code FROM t WHERE n BETWEEN $1 AND $2", 1, 2, /* usesLiterals= */ false);
+    QueryContext context =
+        QueryContext.of(services.snapshots().readLatest(List.of()), AccessPolicy.ALLOW_ALL);
+
+    dialect.runQuery(statement, () -> context, (_, _) -> {});
+    dialect.runQuery(statement, () -> context, (_, _) -> {});
+
+    assertThat(dialect.getTranslationCount()).isOne();
+    assertThat(statement.guessDatasets()).containsExactly(dataset);
   }
 
   @Test

@@ -49,7 +49,11 @@ public record QueryRequest(
 
   /** Returns the datasets that the page probably reads. The first one decides its route. */
   List<String> guessDatasets() {
-    List<String> datasets = DatasetNames.guessDatasets(listSqlTexts());
+    return guessDatasets(listSqlTexts(), defaultDataset);
+  }
+
+  public static List<String> guessDatasets(List<String> sqlTexts, @Nullable String defaultDataset) {
+    List<String> datasets = DatasetNames.guessDatasets(sqlTexts);
     return datasets.isEmpty() && defaultDataset != null
         ? List.of(Ascii.toLowerCase(defaultDataset))
         : datasets;

@@ -21,6 +21,7 @@ import dev.lockstep.query.QueryResult;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.query.ExpectedSchemas;
+import dev.lockstep.server.query.QueryRequest;
 import dev.lockstep.server.query.RelationSchema;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.lexer.Lexer;
@@ -77,6 +78,13 @@ public final class Dialect {
       return tokens == null
           ? QueryShape.ofParameters(sql, parameters)
           : QueryShape.extractLiterals(sql, tokens, parameters);
+    }
+
+    /** A version check for these spares a node the root manifest, which is a store request. */
+    public List<String> guessDatasets() {
+      return QueryRequest.guessDatasets(List.of(sql), Iterables.getFirst(searchPath, null)).stream()
+          .filter(principal.grants()::canRead)
+          .toList();
     }
 
     public Statement withTokens(@Nullable List<Token> newTokens) {
@@ -354,7 +362,7 @@ public final class Dialect {
     Map<TableName, RelationSchema> schemas = new HashMap<>();
     Function<TableName, RelationSchema> loader =
         table ->
-            schemas.computeIfAbsent(table, name -> loadSchema(name, trackedContext, usesCache));
+            schemas.computeIfAbsent(table, name -> loadSchema(name, context, usesCache));
     var factory =
         createEnvironment(
             statement,

@@ -183,6 +183,11 @@ final class TransactionBlock {
     return version.findBase().isPresent();
   }
 
+  /** Fixes the version, unless that has happened, for a query of {@code datasets}. */
+  void openVersion(List<String> datasets) {
+    var _ = version.openBase(datasets);
+  }
+
   Transaction openTransaction() {
     return openTransaction(new VersionSelector.Latest());
   }

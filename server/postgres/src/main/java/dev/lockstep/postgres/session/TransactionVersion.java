@@ -53,7 +53,12 @@ final class TransactionVersion {
 
   /** Returns the version. The first call chooses it. */
   ReadSource.Leased openBase() {
-    return base != null ? base : openVersion(settings.mergeSelector(pendingSelector));
+    return openBase(List.of());
+  }
+
+  /** Like {@link #openBase()}, for a statement that probably reads {@code datasets}. */
+  ReadSource.Leased openBase(List<String> datasets) {
+    return base != null ? base : openVersion(settings.mergeSelector(pendingSelector), datasets);
   }
 
   /** Returns the idempotency key whose earlier commit has chosen the version, if any. */
@@ -108,7 +113,7 @@ final class TransactionVersion {
     }
     Optional<VersionSelector> previous = findReplayVersion(pendingSelector);
     if (previous.isPresent()) {
-      long version = openVersion(previous.get()).version();
+      long version = openVersion(previous.get(), List.of()).version();
       replayedKey = settings.getValue(Setting.IDEMPOTENCY_KEY);
       writer.sendNotice(
           "idempotency key '%s' has committed as version %d, so this transaction is a retry and reads version %d"
@@ -117,8 +122,8 @@ final class TransactionVersion {
     hasLookedUpKey = true;
   }
 
-  private ReadSource.Leased openVersion(VersionSelector selector) {
-    SnapshotSource.OpenSnapshot opened = services.snapshots().openSnapshot(selector, List.of());
+  private ReadSource.Leased openVersion(VersionSelector selector, List<String> datasets) {
+    SnapshotSource.OpenSnapshot opened = services.snapshots().openSnapshot(selector, datasets);
     cleanups.push(opened::close);
     // Readers of one tag could otherwise keep all later versions from expiring, for ever.
     if (!settings.isReadOnly() && !(selector instanceof VersionSelector.Tagged)) {
