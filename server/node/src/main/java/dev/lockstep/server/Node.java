@@ -33,6 +33,7 @@ public final class Node implements AutoCloseable {
       NodeConfig config,
       Backends backends,
       Function<NodeServices, List<RouteGroup>> extensions,
+      Function<NodeServices, SyntheticClient> warmUpClients,
       ShutdownSequence shutdown)
       throws IOException {
     this.shutdown = shutdown;
@@ -74,7 +75,7 @@ public final class Node implements AutoCloseable {
                 services.commits().getHeadTracker(), backends.store(), this::stopServing))
         .start();
     if (warmsUp) {
-      shutdown.add(WarmUp.start(config, services, MonotonicClock.SYSTEM));
+      shutdown.add(WarmUp.start(config, services, warmUpClients, MonotonicClock.SYSTEM));
       shutdown.add(HeapPrefault.start());
     }
     shutdown.add(assembly.createStoreWatch(this::stopServing)).start();
@@ -93,11 +94,20 @@ public final class Node implements AutoCloseable {
   /** Starts a node whose HTTP port also serves the route groups that {@code extensions} creates. */
   public static Node start(
       NodeConfig config, Backends backends, Function<NodeServices, List<RouteGroup>> extensions) {
+    return start(config, backends, extensions, _ -> SyntheticClient.NONE);
+  }
+
+  /** Starts a node whose warm-up also sends queries through one of {@code warmUpClients}. */
+  public static Node start(
+      NodeConfig config,
+      Backends backends,
+      Function<NodeServices, List<RouteGroup>> extensions,
+      Function<NodeServices, SyntheticClient> warmUpClients) {
     StorePositionCheck.waitUntilPassed(backends);
     StartupChecks.waitUntilPassed(config, backends);
     ShutdownSequence shutdown = new ShutdownSequence();
     try {
-      Node node = new Node(config, backends, extensions, shutdown);
+      Node node = new Node(config, backends, extensions, warmUpClients, shutdown);
       LOG.info("serving: name={} url={} duties={}", config.name(), node.getUrl(), config.duties());
       return node;
     } catch (IOException e) {

@@ -134,20 +134,23 @@ final class SyntheticLoad {
   }
 
   void sendQueries() {
-    RandomGenerator random = ThreadLocalRandom.current();
     for (int index = 0; index < QUERIES_PER_SHAPE; index++) {
-      for (String sql : QUERIES) {
-        // Some windows are empty, since the compiler omits the branches that it has not seen.
-        int startMinute =
-            commitCount.get() - random.nextInt(-WINDOW_MINUTES / 4, WINDOW_MINUTES * 2);
-        sendQuery(
-            urls.get(index % urls.size()),
-            sql,
-            List.of(
-                random.nextInt(TENANT_COUNT),
-                formatTime(startMinute),
-                formatTime(startMinute + WINDOW_MINUTES)));
-      }
+      URI url = urls.get(index % urls.size());
+      sendQueries((sql, parameters) -> sendQuery(url, sql, parameters));
+    }
+  }
+
+  void sendQueries(SyntheticClient client) {
+    RandomGenerator random = ThreadLocalRandom.current();
+    for (String sql : QUERIES) {
+      // Some windows are empty, since the compiler omits the branches that it has not seen.
+      int startMinute = commitCount.get() - random.nextInt(-WINDOW_MINUTES / 4, WINDOW_MINUTES * 2);
+      client.sendQuery(
+          sql,
+          List.of(
+              random.nextInt(TENANT_COUNT),
+              formatTime(startMinute),
+              formatTime(startMinute + WINDOW_MINUTES)));
     }
   }
 

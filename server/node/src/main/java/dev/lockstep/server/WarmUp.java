@@ -24,6 +24,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -79,6 +80,7 @@ final class WarmUp implements AutoCloseable {
 
   private final NodeConfig config;
   private final NodeServices services;
+  private final Function<NodeServices, SyntheticClient> otherClients;
   private final ReplicaWarmer warmer;
   private final MonotonicClock clock;
   private final long startNanos;
@@ -86,16 +88,25 @@ final class WarmUp implements AutoCloseable {
   private final Thread thread = Thread.ofPlatform().name("warm-up").daemon().unstarted(this::run);
   private long commitRequestCount;
 
-  WarmUp(NodeConfig config, NodeServices services, MonotonicClock clock) {
+  WarmUp(
+      NodeConfig config,
+      NodeServices services,
+      Function<NodeServices, SyntheticClient> otherClients,
+      MonotonicClock clock) {
     this.clock = clock;
     this.startNanos = clock.getNanos();
     this.config = config;
     this.services = services;
+    this.otherClients = otherClients;
     this.warmer = services.queries().getWarmer();
   }
 
-  static WarmUp start(NodeConfig config, NodeServices services, MonotonicClock clock) {
-    WarmUp warmUp = new WarmUp(config, services, clock);
+  static WarmUp start(
+      NodeConfig config,
+      NodeServices services,
+      Function<NodeServices, SyntheticClient> otherClients,
+      MonotonicClock clock) {
+    WarmUp warmUp = new WarmUp(config, services, otherClients, clock);
     warmUp.thread.start();
     return warmUp;
   }
@@ -188,6 +199,7 @@ final class WarmUp implements AutoCloseable {
         SyntheticStoreLoad storeLoad = new SyntheticStoreLoad()) {
       SyntheticLoad load = new SyntheticLoad(List.of(entry.getUrl(), replica.getUrl()), secret);
       load.createTables();
+      SyntheticClient otherClient = otherClients.apply(replica.getServices());
       long pageCount = warmer.getClientPageCount();
       while (roundCount < MAX_SYNTHETIC_ROUNDS
           && !isFinished.test(roundCount)
@@ -199,6 +211,9 @@ final class WarmUp implements AutoCloseable {
         boolean hasCommitLoad = pollCommitLoad();
         if (hasCommitLoad && getClientCount() == 1) {
           break;
+        }
+        if (roundCount >= MIN_SYNTHETIC_ROUNDS && config.duties().contains(Duty.QUERY)) {
+          IntStream.range(0, getClientCount()).forEach(_ -> load.sendQueries(otherClient));
         }
         storeLoad.sendReads();
         // The first rounds can delay readiness.

@@ -47,6 +47,7 @@ class WarmUpTest {
           WarmUp.start(
               TestCluster.createConfig("node-1", directory, Set.of(Duty.QUERY), null),
               cluster.getNode(1).getServices(),
+              _ -> SyntheticClient.NONE,
               clock)) {
         try {
           assertThat(listAnsweringNodes(joining)).containsOnly("node-0");
@@ -109,6 +110,7 @@ class WarmUpTest {
                   new NodeConfig.Resources(1 << 20, 1 << 20, coreCount),
                   base.tuning()),
               cluster.getNode(0).getServices(),
+              _ -> SyntheticClient.NONE,
               MonotonicClock.SYSTEM);
       AtomicBoolean isWriting = new AtomicBoolean(true);
       for (int index = 0; index < 16; index++) {

@@ -152,7 +152,8 @@ class TranslationCacheTest extends EndpointTestBase {
     NodeServices services = endpoint.node().getServices();
     Dialect dialect = new Dialect(services.engine(), services.admission().getMemoryBudget());
     Dialect.Statement statement =
-        createStatement("SELECT code FROM t WHERE n BETWEEN $1 AND $2", 1, 2, /* usesLiterals= */ false);
+        createStatement(
+            "SELECT code FROM t WHERE n BETWEEN $1 AND $2", 1, 2, /* usesLiterals= */ false);
     QueryContext context =
         QueryContext.of(services.snapshots().readLatest(List.of()), AccessPolicy.ALLOW_ALL);
 

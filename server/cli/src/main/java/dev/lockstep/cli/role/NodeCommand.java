@@ -19,6 +19,7 @@ import dev.lockstep.common.TlsFiles;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.iceberg.IcebergApi;
 import dev.lockstep.postgres.PostgresServer;
+import dev.lockstep.postgres.SyntheticSessions;
 import dev.lockstep.server.Backends;
 import dev.lockstep.server.Node;
 import dev.lockstep.server.NodeConfig;
@@ -179,7 +180,8 @@ public final class NodeCommand implements Callable<Integer> {
                         storeConfig.withEndpoints(endpoints), ENDPOINT_CHECK_TIMEOUT),
                 backups.createLocations(storeConfig),
                 new S3RequestSigner(storeConfig)),
-            services -> List.of(IcebergApi.createRouteGroup(services)));
+            services -> List.of(IcebergApi.createRouteGroup(services)),
+            SyntheticSessions::new);
     postgres.serve(node.getServices());
     ServerProcess.closeOnShutdown(
         () -> {

@@ -361,8 +361,7 @@ public final class Dialect {
         };
     Map<TableName, RelationSchema> schemas = new HashMap<>();
     Function<TableName, RelationSchema> loader =
-        table ->
-            schemas.computeIfAbsent(table, name -> loadSchema(name, context, usesCache));
+        table -> schemas.computeIfAbsent(table, name -> loadSchema(name, context, usesCache));
     var factory =
         createEnvironment(
             statement,

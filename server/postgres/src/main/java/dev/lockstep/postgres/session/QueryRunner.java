@@ -95,7 +95,8 @@ final class QueryRunner {
       VersionSelector selector,
       Cancellation cancellation,
       Consumer<Rows> consumer) {
-    try (LazyContext context = new LazyContext(block.mergeSelector(selector), statement, cancellation)) {
+    try (LazyContext context =
+        new LazyContext(block.mergeSelector(selector), statement, cancellation)) {
       dialect.runQuery(
           statement,
           context,
@@ -182,7 +183,8 @@ final class QueryRunner {
   /** Returns the settings that a lone write uses, or all of them if it cannot be translated. */
   Set<SessionInput> listSessionInputs(
       Dialect.Statement statement, VersionSelector selector, Cancellation cancellation) {
-    try (LazyContext context = new LazyContext(block.mergeSelector(selector), statement, cancellation)) {
+    try (LazyContext context =
+        new LazyContext(block.mergeSelector(selector), statement, cancellation)) {
       return dialect.translate(statement, context.get()).sessionInputs();
     } catch (DialectException | PostgresException | LockstepException _) {
       // Its execution reports the error, unless it is a replay.
@@ -206,7 +208,8 @@ final class QueryRunner {
         // Like SET, it leaves the version open, which its own settings may choose.
         block.beginImplicit();
         block.recordSelector(selector);
-        try (LazyContext context = new LazyContext(new VersionSelector.Latest(), statement, cancellation)) {
+        try (LazyContext context =
+            new LazyContext(new VersionSelector.Latest(), statement, cancellation)) {
           yield systemQueries.openCachedRows(query, statement, context.get(), _ -> {});
         }
       }
@@ -244,7 +247,10 @@ final class QueryRunner {
     try {
       dialect.runQuery(
           statement,
-          () -> { block.openVersion(statement.guessDatasets()); return openContext(cancellation); },
+          () -> {
+            block.openVersion(statement.guessDatasets());
+            return openContext(cancellation);
+          },
           (translation, schemas) -> {
             opened.add(openPage(translation, block.getReadSource(), schemas, cancellation));
             block.recordRead(translation.sql());
@@ -334,7 +340,8 @@ final class QueryRunner {
             ? block.findReplayVersion(statement.getSelector())
             : Optional.empty();
     VersionSelector selector = replayVersion.orElse(block.mergeSelector(statement.getSelector()));
-    try (LazyContext context = new LazyContext(selector, createStatement(statement.getSql(), List.of()), cancellation)) {
+    try (LazyContext context =
+        new LazyContext(selector, createStatement(statement.getSql(), List.of()), cancellation)) {
       return describer.apply(context.get());
     }
   }
@@ -361,7 +368,7 @@ final class QueryRunner {
     private int pageCount;
 
     LazyContext(VersionSelector selector, Dialect.Statement statement, Cancellation cancellation) {
- this.statement = statement;
+      this.statement = statement;
       this.selector = selector;
       this.cancellation = cancellation;
     }
