@@ -15,6 +15,8 @@ public final class TenantShare {
   private static final double DECAY_NANOS = 1e9;
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(20);
 
+  private static final long DOMINANT_NANOS_PER_CORE = 200_000_000;
+
   private record Sample(long timeNanos, long usedNanos, long recentNanos) {}
 
   private final TenantShares shares;
@@ -76,5 +78,24 @@ public final class TenantShare {
   /** Returns whether another tenant has recently used this node. */
   public boolean hasOtherActiveTenant() {
     return shares.hasActiveTenantExcept(this);
+  }
+
+  /** Returns whether this tenant has used a fifth of {@code coreCount} cores in the last second. */
+  public boolean isDominant(int coreCount, long nowNanos) {
+    return getRecentNanos(nowNanos) > coreCount * DOMINANT_NANOS_PER_CORE;
+  }
+
+  /** Records that DuckDB runs a statement of this tenant, until the returned action runs. */
+  public Runnable trackDuckDbStatement() {
+    return shares.trackDuckDbStatement(this);
+  }
+
+  /**
+   * Returns whether this tenant must leave the cores to other tenants' short DuckDB statements.
+   * That process has a lower priority, and gets a tenth of a core beside a flood in the JVM.
+   */
+  public boolean mustYieldToDuckDb(int coreCount, long nowNanos) {
+    return isDominant(coreCount, nowNanos)
+        && 2 * shares.countShortDuckDbStatementsExcept(this) >= coreCount;
   }
 }

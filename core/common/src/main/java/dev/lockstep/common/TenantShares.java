@@ -2,7 +2,9 @@ package dev.lockstep.common;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,10 @@ public final class TenantShares {
 
   static final Duration EVICTION_AGE = Duration.ofMinutes(5);
 
+  static final Duration MAX_SHORT_DUCKDB_TIME = Duration.ofMillis(50);
+
+  private record DuckDbStatement(TenantShare tenant, long startNanos) {}
+
   /** The two tenants that were active last. */
   private record Activity(@Nullable TenantShare latest, @Nullable TenantShare previous) {}
 
@@ -24,6 +30,7 @@ public final class TenantShares {
   private final Map<String, TenantShare> sharesById = new ConcurrentHashMap<>();
   private final AtomicReference<Activity> activity =
       new AtomicReference<>(new Activity(null, null));
+  private final Queue<DuckDbStatement> duckDbStatements = new ConcurrentLinkedQueue<>();
   private final AtomicLong lastEvictionNanos;
 
   public TenantShares(MonotonicClock clock) {
@@ -53,6 +60,23 @@ public final class TenantShares {
     Activity current = activity.get();
     TenantShare other = share.equals(current.latest()) ? current.previous() : current.latest();
     return other != null && !clock.hasElapsed(other.lastActiveNanos, ACTIVITY_TIMEOUT);
+  }
+
+  Runnable trackDuckDbStatement(TenantShare share) {
+    DuckDbStatement statement = new DuckDbStatement(share, clock.getNanos());
+    duckDbStatements.add(statement);
+    return () -> duckDbStatements.remove(statement);
+  }
+
+  int countShortDuckDbStatementsExcept(TenantShare share) {
+    int count = 0;
+    for (DuckDbStatement statement : duckDbStatements) {
+      if (!statement.tenant().equals(share)
+          && !clock.hasElapsed(statement.startNanos(), MAX_SHORT_DUCKDB_TIME)) {
+        count++;
+      }
+    }
+    return count;
   }
 
   private void recordActivity(TenantShare share, long nowNanos) {

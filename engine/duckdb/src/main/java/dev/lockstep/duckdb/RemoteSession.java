@@ -178,7 +178,12 @@ final class RemoteSession {
         }
         permits.grantPermits();
       }
-      return connect().sendRequest(request);
+      Runnable endTracking = execution.getTenant().trackDuckDbStatement();
+      try {
+        return connect().sendRequest(request);
+      } finally {
+        endTracking.run();
+      }
     }
   }
 

@@ -41,7 +41,7 @@ public final class QueryQueue implements AutoCloseable {
   private static final int MAX_QUEUED_COUNT = Admission.MAX_CONCURRENT_REQUESTS / 4 * 3;
 
   /** About what a refusal costs the node. */
-  private static final long REFUSAL_NANOS = 50_000;
+  private static final long REFUSAL_NANOS = 15_000;
 
   private static final Duration RECOVERY_TIME = Duration.ofMillis(200);
   private static final Duration EXPIRY_INTERVAL = Duration.ofMillis(100);
@@ -71,6 +71,8 @@ public final class QueryQueue implements AutoCloseable {
   private final Executor threads;
   private final EventLoop eventLoop;
   private final Supplier<SlotBacklog> slotBacklog;
+  private final MonotonicClock clock;
+  private final int coreCount;
   private final int permitCount;
 
   /** The queries that keep the other cores busy while an event loop starts the next batch. */
@@ -95,6 +97,8 @@ public final class QueryQueue implements AutoCloseable {
     this.threads = threads;
     this.eventLoop = eventLoop;
     this.slotBacklog = slotBacklog;
+    this.clock = clock;
+    this.coreCount = coreCount;
     this.permitCount = permitCount;
     this.refillThreshold = PERMITS_PER_CORE / 4 * (coreCount - 1);
     this.permits = new RunPermits(permitCount, clock);
@@ -267,6 +271,7 @@ public final class QueryQueue implements AutoCloseable {
     SlotBacklog backlog = slotBacklog.get();
     return !backlog.isGeneral()
         && !backlog.tenants().contains(query.tenant)
+        && !query.tenant.mustYieldToDuckDb(coreCount, clock.getNanos())
         && (permits.getHeldCount() < permitCount / 2
             || !queries.isHeaviest(query.tenant)
             || !query.tenant.hasOtherActiveTenant());

@@ -71,9 +71,6 @@ public final class SlotScheduler {
   /** Fewer waiting new statements, or fewer than the cores, are no backlog. */
   private static final int MIN_BACKLOG_SIZE = 16;
 
-  /** A tenant that has used this much of each core in the last second pauses after each quantum. */
-  private static final long DOMINANT_NANOS_PER_CORE = 500_000_000;
-
   /** More would starve the event loop, which gets the same share of a core as each. */
   private static final int SPARE_CARRIER_THREADS = 2;
 
@@ -310,7 +307,8 @@ public final class SlotScheduler {
   }
 
   private boolean isEligible(Slot slot) {
-    return !isUnstartedStatement(slot) || canStartStatement(slot.tenant);
+    return (!isUnstartedStatement(slot) || canStartStatement(slot.tenant))
+        && !slot.tenant.mustYieldToDuckDb(coreCount, clock.getNanos());
   }
 
   private boolean isUnstartedStatement(Slot slot) {
@@ -474,8 +472,7 @@ public final class SlotScheduler {
      * the running thread's time slice ends.
      */
     private void pauseForOtherTenants() {
-      if (tenant.hasOtherActiveTenant()
-          && tenant.getRecentNanos(clock.getNanos()) > coreCount * DOMINANT_NANOS_PER_CORE) {
+      if (tenant.hasOtherActiveTenant() && tenant.isDominant(coreCount, clock.getNanos())) {
         LockSupport.parkNanos(lock, 1);
       }
     }

@@ -184,6 +184,26 @@ class QueryQueueTest {
     assertThat(startedThreads).hasSize(1);
   }
 
+  @Test
+  void pausesADominantTenantBrieflyForAnotherTenantsDuckDbStatement() {
+    nanos += Duration.ofSeconds(1).toNanos();
+    tenant.addUsedNanos(nanos);
+    var _ = tenant.trackDuckDbStatement();
+    submitQueries(2 * PERMIT_COUNT);
+    runThreads();
+    assertThat(answerDelays).hasSize(2 * PERMIT_COUNT);
+
+    var _ = shares.getShare("other").trackDuckDbStatement();
+    submitQueries(2 * PERMIT_COUNT);
+    runThreads();
+    assertThat(queue.getQueuedCount()).isEqualTo(PERMIT_COUNT);
+
+    nanos += Duration.ofMillis(50).toNanos();
+    runEventLoopRound();
+    runThreads();
+    assertThat(answerDelays).hasSize(4 * PERMIT_COUNT);
+  }
+
   private void checkOtherTenantIsServed(Supplier<TenantShare> flood, Supplier<TenantShare> other) {
     AtomicInteger answerCount = new AtomicInteger();
     for (int step = 0; step < 5000; step++) {

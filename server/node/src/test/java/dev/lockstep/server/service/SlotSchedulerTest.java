@@ -47,6 +47,19 @@ class SlotSchedulerTest {
   }
 
   @Test
+  void leavesTheCoreOfADominantTenantToAnotherTenantsDuckDbStatement() {
+    tenant.addUsedNanos(nanos.addAndGet(Duration.ofSeconds(1).toNanos()));
+    Runnable endStatement = shares.getShare("other").trackDuckDbStatement();
+
+    CompletableFuture<?> waiter = enqueueStatement("dominant", new Cancellation());
+    assertThat(order).isEmpty();
+    endStatement.run();
+    waiter.join();
+
+    assertThat(order).containsExactly("dominant");
+  }
+
+  @Test
   void runsShortStatementsAndCommitsBeforeADemotedStatementResumes() {
     try (SlotScheduler.Slot slot =
         scheduler.admitStatement(tenant, new Cancellation(), Duration.ZERO)) {
