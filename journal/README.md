@@ -93,6 +93,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [quotas](quotas.md): Optional limits on a tenant
 - [query-log](query-log.md): The query log, and metrics by dataset
 - [event-loop](event-loop.md): Queueing and refusing queries before they are parsed
+- [query-batches](query-batches.md): Goodput and fairness on a saturated core
 - [memory-budget](memory-budget.md): One budget for requests and caches
 - [node-runtime](node-runtime.md): The garbage collector and the allocator
 
@@ -104,6 +105,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [postgres-dialect](postgres-dialect.md): Translating PostgreSQL's dialect
 - [postgres-numeric](postgres-numeric.md): A `numeric` without a fixed scale
 - [postgres-translation-slots](postgres-translation-slots.md): One translation for all values of a query
+- [postgres-latency](postgres-latency.md): Why the port was slower than HTTP
 - [postgres-view-templates](postgres-view-templates.md): Views in the reader's time zone
 - [dashboard-recipes](dashboard-recipes.md): One version for a BI tool's refresh
 
