@@ -48,3 +48,15 @@ Eight cores of a shared machine at load averages of 6 to 125, so CPU time is the
 | Daily report by fleet | 69 → 57 | 496 → 286 | No |
 
 `lag` over 237 million rows now stays in Java within 1.3 GiB, and took 7.5 and 8.9 s.
+
+On 254 million rows, with a disk cache of 3 GiB, as ratios to plain DuckDB. `c4416c10` also reads only the first rows of each key, which decides its last two rows.
+
+| Query | `46219b9a`, load average 37 | Before that pruning, at 125 | `c4416c10`, at 26 | CPU s, in the same order |
+|---|--:|--:|--:|--:|
+| Daily report by fleet | 1.31 | 0.82 | 0.72 | 11.4, 7.2, 6.9 |
+| Daily driving duration | 1.21 | 0.76 | 0.67 | 8.9, 6.5, 6.6 |
+| Fuel consumption | 0.83 | 0.72 | **1.03** | 5.8, 4.3, 5.3 |
+| Last location by `arg_max` | 1.81 | 1.77 | 0.02 | 13.5, 11.2, 0.2 |
+| Latest row per truck | 3.85 | 2.77 | 0.04 | 15.5, 16.7, 0.1 |
+
+So a scan that has to decode all coordinates is probably still slower than DuckDB.

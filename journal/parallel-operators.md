@@ -55,6 +55,9 @@ The two losses led to [key ranges](key-ranges.md). The `lag` statement took 225 
 Pausing a worker when a statement starts is too late, because the request has already waited for the kernel to wake its threads.
 So half of the cores stay idle for 100 ms after any statement without workers has ended.
 
+**The target of twice the p99 is not met reliably.** At `c4416c10` on a quieter machine, four runs beside a scan of three columns of 254 million rows gave
+2.0 / 5.0, 1.2 / 3.2, 1.1 / 2.2 and 1.1 / 2.6 ms. The median rose by at most 0.1 ms, and no request failed. The cause of the rest was not isolated.
+
 ## Tests
 
 `ExecutorDifferentialTest` runs each statement once more with 1 to 8 rows per worker, and delays threads at their first checkpoints, so that the
