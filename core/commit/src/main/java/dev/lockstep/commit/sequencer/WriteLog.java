@@ -1,6 +1,5 @@
 package dev.lockstep.commit.sequencer;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.commit.conflict.IndexWriter;
 import dev.lockstep.common.MonotonicClock;
@@ -14,7 +13,6 @@ import dev.lockstep.format.change.WriteDigest;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableChange;
 import java.time.Duration;
@@ -137,14 +135,7 @@ final class WriteLog {
       this.digest = digest;
       this.encodedDigest = digest.toBytes();
       this.tableId = rows.target().tableId();
-      // Conflict checks use only the content of an entry.
-      this.change =
-          RecordedChange.create(
-              new TableChange(
-                  0,
-                  false,
-                  Lists.transform(rows.contents(), content -> new FileEntry(0, 0, 0, 0, content)),
-                  rows.keyHashes()));
+      this.change = RecordedChange.createUnversioned(rows);
     }
 
     long getTableId() {

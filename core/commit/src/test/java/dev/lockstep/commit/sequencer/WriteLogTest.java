@@ -10,12 +10,16 @@ import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.change.WriteDigest;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.TableChange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +45,18 @@ class WriteLogTest {
         .extracting(RecordedChange::getVersion)
         .containsExactly(14L, 16L, 18L);
     assertThat(lookup.startVersion()).isEqualTo(10);
+  }
+
+  @Test
+  void returnsContentsKeyHashesAndVersionOfEachWrite() {
+    EntryContent delete = new EntryContent.PredicateDelete(selectValue(7));
+    KeyHashes hashes = KeyHashes.of(IntStream.of(3, 5)).orElseThrow();
+    log.addCommit(11, createWrites(new Change.WriteRows(READ.target(), List.of(delete), hashes)));
+
+    assertThat(log.findChanges(PROBE, 10, 11).changes())
+        .extracting(RecordedChange::getChange)
+        .containsExactly(
+            new TableChange(11, false, List.of(new FileEntry(0, 0, 0, 0, delete)), hashes));
   }
 
   @Test

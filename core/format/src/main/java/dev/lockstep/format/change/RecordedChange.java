@@ -1,25 +1,68 @@
 package dev.lockstep.format.change;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.proto.ChangeProtos;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.TableChange;
+import org.jspecify.annotations.Nullable;
 
 /** A change that is kept in memory for the conflict checks of many commits. Thread-safe. */
 public final class RecordedChange {
   private static final int HEAP_BYTES_PER_ENTRY = 1000;
   private static final int HEAP_BYTES_PER_COLUMN = 50;
 
-  private final TableChange change;
+  /** Decoding a larger change would delay the check that first needs it. */
+  private static final int MAX_ENCODED_HEAP_BYTES = 16 << 10;
+
+  private final long version;
   private final long termCount;
   private final long heapBytes;
 
-  private RecordedChange(TableChange change, long termCount, long heapBytes) {
-    this.change = change;
+  // At least one of these is not null.
+  private final byte @Nullable [] encodedRows;
+  private volatile @Nullable TableChange change;
+
+  private RecordedChange(
+      long version,
+      long termCount,
+      long heapBytes,
+      byte @Nullable [] encodedRows,
+      @Nullable TableChange change) {
+    this.version = version;
     this.termCount = termCount;
     this.heapBytes = heapBytes;
+    this.encodedRows = encodedRows;
+    this.change = change;
+  }
+
+  /**
+   * Records {@code rows} at version 0. Few such changes are ever read, so a small one stays encoded
+   * until then, as one object for the collector instead of dozens. See journal/heap-growth.md.
+   */
+  public static RecordedChange createUnversioned(Change.WriteRows rows) {
+    RecordedChange decoded = create(toTableChange(0, rows));
+    if (decoded.heapBytes > MAX_ENCODED_HEAP_BYTES) {
+      return decoded;
+    }
+    byte[] encodedRows = ChangeCodec.encode(rows).toByteArray();
+    return new RecordedChange(
+        0, decoded.termCount, decoded.heapBytes + encodedRows.length, encodedRows, null);
+  }
+
+  /** Conflict checks use only the content of an entry. */
+  private static TableChange toTableChange(long version, Change.WriteRows rows) {
+    return new TableChange(
+        version,
+        /* schemaChanged= */ false,
+        Lists.transform(rows.contents(), content -> new FileEntry(0, 0, 0, 0, content)),
+        rows.keyHashes());
   }
 
   public static RecordedChange create(TableChange change) {
@@ -40,22 +83,34 @@ public final class RecordedChange {
         heapBytes += file.importedNames().stream().mapToLong(String::length).sum();
       }
     }
-    return new RecordedChange(change, termCount, heapBytes);
+    return new RecordedChange(change.version(), termCount, heapBytes, null, change);
   }
 
-  public RecordedChange withVersion(long version) {
+  public RecordedChange withVersion(long newVersion) {
+    TableChange decoded = change;
     return new RecordedChange(
-        new TableChange(version, change.schemaChanged(), change.entries(), change.keyHashes()),
+        newVersion,
         termCount,
-        heapBytes);
+        heapBytes,
+        encodedRows,
+        decoded == null
+            ? null
+            : new TableChange(
+                newVersion, decoded.schemaChanged(), decoded.entries(), decoded.keyHashes()));
   }
 
   public TableChange getChange() {
-    return change;
+    TableChange decoded = change;
+    if (decoded == null) {
+      var proto = Messages.parse(ChangeProtos.Change.parser(), requireNonNull(encodedRows));
+      decoded = toTableChange(version, (Change.WriteRows) ChangeCodec.decode(proto));
+      change = decoded;
+    }
+    return decoded;
   }
 
   public long getVersion() {
-    return change.version();
+    return version;
   }
 
   /** Returns the number of files and filter terms with which a read is compared. */
