@@ -104,6 +104,10 @@ public final class FeedPublisher implements PublicationListener {
 
   private void sendUpdates(RelayRequest request, long packSequence) {
     Map<Member, List<ByteString>> updates = groupByFollower(request);
+    if (!request.getIsPublished()) {
+      // The sequencer caches its own nodes, with their decoded form, which a pushed copy lacks.
+      updates.keySet().removeIf(pusher::isLocal);
+    }
     List<Member> relays = view.get().getRelays();
     if (updates.size() <= MAX_DIRECT_MESSAGES || relays.isEmpty()) {
       pushMessages(request, updates);

@@ -31,6 +31,10 @@ public final class Pusher {
     this.rpcClient = rpcClient;
   }
 
+  boolean isLocal(Member member) {
+    return member.rpcAddress().equals(localAddress);
+  }
+
   public long getPushedBytes() {
     return pushedBytes.sum();
   }
@@ -49,7 +53,7 @@ public final class Pusher {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     CompletableFuture<R> call =
-        target.rpcAddress().equals(localAddress)
+        isLocal(target)
             ? localServer.startLocalCall(method, message)
             : rpcClient.startCall(target.rpcAddress(), method, message, TIMEOUT);
     return call.handle(

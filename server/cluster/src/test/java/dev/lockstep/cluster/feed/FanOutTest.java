@@ -93,9 +93,34 @@ class FanOutTest {
     assertThat(receivedMessages.tryAcquire(200, TimeUnit.MILLISECONDS)).isFalse();
   }
 
+  @Test
+  void pushesOnlyPublicationToSequencersOwnNode() {
+    ClusterView view = createView(1);
+    countMessages(followers);
+    CompletableFuture<Boolean> publication = new CompletableFuture<>();
+    followers.registerMethod(
+        FeedMethods.PUSH_HEAD,
+        (handler, _) -> handler.run(),
+        _ -> {
+          publication.complete(true);
+          return Empty.getDefaultInstance();
+        });
+    FeedPublisher publisher =
+        createPublisher(
+            () -> view, new Pusher(client, followers, "127.0.0.1:" + followers.getPort()));
+    SealedPack pack = createPack();
+
+    publisher.onSealed(pack);
+    publisher.onPublished(pack);
+
+    assertThat(publication).succeedsWithin(Duration.ofMinutes(1));
+    assertThat(receivedMessages.availablePermits()).isZero();
+  }
+
   private void countMessages(RpcServer server) {
     server.registerMethod(
         FeedMethods.PUSH_NODES,
+        (handler, _) -> handler.run(),
         _ -> {
           receivedMessages.release();
           return Empty.getDefaultInstance();
