@@ -254,8 +254,11 @@ public final class QueryQueue implements AutoCloseable {
     acquireLock();
     try {
       queries.endOverloadIfIdle(RECOVERY_TIME);
-      if (queries.refusesArrival(query.tenant)
-          || queries.countElements(query.tenant) >= 2 * (MAX_QUEUED_COUNT - queries.size())) {
+      if (queries.refusesArrival(query.tenant)) {
+        return false;
+      }
+      if (queries.countElements(query.tenant) >= 2 * (MAX_QUEUED_COUNT - queries.size())) {
+        queries.recordOverflow();
         return false;
       }
       queries.addLast(query.tenant, query);

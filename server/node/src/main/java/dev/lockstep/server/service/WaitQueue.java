@@ -65,6 +65,7 @@ final class WaitQueue<T> {
   private long lastExpiryNanos;
   private long lastShortDelayNanos;
   private long lastRefusalNanos;
+  private long firstOverflowNanos;
   private long lastSampleNanos;
   private int sampledSize;
   private int growthSampleCount;
@@ -75,6 +76,7 @@ final class WaitQueue<T> {
     totalRate.resetRate(0, nowNanos);
     this.lastExpiryNanos = nowNanos;
     this.lastShortDelayNanos = nowNanos;
+    this.firstOverflowNanos = nowNanos - INTERVAL.toNanos();
     this.lastSampleNanos = nowNanos;
     this.lastRefusalNanos = nowNanos - INTERVAL.toNanos();
   }
@@ -88,6 +90,18 @@ final class WaitQueue<T> {
         && clock.hasElapsed(totalRate.getLastDepartureNanos(), idleTime)
         && clock.hasElapsed(lastRefusalNanos, idleTime)) {
       lastRefusalNanos = clock.getNanos() - INTERVAL.toNanos();
+    }
+  }
+
+  /**
+   * Records that the caller has refused an arrival for lack of room. A full queue cannot grow, so
+   * it is overloaded once that lasts longer than a burst.
+   */
+  void recordOverflow() {
+    if (clock.hasElapsed(firstOverflowNanos, MAX_STANDING_DELAY)) {
+      firstOverflowNanos = clock.getNanos();
+    } else if (clock.hasElapsed(firstOverflowNanos, TARGET_DELAY)) {
+      lastRefusalNanos = clock.getNanos();
     }
   }
 

@@ -54,6 +54,18 @@ class QueryQueueTest {
   }
 
   @Test
+  void shortensAQueueThatAFloodHasFilledAtOnce() {
+    submitQueries(Admission.MAX_CONCURRENT_REQUESTS);
+
+    for (int step = 0; step < 150; step++) {
+      submitQueries(5);
+      runNextThread();
+    }
+
+    assertThat(queue.getQueuedCount()).isLessThan(250);
+  }
+
+  @Test
   void startsOneBatchForEachRoundOfTheEventLoop() {
     submitQueries(3 * PERMIT_COUNT);
 
