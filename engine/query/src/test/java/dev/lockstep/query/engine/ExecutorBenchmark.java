@@ -31,6 +31,8 @@ final class ExecutorBenchmark extends EngineTestBase {
       20 rows|SELECT category, count(*), sum(cost) FROM small WHERE store = 7 AND product >= 0 AND product < 50 GROUP BY 1 ORDER BY 1
       join of 20 rows|SELECT a.category, count(*), sum(b.cost) FROM small a JOIN small b USING (store, product) WHERE a.store = 7 GROUP BY 1 ORDER BY 1
       join of 10,000 rows|SELECT category, count(*), sum(amount) FROM orders JOIN products USING (store, product) WHERE store = 7 AND time >= '2027-01-01 00:00:00' GROUP BY 1 ORDER BY 1
+      two joins of 20 rows|SELECT a.category, count(*), sum(b.cost + c.cost) FROM small a JOIN small b USING (store, product) JOIN products c USING (store, product) WHERE a.store = 7 GROUP BY 1 ORDER BY 1
+      two joins of 10,000 rows|SELECT a.category, count(*), sum(amount - b.cost) FROM orders JOIN products a USING (store, product) JOIN products b USING (store, product) WHERE store = 7 GROUP BY 1 ORDER BY 1
       totals|SELECT count(*), sum(amount), avg(amount), max(amount), sum(weight) FROM orders
       group by integer|SELECT product, count(*), sum(amount) FROM orders GROUP BY 1
       group by string|SELECT channel, count(*), sum(amount) FROM orders GROUP BY 1
@@ -46,6 +48,8 @@ final class ExecutorBenchmark extends EngineTestBase {
       top rows|SELECT * FROM orders ORDER BY weight DESC LIMIT 50
       latest rows|SELECT * FROM orders ORDER BY time DESC LIMIT 50
       latest row per key|SELECT product, time, amount FROM orders QUALIFY row_number() OVER (PARTITION BY product ORDER BY time DESC) = 1
+      latest time per key|SELECT store, product, max(time) FROM orders GROUP BY 1, 2 ORDER BY 3 LIMIT 10
+      maximum per key|SELECT product, max(amount) FROM orders GROUP BY 1
       window|SELECT sum(change) FROM (SELECT amount - lag(amount) OVER (PARTITION BY product ORDER BY time) AS change FROM orders)
       """;
 

@@ -41,7 +41,7 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   /** Returns the response body, after retries of the statuses 429 and 503 with the same key. */
-  JsonNode postJson(String path, String body) throws IOException, InterruptedException {
+  public JsonNode postJson(String path, String body) throws IOException, InterruptedException {
     URI nodeUrl = nodeUrls.get(Math.floorMod(requestCount.getAndIncrement(), nodeUrls.size()));
     HttpRequest request =
         HttpRequest.newBuilder(nodeUrl.resolve(path))
