@@ -35,7 +35,7 @@ final class JoinFilters {
   static void narrowByKey(
       Operator input, Expression key, Vector values, boolean isNullSafe, MemoryAccount memory) {
     long rowCount = input.estimateRowCount();
-    if (rowCount < values.getSize()) {
+    if (rowCount < 2L * values.getSize()) {
       return;
     }
     int maxListedCount =

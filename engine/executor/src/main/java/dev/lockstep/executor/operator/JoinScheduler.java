@@ -79,8 +79,9 @@ final class JoinScheduler {
           List<Expression> keys =
               Lists.transform(predicates.listKeys(probe, build), JoinKey::right);
           if (includesCrossProducts || !keys.isEmpty() || predicates.hasCondition(probe, build)) {
-            candidates.add(
-                new Candidate(probe, build, build.estimateFanOut(keys, execution.getContext())));
+            boolean isOnlyChoice = relations.size() == 2 && !probe.isCollected();
+            double fanOut = isOnlyChoice ? 1 : build.estimateFanOut(keys, execution.getContext());
+            candidates.add(new Candidate(probe, build, fanOut));
           }
         }
       }

@@ -24,7 +24,7 @@ final class MultiJoinOperator implements Operator {
   private ProgressListener progressListener = ProgressListener.NONE;
 
   MultiJoinOperator(PlanNode.Join node, PlanExecution execution) {
-    this.graph = new JoinGraph(node);
+    this.graph = JoinGraph.of(node);
     this.execution = execution;
     for (PlanNode input : graph.getInputs()) {
       Operator operator = execution.createOperator(input);

@@ -2,6 +2,7 @@ package dev.lockstep.executor.plan;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.MapMaker;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.ColumnRef;
 import java.util.ArrayList;
@@ -20,6 +21,8 @@ public final class JoinGraph {
   private static final int MAX_JOIN_COUNT = 31;
 
   private static final int MAX_CLASS_SIZE = 16;
+  private static final Map<PlanNode.Join, JoinGraph> GRAPHS_BY_ROOT =
+      new MapMaker().weakKeys().makeMap();
 
   private final List<PlanNode> inputs = new ArrayList<>();
   private final List<List<ColumnRef>> inputColumns = new ArrayList<>();
@@ -30,9 +33,14 @@ public final class JoinGraph {
   private int columnCount;
   private int joinCount;
 
-  public JoinGraph(PlanNode.Join root) {
+  private JoinGraph(PlanNode.Join root) {
     outputs = addNode(root);
     addImpliedEqualities();
+  }
+
+  /** Returns the graph that all executions of a cached plan share. */
+  public static JoinGraph of(PlanNode.Join root) {
+    return GRAPHS_BY_ROOT.computeIfAbsent(root, JoinGraph::new);
   }
 
   /** Returns whether {@code join} and one of its inputs are inner joins. */

@@ -51,7 +51,9 @@ public final class KeyBitmap {
 
   /** Returns 1 if {@code key} may be one of the keys, or else 0. */
   long testKey(long key) {
-    return CodeRanges.testBit(words, ((key - min) * multiplier) >>> shift, maxIndex);
+    return (!isExact && (key < min || key > max))
+        ? 0
+        : CodeRanges.testBit(words, ((key - min) * multiplier) >>> shift, maxIndex);
   }
 
   /** Returns false only if no key is from {@code lower} to {@code upper}. */

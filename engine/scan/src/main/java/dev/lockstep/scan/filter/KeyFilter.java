@@ -15,13 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Matches at least the rows whose value in a column of 64-bit integers is one of {@code keys}. */
 public record KeyFilter(ColumnRef column, KeyBitmap keys) implements CompiledFilter {
-  /** After a streak of blocks in which nearly all rows match, this many pass without a test. */
-  private static final int UNTESTED_BLOCK_COUNT = 15;
-
-  private static final int MIN_STREAK_LENGTH = 4;
-
-  private static final int NEARLY_ALL_ROW_COUNT = 56;
-
   @Override
   public @Nullable CompiledFilter findLookup() {
     return null;
@@ -68,17 +61,7 @@ public record KeyFilter(ColumnRef column, KeyBitmap keys) implements CompiledFil
         : RowMatcher.Constant.NONE;
   }
 
-  private static final class KeyMatcher implements RowMatcher {
-    private final PackedCodes codes;
-    private final KeyBitmap keys;
-    private int streakLength;
-    private int lastUnselectiveBlock = -UNTESTED_BLOCK_COUNT - 1;
-
-    KeyMatcher(PackedCodes codes, KeyBitmap keys) {
-      this.codes = codes;
-      this.keys = keys;
-    }
-
+  private record KeyMatcher(PackedCodes codes, KeyBitmap keys) implements RowMatcher {
     @Override
     public boolean mayMatchGroup(int group) {
       return keys.mayOverlap(codes.getGroupMin(group), codes.getGroupMax(group));
@@ -86,19 +69,14 @@ public record KeyFilter(ColumnRef column, KeyBitmap keys) implements CompiledFil
 
     @Override
     public long matchBlock(int block, long candidates) {
-      if (!keys.mayOverlap(codes.getBlockMin(block), codes.getBlockMax(block))) {
+      long min = codes.getBlockMin(block);
+      long max = codes.getBlockMax(block);
+      if (!keys.mayOverlap(min, max)) {
         return 0;
       }
-      if (codes.getBlockMin(block) == codes.getBlockMax(block)
-          || Math.abs(block - lastUnselectiveBlock) <= UNTESTED_BLOCK_COUNT) {
-        return candidates;
-      }
-      long matches = codes.matchKeys(block, candidates, keys);
-      streakLength = Long.bitCount(matches) >= NEARLY_ALL_ROW_COUNT ? streakLength + 1 : 0;
-      if (streakLength >= MIN_STREAK_LENGTH) {
-        lastUnselectiveBlock = block;
-      }
-      return matches;
+      return min == max
+          ? candidates & ~codes.getNullMask(block)
+          : codes.matchKeys(block, candidates, keys);
     }
   }
 }

@@ -22,10 +22,11 @@ final class FirstRowSelector {
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int MAX_SLOT_COUNT = 1 << 15;
 
-  /** A lookup costs as much as several rows in an operator, so a segment with more stops early. */
-  private static final int MIN_ROWS_PER_LOOKUP = 8;
+  private static final int ROWS_PER_SLOT = 8;
 
-  private static final int FREE_LOOKUP_COUNT = 64;
+  // In units of KeyThresholds' credit, of which a change of key costs one.
+  private static final int LOOKUP_COST = 16;
+  private static final int SKIPPED_BLOCK_CREDIT = 16;
 
   private final KeyThresholds thresholds;
   private final boolean descending;
@@ -37,7 +38,9 @@ final class FirstRowSelector {
   // A direct-mapped cache of the thresholds, with a row that has the key of each slot.
   private final KeyThresholds.@Nullable Ranks[] slotRanks;
   private final int[] slotRows;
-  private int remainingLookupCount;
+
+  /** Not yet added to {@link #thresholds}. */
+  private int credit;
 
   FirstRowSelector(ScanContext context, KeyThresholds thresholds, Segment segment) {
     FirstRowsRequest request = thresholds.getRequest();
@@ -47,8 +50,13 @@ final class FirstRowSelector {
     keyColumns = loadColumns(context, segment, request.keyColumns());
     requiredColumns = loadColumns(context, segment, request.requiredColumns());
     order = loadColumns(context, segment, List.of(request.orderColumn()))[0].getCodes();
-    remainingLookupCount = FREE_LOOKUP_COUNT + rowCount / MIN_ROWS_PER_LOOKUP;
-    slotRows = new int[Math.min(MAX_SLOT_COUNT, 2 * Integer.highestOneBit(remainingLookupCount))];
+
+    slotRows =
+        new int
+            [Math.clamp(
+                Integer.highestOneBit(rowCount / ROWS_PER_SLOT),
+                PackedCodes.BLOCK_ROWS,
+                MAX_SLOT_COUNT)];
     slotRanks = new KeyThresholds.Ranks[slotRows.length];
   }
 
@@ -66,13 +74,18 @@ final class FirstRowSelector {
   RowSet findOmittedRows(RowMatcher matcher, RowSet deletedRows) {
     RowSet.Builder omitted = new RowSet.Builder(deletedRows, rowCount);
     int blockCount = Math.ceilDiv(rowCount, PackedCodes.BLOCK_ROWS);
-    for (int i = 0; i < blockCount && remainingLookupCount > 0; i++) {
+    for (int i = 0; i < blockCount && thresholds.hasCredit(); i++) {
       // Rows mostly ascend within a key.
       int block = descending ? blockCount - 1 - i : i;
       long allRows = RowSet.getFullMask(block, rowCount);
       long matches = matcher.matchBlock(block, allRows & ~deletedRows.getMask(block));
       omitted.addRows(block, matches == 0 ? allRows : allRows & ~selectRows(block, matches));
+      if (credit < 0) {
+        thresholds.addCredit(credit);
+        credit = 0;
+      }
     }
+    thresholds.addCredit(credit);
     return omitted.build();
   }
 
@@ -80,17 +93,24 @@ final class FirstRowSelector {
     long selected = matches & order.getNullMask(block);
     long remaining = matches & ~selected;
     if (remaining == 0 || isSuperseded(block)) {
+      credit += SKIPPED_BLOCK_CREDIT;
       return selected;
     }
     long incompleteRows = 0;
     for (DecodedColumn column : requiredColumns) {
       incompleteRows |= column.getCodes().getNullMask(block);
     }
+    KeyThresholds.Ranks ranks = null;
+    int keyRow = -1;
     while (remaining != 0) {
       long bit = descending ? Long.highestOneBit(remaining) : Long.lowestOneBit(remaining);
       remaining ^= bit;
       int row = block * PackedCodes.BLOCK_ROWS + Long.numberOfTrailingZeros(bit);
-      KeyThresholds.Ranks ranks = findRanks(row);
+      if (keyRow < 0 || !hasEqualKey(row, keyRow)) {
+        keyRow = row;
+        ranks = findRanks(row);
+        credit--;
+      }
       long rank = thresholds.toRank(order.getCode(row));
       if (ranks == null || rank >= ranks.getThreshold()) {
         selected |= bit;
@@ -126,7 +146,7 @@ final class FirstRowSelector {
       for (DecodedColumn column : keyColumns) {
         key.add(column.getCodes().isNull(row) ? null : column.encodeRow(row));
       }
-      remainingLookupCount--;
+      credit -= LOOKUP_COST;
       slotRanks[slot] = thresholds.findRanks(key);
       slotRows[slot] = row;
     }

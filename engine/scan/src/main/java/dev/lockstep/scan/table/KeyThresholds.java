@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 final class KeyThresholds {
   private static final int MAX_KEY_COUNT = 1 << 17;
   private static final int BYTES_PER_KEY_COLUMN = 120;
+  private static final int FREE_CREDIT = 2_048;
+  private static final int ROWS_PER_CREDIT = 64;
+
+  /** Looking up a key costs about as much as reading this many rows. */
+  private static final int MIN_ROWS_PER_KEY = 8;
 
   /** The highest ranks of one key. */
   static final class Ranks {
@@ -60,7 +66,11 @@ final class KeyThresholds {
   private final List<Integer> keyColumnIds;
   private final Map<List<@Nullable Value>, Ranks> ranksByKey = new ConcurrentHashMap<>();
 
-  KeyThresholds(ScanContext context, FirstRowsRequest request) {
+  /** How many more changes of key the readers may handle. It bounds the loss on scattered keys. */
+  private final AtomicLong credit;
+
+  KeyThresholds(ScanContext context, FirstRowsRequest request, long rowCount) {
+    this.credit = new AtomicLong(FREE_CREDIT + rowCount / ROWS_PER_CREDIT);
     this.context = context;
     this.request = request;
     this.keyColumnIds = request.keyColumns().stream().map(Column::id).toList();
@@ -68,6 +78,14 @@ final class KeyThresholds {
 
   FirstRowsRequest getRequest() {
     return request;
+  }
+
+  boolean hasCredit() {
+    return credit.get() > 0;
+  }
+
+  void addCredit(long amount) {
+    credit.addAndGet(amount);
   }
 
   long toRank(long value) {
@@ -98,7 +116,7 @@ final class KeyThresholds {
     }
     Value first = request.descending() ? bounds.max() : bounds.min();
     List<List<Value>> candidates = new ArrayList<>();
-    long maxKeyCount = Math.min(MAX_KEY_COUNT, split.getRowCount());
+    long maxKeyCount = Math.min(MAX_KEY_COUNT, 1 + split.getRowCount() / MIN_ROWS_PER_KEY);
     for (Column column : request.keyColumns()) {
       candidates.add(listValues(column, split.findBounds(column.id()), maxKeyCount));
       if (candidates.getLast().isEmpty()) {

@@ -58,6 +58,9 @@ public final class LiveRowScan implements Scan {
   /** Decoding this many values takes about a millisecond. */
   private static final long MIN_COLD_DECODED_VALUES = 50_000;
 
+  /** Testing keys that more rows have costs more than it saves their join. */
+  private static final double MAX_KEY_SELECTIVITY = 0.8;
+
   private static final ColumnBounds UNKNOWN_BOUNDS = ColumnBounds.of(null, null, true);
 
   /** Spreads the cost of creating and binding a file. */
@@ -218,12 +221,17 @@ public final class LiveRowScan implements Scan {
 
   @Override
   public void narrowToKeys(Column column, KeyBitmap keys) {
-    queue.narrowFilter(new KeyFilter(new ColumnRef(column.id(), column.type().scale()), keys));
+    KeyFilter filter = new KeyFilter(new ColumnRef(column.id(), column.type().scale()), keys);
+    long matchCount =
+        new MatchEstimator(context, queue.getFilter().intersect(filter)).estimateMatchCount(root);
+    if (matchCount <= MAX_KEY_SELECTIVITY * estimateMatchCount()) {
+      queue.narrowFilter(filter);
+    }
   }
 
   @Override
   public void narrowToFirstRows(FirstRowsRequest firstRows) {
-    queue.setThresholds(new KeyThresholds(context, firstRows));
+    queue.setThresholds(new KeyThresholds(context, firstRows, estimateRowCount()));
   }
 
   @Override

@@ -19,8 +19,8 @@ final class MatchEstimator {
   private static final int MAX_SAMPLED_SPLIT_COUNT = 16;
   private static final int GROUP_ROWS = PackedCodes.BLOCK_ROWS * PackedCodes.GROUP_BLOCKS;
 
-  /** The share of matching rows in a split that bounds do not decide and that is not decoded. */
-  private static final double ASSUMED_SELECTIVITY = 0.25;
+  /** For each column on which the bounds of a split that is not decoded do not decide. */
+  private static final double ASSUMED_SELECTIVITY = 0.5;
 
   private final ScanContext context;
   private final CompiledFilter filter;
@@ -60,7 +60,9 @@ final class MatchEstimator {
       return 1;
     }
     if (!(split instanceof SegmentSplit(_, Segment segment)) || !isDecoded(filter, segment)) {
-      return ASSUMED_SELECTIVITY;
+      List<ColumnRef> columns = new ArrayList<>();
+      filter.collectColumns(split, columns);
+      return Math.pow(ASSUMED_SELECTIVITY, columns.size());
     }
     RowMatcher matcher = filter.bindSegment(context, segment);
     int rowCount = segment.getRowCount();

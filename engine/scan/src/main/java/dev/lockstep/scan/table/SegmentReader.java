@@ -118,7 +118,7 @@ final class SegmentReader implements ScanReader {
     Segment segment = split.segment();
     RowSet deletedRows = deletions.findDeletedRows(split.entry(), segment, filter);
     KeyThresholds thresholds = queue.getThresholds();
-    return thresholds == null
+    return (thresholds == null || !thresholds.hasCredit())
         ? deletedRows
         : new FirstRowSelector(context, thresholds, segment)
             .findOmittedRows(filter.bindSegment(context, segment), deletedRows);

@@ -1,6 +1,7 @@
 package dev.lockstep.differential.suite;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -48,7 +49,8 @@ record FleetWorkload(int dayCount) implements Workload {
             Resources.toString(
                 Resources.getResource(FleetWorkload.class, resource), StandardCharsets.UTF_8))
         .results()
-        .forEach(match -> sections.put(requireNonNull(match.group(1)), requireNonNull(match.group(2))));
+        .forEach(
+            match -> sections.put(requireNonNull(match.group(1)), requireNonNull(match.group(2))));
     return sections;
   }
 }
