@@ -63,6 +63,8 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [executor-kernels](executor-kernels.md): Computing on dictionary codes
 - [parallel-operators](parallel-operators.md): Idle cores in every operator
 - [key-ranges](key-ranges.md): Bounded memory, and scans beyond the cache
+- [join-order](join-order.md): Ordering joins at run time
+- [first-rows-per-key](first-rows-per-key.md): Reading only the latest rows of each key
 - [one-scan](one-scan.md): One scan instead of five
 - [cold-scans](cold-scans.md): The requests and bytes of a cold scan
 - [partial-aggregates](partial-aggregates.md): Reusing each file's aggregates
