@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Execution implements AutoCloseable {
   /** The heap that one row may take as Java values. */
-  private static final long MAX_ROW_BYTES =
+  public static final long MAX_ROW_BYTES =
       Math.max(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   /** A syntax tree or a plan as JSON. Its parsed copies take about 16 times as much heap. */

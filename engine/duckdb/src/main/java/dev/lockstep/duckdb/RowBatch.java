@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 public record RowBatch(
     List<ResultColumn> columns, List<List<@Nullable Object>> rows, boolean last) {
   public static final int VALUE_OVERHEAD_BYTES = 40;
+  public static final String ROW_SIZE_ERROR_FORMAT =
+      "a row of the result needs more than %d MiB of memory; return fewer or shorter values in each row";
 
   /** Returns the first value of the first row. */
   public @Nullable Object getScalar() {

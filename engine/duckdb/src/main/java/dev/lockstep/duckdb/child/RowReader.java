@@ -45,8 +45,7 @@ public final class RowReader implements AutoCloseable {
   private final List<TypeTree> types;
   private final long maxRowBytes;
   private long rowBytes;
-  private String sizeErrorFormat =
-      "a row of the result needs more than %d MiB of memory; return fewer or shorter values in each row";
+  private String sizeErrorFormat = RowBatch.ROW_SIZE_ERROR_FORMAT;
 
   /**
    * Starts the query {@code sql}. A row that needs more heap than {@code maxRowBytes} is refused.

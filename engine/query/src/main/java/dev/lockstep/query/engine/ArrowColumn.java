@@ -2,6 +2,8 @@ package dev.lockstep.query.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Utf8;
+import com.google.protobuf.ByteString;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.executor.expression.Interval;
@@ -12,6 +14,7 @@ import dev.lockstep.scan.vector.Vector;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -29,6 +32,9 @@ final class ArrowColumn {
   private static final BigInteger DECIMAL_LIMIT =
       BigInteger.TEN.pow(ColumnType.MAX_DECIMAL_PRECISION);
 
+  /** A longer string or blob is not copied, because one row may repeat it in many columns. */
+  private static final int MAX_COPIED_LENGTH = 16 << 10;
+
   private final ValueType type;
   private final BitSet validRows = new BitSet();
   private final BitSet trueRows = new BitSet();
@@ -37,6 +43,11 @@ final class ArrowColumn {
   private ByteBuffer values = ByteBuffer.allocate(0);
 
   private ByteBuffer content = ByteBuffer.allocate(0);
+
+  /** The values after {@link #content}, from the first long one on. */
+  private final List<Object> uncopiedValues = new ArrayList<>();
+
+  private int contentBytes;
   private int rowCount;
 
   ArrowColumn(ValueType type) {
@@ -70,21 +81,25 @@ final class ArrowColumn {
   }
 
   long getByteCount() {
-    return (long) values.position() + content.position();
+    return (long) values.position() + contentBytes;
   }
 
-  /** Returns Arrow's buffers, each from the start of its array to its limit. */
-  List<ByteBuffer> listBuffers() {
+  List<ArrowBytes> listBuffers() {
+    ArrowBytes valueBytes = new ArrowBytes(values.duplicate().flip());
     return switch (type.kind()) {
       case BOOLEAN -> List.of(encodeBits(validRows), encodeBits(trueRows));
       case VARCHAR, JSON, UUID, BIGNUM, BLOB ->
-          List.of(encodeBits(validRows), values.duplicate().flip(), content.duplicate().flip());
-      default -> List.of(encodeBits(validRows), values.duplicate().flip());
+          List.of(
+              encodeBits(validRows),
+              valueBytes,
+              new ArrowBytes(content.duplicate().flip(), uncopiedValues, contentBytes));
+      default -> List.of(encodeBits(validRows), valueBytes);
     };
   }
 
-  private ByteBuffer encodeBits(BitSet bits) {
-    return ByteBuffer.wrap(Arrays.copyOf(bits.toByteArray(), Math.ceilDiv(rowCount, Byte.SIZE)));
+  private ArrowBytes encodeBits(BitSet bits) {
+    return new ArrowBytes(
+        ByteBuffer.wrap(Arrays.copyOf(bits.toByteArray(), Math.ceilDiv(rowCount, Byte.SIZE))));
   }
 
   void clearValues() {
@@ -92,6 +107,8 @@ final class ArrowColumn {
     trueRows.clear();
     values.clear();
     content.clear();
+    uncopiedValues.clear();
+    contentBytes = 0;
     rowCount = 0;
   }
 
@@ -223,11 +240,32 @@ final class ArrowColumn {
     Object[] objects = vector.getObjects();
     for (int i = 0; i < count; i++) {
       if (!vector.isNull(i)) {
-        Object value = type.isText() ? objects[i] : type.toResultValue(objects[i]);
-        byte[] bytes = value instanceof byte[] blob ? blob : String.valueOf(value).getBytes(UTF_8);
-        content = reserveBytes(content, bytes.length).put(bytes);
+        appendContent(
+            type.isText() || objects[i] instanceof ByteString
+                ? objects[i]
+                : String.valueOf(type.toResultValue(objects[i])));
       }
-      values.putInt(content.position());
+      values.putInt(contentBytes);
+    }
+  }
+
+  /** {@code value} is a String or a ByteString. */
+  private void appendContent(Object value) {
+    int length = value instanceof ByteString blob ? blob.size() : ((String) value).length();
+    if (length > MAX_COPIED_LENGTH) {
+      uncopiedValues.add(value);
+      contentBytes =
+          Math.addExact(
+              contentBytes, value instanceof String text ? Utf8.encodedLength(text) : length);
+      return;
+    }
+    byte[] bytes =
+        value instanceof ByteString blob ? blob.toByteArray() : ((String) value).getBytes(UTF_8);
+    contentBytes += bytes.length;
+    if (uncopiedValues.isEmpty()) {
+      content = reserveBytes(content, bytes.length).put(bytes);
+    } else {
+      uncopiedValues.add(ByteString.copyFrom(bytes));
     }
   }
 

@@ -5,17 +5,11 @@ import dev.lockstep.query.ColumnarResult;
 import dev.lockstep.scan.vector.Batch;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.arrow.memory.ArrowBuf;
-import org.apache.arrow.memory.BufferAllocator;
-import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.ipc.ArrowStreamWriter;
 import org.apache.arrow.vector.ipc.WriteChannel;
-import org.apache.arrow.vector.ipc.message.ArrowFieldNode;
-import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
 import org.apache.arrow.vector.ipc.message.IpcOption;
 import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -45,11 +39,9 @@ final class ArrowResultWriter {
     WriteChannel channel = new WriteChannel(Channels.newChannel(output));
     int rowCount = fillColumns(result, columns);
     MessageSerializer.serialize(channel, new Schema(fields));
-    try (BufferAllocator allocator = new RootAllocator()) {
-      for (; rowCount > 0; rowCount = fillColumns(result, columns)) {
-        writeBatch(columns, rowCount, allocator, channel);
-        checkpoint.run();
-      }
+    for (; rowCount > 0; rowCount = fillColumns(result, columns)) {
+      ArrowBatchMessage.writeBatch(columns, rowCount, channel, output);
+      checkpoint.run();
     }
     ArrowStreamWriter.writeEndOfStream(channel, IpcOption.DEFAULT);
   }
@@ -71,26 +63,5 @@ final class ArrowResultWriter {
       }
     }
     return rowCount;
-  }
-
-  private static void writeBatch(
-      List<ArrowColumn> columns, int rowCount, BufferAllocator allocator, WriteChannel channel)
-      throws IOException {
-    List<ArrowFieldNode> nodes = new ArrayList<>();
-    List<ByteBuffer> contents = new ArrayList<>();
-    for (ArrowColumn column : columns) {
-      nodes.add(new ArrowFieldNode(rowCount, column.getNullCount()));
-      contents.addAll(column.listBuffers());
-    }
-    try (ArrowBuf body = allocator.buffer(contents.stream().mapToLong(ByteBuffer::limit).sum())) {
-      List<ArrowBuf> buffers = new ArrayList<>();
-      for (ByteBuffer content : contents) {
-        buffers.add(body.slice(body.writerIndex(), content.limit()));
-        body.writeBytes(content.array(), content.arrayOffset(), content.limit());
-      }
-      try (ArrowRecordBatch batch = new ArrowRecordBatch(rowCount, nodes, buffers)) {
-        MessageSerializer.serialize(channel, batch);
-      }
-    }
   }
 }

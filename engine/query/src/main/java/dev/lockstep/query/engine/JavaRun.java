@@ -246,7 +246,8 @@ final class JavaRun {
     PlanExecution running = startPlan(statement);
     List<ScanRequest> scans = running.listScans();
     long plannedNanos = System.nanoTime();
-    ResultBuffer buffer = createBuffer();
+    ResultBuffer buffer =
+        new ResultBuffer(openLease(), MIN_STREAMED_BYTES + resources.maxStatementBytes);
     PlanStream stream;
     try {
       loadPackedFiles(statement, scans);
@@ -267,6 +268,7 @@ final class JavaRun {
         statement.plan().columns(),
         statement.plan().types(),
         stream == null ? buffer : stream,
+        openLease(),
         listTableScans(statement.tables(), scans),
         rowCount ->
             runContext.createStats(
@@ -276,10 +278,10 @@ final class JavaRun {
                 runNanos + (stream == null ? 0 : stream.getRunNanos())));
   }
 
-  private ResultBuffer createBuffer() {
+  private MemoryBudget.Lease openLease() {
     MemoryBudget.Lease memory = components.database().getMemoryBudget().openLease();
     memory.setTenant(context.tenantShare());
-    return new ResultBuffer(memory, MIN_STREAMED_BYTES + resources.maxStatementBytes);
+    return memory;
   }
 
   /** The plan reads one scan after the other, and each would wait for the store. */

@@ -6,13 +6,19 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.CountingOutputStream;
+import com.sun.management.ThreadMXBean;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.TenantShare;
+import dev.lockstep.duckdb.Execution;
 import dev.lockstep.query.QueryCancelledException;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryResult;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -241,6 +247,70 @@ class JavaStreamTest extends EngineTestBase {
     List<Object> expected = readArrow(openEngine(config -> config.withExecutorMemoryBytes(0)), sql);
 
     assertThat(Arrays.mismatch(readArrow(engine, sql).toArray(), expected.toArray())).isEqualTo(-1);
+    assertThat(engine.getMetrics().fallbackCount()).isZero();
+  }
+
+  /** Returns a query whose stream starts with narrow rows, and ends with copies of 1 MiB. */
+  private String prepareWideRows(int rowCount, int columnCount) {
+    warehouse.createTable("f.texts", "is_wide BOOLEAN, body VARCHAR");
+    warehouse.insert("f.texts", row(false, ""), row(true, "x".repeat(1 << 20)));
+    int narrowRowCount = 400_000 / columnCount + 4096;
+    return "SELECT %s FROM range(%d) JOIN f.texts ON is_wide = (range >= %d)"
+        .formatted("body, ".repeat(columnCount), narrowRowCount + rowCount, narrowRowCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2100, 1", "1, 300"})
+  void writesLateWideRowsAsArrowInBoundedMemory(int rowCount, int columnCount) throws IOException {
+    String sql = prepareWideRows(rowCount, columnCount);
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    CountingOutputStream output = new CountingOutputStream(OutputStream.nullOutputStream());
+    long initialBytes = threads.getCurrentThreadAllocatedBytes();
+
+    assertThat(engine.writeArrow(createContext(), sql, List.of(), output).fallbackReason())
+        .isNull();
+
+    assertThat(output.getCount()).isGreaterThan(((long) rowCount * columnCount) << 20);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes)
+        .isLessThan(output.getCount());
+  }
+
+  @Test
+  void refusesALateRowAboveTheLimit() {
+    QueryResult result = execute(prepareWideRows(1, (int) (Execution.MAX_ROW_BYTES >> 20) + 1));
+
+    assertThat(result.getStats().fallbackReason()).isNull();
+    assertThatThrownBy(result::readAllRows)
+        .isInstanceOf(LockstepException.class)
+        .hasMessageContaining("a row of the result needs more than");
+    assertThat(engine.getMemoryBudget().getUsedBytes()).isZero();
+  }
+
+  @Test
+  void reservesMemoryForTheEncodingOfALateWideRow() {
+    try (QueryResult result = execute(prepareWideRows(1, 20))) {
+      assertThat(Stream.generate(result::readRow).anyMatch(row -> !row.contains(""))).isTrue();
+
+      assertThat(result.getStats().fallbackReason()).isNull();
+      assertThat(engine.getMemoryBudget().getUsedBytes()).isGreaterThan(40 << 20);
+    }
+    assertThat(engine.getMemoryBudget().getUsedBytes()).isZero();
+  }
+
+  @Test
+  void writesTheSameArrowAsDuckDbForLongValues() throws IOException {
+    warehouse.createTable("f.v", "k INTEGER, body VARCHAR, content BLOB");
+    warehouse.insert(
+        "f.v",
+        row(1, "é", new byte[] {1}),
+        row(2, "é😀".repeat(20_001), new byte[20_001]),
+        row(3, null, null),
+        row(4, "last", new byte[] {4}));
+    String sql = "SELECT body, content, k FROM f.v ORDER BY k";
+
+    assertThat(readArrow(engine, sql))
+        .containsExactlyElementsOf(
+            readArrow(openEngine(config -> config.withExecutorMemoryBytes(0)), sql));
     assertThat(engine.getMetrics().fallbackCount()).isZero();
   }
 

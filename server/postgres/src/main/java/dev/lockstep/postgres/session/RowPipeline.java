@@ -26,7 +26,12 @@ final class RowPipeline {
     void writeRow(List<@Nullable Object> row, MessageWriter writer);
   }
 
-  private record Batch(List<List<@Nullable Object>> rows, boolean isLast) {}
+  private record Batch(List<List<@Nullable Object>> rows, long byteCount, boolean isLast) {
+    /** A small result needs no other thread, and large rows must not be in memory together. */
+    boolean isEncodedInParallel() {
+      return !isLast && byteCount < 2 * BATCH_BYTES;
+    }
+  }
 
   private RowPipeline() {}
 
@@ -43,15 +48,17 @@ final class RowPipeline {
       batch = readBatch(reader, maxRowCount - rowCount);
       rowCount += batch.rows().size();
       Batch current = batch;
-      if (!batch.isLast()) {
+      boolean isParallel = batch.isEncodedInParallel();
+      if (isParallel) {
         pendingBatches.add(CompletableFuture.supplyAsync(() -> encodeBatch(current, encoder)));
       }
-      while (pendingBatches.size() > (batch.isLast() ? 0 : MAX_PENDING_BATCHES)) {
+      while (pendingBatches.size() > (isParallel ? MAX_PENDING_BATCHES : 0)) {
         writer.sendEncodedMessages(Futures.await(pendingBatches.remove()));
       }
+      if (!isParallel) {
+        batch.rows().forEach(row -> encoder.writeRow(row, writer));
+      }
     } while (!batch.isLast());
-    // A small result never leaves this thread.
-    batch.rows().forEach(row -> encoder.writeRow(row, writer));
     return rowCount;
   }
 
@@ -62,12 +69,12 @@ final class RowPipeline {
     while (byteCount < BATCH_BYTES) {
       List<@Nullable Object> row = batchRows.size() < maxRowCount ? reader.get() : null;
       if (row == null) {
-        return new Batch(batchRows, true);
+        return new Batch(batchRows, byteCount, true);
       }
       batchRows.add(row);
       byteCount += RowBatch.estimateBytes(row);
     }
-    return new Batch(batchRows, false);
+    return new Batch(batchRows, byteCount, false);
   }
 
   private static byte[] encodeBatch(Batch batch, RowEncoder encoder) {
