@@ -57,6 +57,11 @@ if [[ $command == node ]]; then
     java_options+=(-XX:+UseZGC -XX:-ZUncommit -XX:ZCollectionIntervalMinor=8)
   else
     java_options+=(-XX:+UseG1GC -XX:InitialRAMPercentage=25 -XX:MaxGCPauseMillis=20)
+    # A busy sequencer always misses that goal, so G1 would keep the minimum of 5%, and copy most
+    # manifests before they are superseded. See journal/commit-pipeline.md.
+    if [[ $(get_duties "$@") =~ ^,?sequencer$ ]]; then
+      java_options+=(-XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=25)
+    fi
   fi
   if [[ $OSTYPE == linux* ]]; then
     java_options+=(-XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=60000)

@@ -15,6 +15,11 @@ public final class MemoryBudget {
 
   public static final long METADATA_CACHE_BYTES = HEAP_BYTES / 6;
 
+  /**
+   * A node with only the sequencer duty caches no rows, but the uncompacted entries of all tables.
+   */
+  public static final long DEDICATED_METADATA_CACHE_BYTES = HEAP_BYTES / 5 * 2;
+
   /** For the recent packs of a sequencer. */
   public static final long SEQUENCER_CACHE_BYTES = HEAP_BYTES / 16;
 

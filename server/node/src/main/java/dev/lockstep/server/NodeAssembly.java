@@ -86,6 +86,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -168,7 +169,10 @@ final class NodeAssembly {
         "metadata_reads", "Metadata ranges that were not cached", rangeReader::getReadCount);
     nodeCache =
         new NodeCache(
-            new ConcurrentRangeReader(rangeReader, SCHEDULER), MemoryBudget.METADATA_CACHE_BYTES);
+            new ConcurrentRangeReader(rangeReader, SCHEDULER),
+            config.duties().equals(Set.of(Duty.SEQUENCER))
+                ? MemoryBudget.DEDICATED_METADATA_CACHE_BYTES
+                : MemoryBudget.METADATA_CACHE_BYTES);
     QueryConfig queryConfig = createQueryConfig();
     engine =
         shutdown.add(
