@@ -66,6 +66,7 @@ public final class ConflictIndex {
     return new View(
         published,
         baseVersion,
+        published.version(),
         refs -> {
           cancellationCheck.run();
           return cache.readNodes(refs);
@@ -73,10 +74,11 @@ public final class ConflictIndex {
   }
 
   /**
-   * Like {@link #openView}, but a read that is not cached throws {@code NodeNotCachedException}.
+   * Like {@link #openView}, but it may omit versions after {@code endVersion}, and a read that is
+   * not cached throws {@code NodeNotCachedException}.
    */
-  public View openCachedView(RootPointer published, long baseVersion) {
-    return new View(published, baseVersion, nodeCache.getCachedOnlyReader());
+  public View openCachedView(RootPointer published, long baseVersion, long endVersion) {
+    return new View(published, baseVersion, endVersion, nodeCache.getCachedOnlyReader());
   }
 
   /** The index for one range of versions. */
@@ -91,7 +93,7 @@ public final class ConflictIndex {
     /** Versions up to this one precede the index, as after an upgrade or a catalog restore. */
     private final long startVersion;
 
-    private View(RootPointer published, long baseVersion, NodeReader source) {
+    private View(RootPointer published, long baseVersion, long endVersion, NodeReader source) {
       refreshCache(published);
       this.baseVersion = baseVersion;
       this.childReader = source;
@@ -102,15 +104,15 @@ public final class ConflictIndex {
       } else {
         IndexSegment root = topReader.read(rootRef, IndexSegment.CODEC);
         this.startVersion = root.getStartVersion();
-        addTopSegments(root);
+        addTopSegments(root, endVersion);
       }
     }
 
-    private void addTopSegments(IndexSegment segment) {
+    private void addTopSegments(IndexSegment segment, long endVersion) {
       if (segment.isDirectory()) {
         topReader
-            .readAll(segment.listChildrenAfter(baseVersion), IndexSegment.CODEC)
-            .forEach(this::addTopSegments);
+            .readAll(segment.listChildrenBetween(baseVersion, endVersion), IndexSegment.CODEC)
+            .forEach(child -> addTopSegments(child, endVersion));
       } else {
         topSegments.add(segment);
       }

@@ -7,6 +7,7 @@ import dev.lockstep.format.pack.NodeCodec;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -83,10 +84,23 @@ final class IndexSegment {
    * Returns the children with a version after {@code baseVersion}. Only they are certain to exist.
    */
   List<NodeRef> listChildrenAfter(long baseVersion) {
-    return children.stream()
-        .filter(child -> child.endVersion > baseVersion)
-        .map(Link::ref)
-        .toList();
+    return listChildrenBetween(baseVersion, Long.MAX_VALUE);
+  }
+
+  /**
+   * Like {@link #listChildrenAfter}, without those that follow the child with {@code endVersion}.
+   */
+  List<NodeRef> listChildrenBetween(long baseVersion, long endVersion) {
+    List<NodeRef> refs = new ArrayList<>();
+    for (Link child : children) {
+      if (child.endVersion > baseVersion) {
+        refs.add(child.ref);
+      }
+      if (child.endVersion >= endVersion) {
+        break;
+      }
+    }
+    return refs;
   }
 
   List<NodeRef> getBlockRefs() {

@@ -1,5 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
+import com.google.common.collect.Sets;
 import dev.lockstep.commit.conflict.ConflictIndex;
 import dev.lockstep.commit.request.CandidateLoader;
 import dev.lockstep.commit.runtime.ConcurrencyLimiter;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -171,28 +173,39 @@ final class PublishedScreen {
       return snapshot;
     }
 
-    /** Omits the probes that the cached part of the index clears, which are nearly all. */
-    private List<WriteLog.Probe> removeCleared(List<WriteLog.Probe> probes) {
-      if (probes.stream().allMatch(probe -> writeLog.isLookupCheap(probe, checkedVersion))) {
-        return probes;
-      }
+    /**
+     * Returns the probes that the cached part of the index clears up to {@code version}, which are
+     * nearly all.
+     */
+    private Set<WriteLog.Probe> findCleared(List<WriteLog.Probe> probes, long version) {
+      Set<WriteLog.Probe> cleared = Sets.newIdentityHashSet();
       try {
-        ConflictIndex.View view = loader.index().openCachedView(published, checkedVersion);
-        return probes.stream()
-            .filter(probe -> view.findLastCandidate(probe.digest()) > checkedVersion)
-            .toList();
+        ConflictIndex.View view = loader.index().openCachedView(published, checkedVersion, version);
+        probes.stream()
+            .filter(probe -> view.findLastCandidate(probe.digest()) <= checkedVersion)
+            .forEach(cleared::add);
+        return cleared;
       } catch (NodeNotCachedException _) {
-        return probes;
+        return cleared;
       }
     }
 
-    private List<Comparison> listComparisons(List<WriteLog.Probe> allProbes) {
-      List<WriteLog.Probe> probes = removeCleared(allProbes);
+    private List<Comparison> listComparisons(List<WriteLog.Probe> probes) {
+      List<WriteLog.Lookup> lookups =
+          probes.stream()
+              .map(probe -> writeLog.findChanges(probe, checkedVersion, published.version()))
+              .toList();
+      // The newest segments of the index have one encoded entry per write, so the log is cheaper.
+      long logStartVersion =
+          lookups.stream().mapToLong(WriteLog.Lookup::startVersion).max().orElse(0);
+      Set<WriteLog.Probe> clearedBeforeLog =
+          logStartVersion > checkedVersion ? findCleared(probes, logStartVersion) : Set.of();
       Snapshot snapshot = null;
       List<CompletableFuture<Comparison>> comparisons = new ArrayList<>();
-      for (WriteLog.Probe probe : probes) {
-        WriteLog.Lookup logged = writeLog.findChanges(probe, checkedVersion, published.version());
-        if (logged.startVersion() <= checkedVersion) {
+      for (int index = 0; index < probes.size(); index++) {
+        WriteLog.Probe probe = probes.get(index);
+        WriteLog.Lookup logged = lookups.get(index);
+        if (logged.startVersion() <= checkedVersion || clearedBeforeLog.contains(probe)) {
           comparisons.add(
               CompletableFuture.completedFuture(new Comparison(probe, logged.changes())));
         } else {

@@ -103,9 +103,6 @@ final class WriteLog {
    */
   record Lookup(long startVersion, List<RecordedChange> changes) {}
 
-  /** Testing this many digests costs about as much as a lookup in the conflict index. */
-  private static final int MAX_CHEAP_WRITE_COUNT = 32;
-
   /**
    * A queued commit is checked against all that were queued before it. One merged digest rules out
    * this many writes to a table, so that a backlog adds little to the cost of each commit.
@@ -240,19 +237,6 @@ final class WriteLog {
     }
     // Read last, because the start advances before a write is removed.
     return new Lookup(startVersion, changes.reversed());
-  }
-
-  /**
-   * Returns whether the log has all writes to the table of probe after version, and they are few.
-   */
-  boolean isLookupCheap(Probe probe, long version) {
-    Write write = newestByTableId.get(probe.read.target().tableId());
-    for (int count = 0;
-        count < MAX_CHEAP_WRITE_COUNT && write != null && write.version > version;
-        count++) {
-      write = write.older;
-    }
-    return (write == null || write.version <= version) && startVersion <= version;
   }
 
   private void removeOldest() {

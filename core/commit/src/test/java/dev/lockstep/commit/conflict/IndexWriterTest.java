@@ -132,6 +132,24 @@ class IndexWriterTest {
   }
 
   @Test
+  void boundedViewCoversItsEndVersionAndOmitsLaterSegments() {
+    for (int tenant = 1; tenant <= 600; tenant++) {
+      commitWrites(Duration.ofSeconds(1), tenant, 0);
+    }
+    ReadDigest lastRead = createRead(0, Filter.equalTo(1, Value.ofLong(600)));
+
+    for (Write write : writes.subList(0, 599)) {
+      ConflictIndex.View view = index.openCachedView(lastPack.getPointer(), 0, write.version());
+
+      assertThat(
+              view.findLastCandidate(
+                  createRead(0, Filter.equalTo(1, Value.ofLong(write.tenant())))))
+          .isEqualTo(write.version());
+      assertThat(view.findLastCandidate(lastRead)).isZero();
+    }
+  }
+
+  @Test
   void clearsBaseOfOneHourWithoutRequestsAndAfterRestartWithFew() {
     for (int count = 0; count < 18_000; count++) {
       commitWrites(Duration.ofMillis(200), count < 100 ? -1 : random.nextInt(500), 0);
@@ -143,7 +161,10 @@ class IndexWriterTest {
     store.resetCounts();
 
     for (ReadDigest read : reads) {
-      assertThat(index.openCachedView(lastPack.getPointer(), 100).findLastCandidate(read))
+      assertThat(
+              index
+                  .openCachedView(lastPack.getPointer(), 100, Long.MAX_VALUE)
+                  .findLastCandidate(read))
           .isEqualTo(100);
     }
     assertThat(store.getRequestCount(RequestType.GET)).isZero();
