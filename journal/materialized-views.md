@@ -66,5 +66,5 @@ Ingest is 3,200 appends of 500 JSON rows per round, with compaction after every 
 
 - Cold reads. Each partial is an object of its own, so a cold node makes requests for each file. Partials that several files share would cut those.
 - Partials of files that newer upserts overlap by bounds, as with random keys. They are read as rows.
-- Partials in DuckDB: a statement that falls back to it, or writes its result, reads rows.
+- Partials for a statement that DuckDB runs and that names only the table. One that [names the view](view-choice.md) uses them.
 - A change to the result of a scalar function must also change the ids of the rollups that call it, or stored partials keep the old results. Nothing does that yet.

@@ -59,8 +59,4 @@ The wrong guess was that recent rows made the report slow. With them aggregated,
 
 Storing partials of packed files was not built: compaction would aggregate for every view at each merge, queried or not.
 
-## Open
-
-- Choosing a view takes 39% of the executor's samples on a table with four views. It is spread over matching, opening two scans and testing file bounds. A rewrite that is cached with the plan would need symbolic time bounds.
-- Each run had queries of about 80 ms on the hottest dataset, without a fetch. The cause is not known.
-- Statements that DuckDB runs read rows, and most files of single commits are too small to aggregate.
+[The cost of choosing a view, and the slowest queries,](view-choice.md) were addressed later. Most files of single commits are still too small to aggregate.
