@@ -162,6 +162,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [optimization-gains](optimization-gains.md): The gain of each switch
 - [real-machines](real-machines.md): Runs that failed on separate machines
 - [one-core-machines](one-core-machines.md): The collector, compiler and warm-up on thirty one-core machines
+- [ten-times-rehearsal](ten-times-rehearsal.md): Ten times the load on 84 machines
 - [large-clusters](large-clusters.md): Cold starts on separate machines
 - [node-count](node-count.md): The work of the sequencer and the catalog with up to 1,000 members
 - [ten-times-load](ten-times-load.md): Attempts at ten times the load

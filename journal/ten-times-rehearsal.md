@@ -8,3 +8,46 @@ Thirty-two cores hold about five times the reference load, and generate about 1,
 1. Do the sequencer, ingest and compaction hold `fleet` at ten times the load from a cold start, with default settings?
 2. Can one-core nodes follow its hottest dataset? Sixty are the fewest that should carry 6,670 queries/s below half of their measured capacity.
 3. How many small commits a second does one root take when nothing shares its cores?
+
+## Setup
+
+One run each at `0813f9bc`, with default settings on 84 machines: 60 one-core query nodes, seven ingest and maintenance nodes and two sequencers with 8 cores, nine store members with 5,
+three catalog members with 4, and three generators. Round trips took 2.0 to 3.2 ms at the median. The host withheld up to 2.6 cores of a store member. The ingest nodes' logs were not kept.
+
+```sh
+bin/measure-cluster bench CONFIG fleet --shard I/3 --scale 10 --history-rows 1000000 --preload-window 60s --warm-up 60s --duration 60s --long-query 0s
+bin/measure-cluster commits CONFIG commits --shard I/3 --writers 4000 --commit-interval 4s --ramp --warm-up 40s --duration 90s --commit-steps 15s=2,40s=3,70s=1
+```
+
+## `fleet`: commits held, and queries did not
+
+All 409,000 answers and the final audit were right.
+
+- **Commits held from the first second,** at 1,000 a second and 240 / 600 ms, on 4.4 of the sequencer's cores. The latency did not rise, but the p99 is twice its target.
+- **The query nodes were saturated throughout:** 234,000 requests failed in the warm-up, and 175,000 after it. Most belonged to the generator with the hottest dataset, whose limit of queries in flight was full.
+
+**Sixty was a wrong estimate.** It divided the query rate by the capacity at the reference load, where a node follows 10 commits a second. Here each followed about 30 datasets, and received 1,900 files a second.
+
+| Share of three saturated nodes' CPU samples | Percent |
+|---|--:|
+| ZGC | 22 |
+| Following: preparing tables, and receiving metadata and files | 18 |
+| Handling queries, of which statements are 7 | 16 |
+| Event loops | 12 |
+| Fetching files and writing them to disk | 6 |
+
+The nodes received 114,000 files a second, which is about four replicas per commit, so runaway growth of the replicas was not the cause. More nodes divide the cold datasets, but each replica of the hottest
+still follows 100 commits a second. `RoutePlanner` counts only the time of queries, so it also gives such a replica other datasets.
+
+## Small commits
+
+The run's time limit ended it before the final audit. Latencies are means of each second's percentiles.
+
+| Offered per second | Completed | p50 / p99, ms |
+|--:|--:|--:|
+| 1,000 | 1,000 | 183 / 368 |
+| 2,000 | 1,400 to 1,540 | Seconds |
+| 3,000 | 1,550 to 1,650 | Seconds; the hottest dataset got no commit in several seconds |
+| 1,000 again, after 16 s | 990 | 149 / 275 |
+
+The guess that a sequencer with cores of its own would be much faster was wrong. It used 6.3 cores: 26% for G1, 23% for receiving and screening submissions, 13% for applying them, and 5% in the serial section.
