@@ -51,7 +51,15 @@ public final class CompactionScheduler {
   /** Tables with fewer uncompacted entries wait for a full round. */
   private static final int MIN_BACKLOG = 6;
 
-  private static final int MAX_CONCURRENT_ROUNDS = 16;
+  /** For busy datasets, and again for all others. */
+  static final int MAX_CONCURRENT_ROUNDS = 16;
+
+  /**
+   * A dataset is busy for this long after {@link #isBusy}. It would reach the throttle's limit
+   * behind the rounds of hundreds of others; see journal/bugs/busiest-dataset-starves.md.
+   */
+  private static final Duration BUSY_PERIOD = Duration.ofMinutes(2);
+
   private static final Duration MAX_FULL_ROUND_INTERVAL = Duration.ofMinutes(1);
   private static final Duration MIN_PACK_AGE = Duration.ofMinutes(1);
   private static final Duration MAX_POINTER_AGE = Duration.ofSeconds(1);
@@ -75,6 +83,7 @@ public final class CompactionScheduler {
     long lastRoundNanos;
     long lastFullRoundNanos;
     long lastMajorCheckNanos;
+    long busyAtNanos;
     volatile long dueLargeFileCount;
 
     // Confined to the thread that starts rounds.
@@ -110,6 +119,7 @@ public final class CompactionScheduler {
   private final PointerTimeline timeline;
   private final Map<String, DatasetState> states = new HashMap<>();
   private final Semaphore roundPermits = new Semaphore(MAX_CONCURRENT_ROUNDS, true);
+  private final Semaphore busyRoundPermits = new Semaphore(MAX_CONCURRENT_ROUNDS, true);
   private List<String> datasetNames = List.of();
   private long listedAtNanos;
   private long refreshedAtNanos;
@@ -233,6 +243,7 @@ public final class CompactionScheduler {
             - context.scheduler().getRandom().nextLong(getFullRoundInterval().toNanos());
     state.lastMajorCheckNanos = state.lastFullRoundNanos;
     state.lastRoundNanos = state.lastFullRoundNanos;
+    state.busyAtNanos = context.scheduler().getNanos() - BUSY_PERIOD.toNanos();
     return state;
   }
 
@@ -246,11 +257,15 @@ public final class CompactionScheduler {
       state.running.set(false);
       return;
     }
+    Semaphore permits =
+        context.scheduler().hasElapsed(state.busyAtNanos, BUSY_PERIOD)
+            ? roundPermits
+            : busyRoundPermits;
     context
         .scheduler()
         .execute(
             () -> {
-              roundPermits.acquireUninterruptibly();
+              permits.acquireUninterruptibly();
               try (SnapshotLease lease =
                   context.snapshots().openSnapshot(new VersionSelector.AtLeast(0))) {
                 Snapshot snapshot = lease.getSnapshot();
@@ -262,7 +277,7 @@ public final class CompactionScheduler {
                 LOG.warn("compaction of dataset {} stopped and will run again", dataset.name(), e);
                 context.scheduler().sleep(getFullRoundInterval().dividedBy(10));
               } finally {
-                roundPermits.release();
+                permits.release();
                 state.running.set(false);
               }
             });
@@ -286,6 +301,9 @@ public final class CompactionScheduler {
       state.checked = dataset;
     }
     state.updateBacklog(tables);
+    if (isBusy(tables, state)) {
+      state.busyAtNanos = startNanos;
+    }
     if (fullRound) {
       // Set first, so that a failed round is not repeated at once.
       state.lastFullRoundNanos = startNanos;
@@ -305,6 +323,14 @@ public final class CompactionScheduler {
       // Only a round retires the deletes that major steps have applied.
       runRound(snapshot, urgentTables, agedVersion, state);
     }
+  }
+
+  /** A backlog that has grown slowly, while the round waited, does not count. */
+  private boolean isBusy(List<Table> tables, DatasetState state) {
+    long backlog = tables.stream().mapToLong(state::getNewBacklog).max().orElse(0);
+    return backlog >= HANDOVER_BACKLOG
+        || (backlog >= URGENT_BACKLOG
+            && !context.scheduler().hasElapsed(state.lastRoundNanos, MIN_ROUND_INTERVAL));
   }
 
   private boolean isRoundDue(List<Table> tables, DatasetState state) {

@@ -9,6 +9,7 @@ import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.commit.retention.RetentionPolicy;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.format.change.Change;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
@@ -32,7 +33,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -290,6 +293,76 @@ class CompactionSchedulerTest {
       compactions.close();
 
       assertThat(warehouse.getTable(otherTable).getBacklog()).isZero();
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void compactsBusyDatasetWhileOtherDatasetsHoldAllPermits(@TempDir Path directory) {
+    try (MaintainedWarehouse warehouse = new MaintainedWarehouse(directory)) {
+      TableName table = warehouse.createTable("events", false);
+      CompletableFuture<Boolean> mayCheck = new CompletableFuture<>();
+      CompactionScheduler compactions =
+          new CompactionScheduler(
+              warehouse.context,
+              warehouse.compactor,
+              blockOtherChecks(table.dataset(), mayCheck),
+              warehouse.metrics);
+      var rows = List.of(MaintainedWarehouse.createRow(1, 1L, ""));
+      for (int count = 0; count < 26; count++) {
+        warehouse.commit(
+            stager ->
+                Stream.generate(() -> warehouse.stageRows(stager, table, rows)).limit(20).toList());
+      }
+      startRoundsUntil(compactions, () -> warehouse.getTable(table).getBacklog() < 128);
+      for (int index = 0; index < CompactionScheduler.MAX_CONCURRENT_ROUNDS; index++) {
+        Change creation = new Change.CreateDataset("quiet_" + index);
+        warehouse.commit(_ -> List.of(creation));
+      }
+      warehouse.scheduler.advance(Duration.ofSeconds(6));
+      try {
+        startRoundsUntil(
+            compactions,
+            () -> mayCheck.getNumberOfDependents() == CompactionScheduler.MAX_CONCURRENT_ROUNDS);
+
+        appendRows(warehouse, table, 160);
+
+        startRoundsUntil(compactions, () -> warehouse.getTable(table).getBacklog() < 128);
+      } finally {
+        mayCheck.complete(true);
+        compactions.close();
+      }
+      assertThat(warehouse.readRows(table)).hasSize(680);
+    }
+  }
+
+  /**
+   * Returns duties that block the background checks of all datasets but {@code unblockedDataset}.
+   */
+  private static MaintenanceDuties blockOtherChecks(
+      String unblockedDataset, CompletableFuture<Boolean> mayCheck) {
+    Thread testThread = Thread.currentThread();
+    return new MaintenanceDuties() {
+      @Override
+      public boolean isCollector() {
+        return false;
+      }
+
+      @Override
+      public boolean ownsDataset(String dataset) {
+        return dataset.equals(unblockedDataset)
+            || Thread.currentThread().equals(testThread)
+            || mayCheck.join();
+      }
+    };
+  }
+
+  private static void startRoundsUntil(CompactionScheduler compactions, BooleanSupplier condition) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (!condition.getAsBoolean()) {
+      assertThat(stopwatch.elapsed()).isLessThan(Duration.ofSeconds(30));
+      compactions.startDueRounds();
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
     }
   }
 
