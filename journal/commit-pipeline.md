@@ -22,3 +22,63 @@ and builds on their relation trees. The serial thread then writes the roots in o
 That includes a refusal, which the lost predecessor may have caused. No commit starts until the window is empty again; otherwise a busy dataset would stay stale forever.
 
 An undecided commit now uses a version, which stays empty if a later commit succeeds.
+
+## Simulation
+
+Computation takes no simulated time, so few commits would overlap. The fault `SLOW_COMPUTATION` suspends a worker for up to 1 s. 20,000 seeds passed with the pipeline, before the later changes below.
+
+| Bug planted in the source | Failed seeds of 400 |
+|---|--:|
+| The conflict check ignores pending predecessors | 36 |
+| A stale result is not applied again | 4 |
+| A commit in the next pack records its files under the closed pack's version | 23 |
+
+## Measurements
+
+Each is one run, and latencies are in ms. **The serial thread is no longer the limit, but the rate with real ingest has not risen.**
+
+**Synthetic commits,** from `testing/scripts/measure-sequencer`, to a sequencer with 8 cores, a heap of 8 GiB and no warm-up. The load rose for 20 s, and then stayed above capacity for 50 s.
+
+| | Offered/s | Best 5 s, commits/s | Last 15 s | Pauses after 45 s |
+|---|--:|--:|--:|--:|
+| Window | 3,000 | 1,871 | 1,033 to 1,537 | 183, 6.6 s |
+| Pipeline | 3,000 | 2,189 | **239 to 548** | 148, 5.2 s |
+| Pipeline, `-Xmn3g` | 4,000 | 2,599 | 531 to 1,257 | 28, 4.6 s |
+
+With the pipeline, the serial thread had 2 to 3% of the process's samples, and G1 35 to 40%. **Sustained overload ended worse than before, and the cause is not established.**
+The profiles show cache misses, and the standby used 2.7 cores instead of 0.5, which suggests a takeover.
+
+**Real ingest and compaction,** with all processes on 32 cores and the first three changes of the next section. The host withheld 138 s of CPU time, against 14 in run B of [the earlier entry](commit-rate-limit.md).
+
+```
+bin/lockstep bench commits --dir /tmp/commits --writers 4000 --commit-interval 8s --ramp --warm-up 24s \
+  --duration 132s --commit-steps 6s=2,18s=3,36s=4,54s=8,114s=2 --node-option disable=warm_up
+```
+
+| Offered/s | Commits/s, in intervals of 6 s | Mean p99 per second |
+|--:|--:|--:|
+| 1,000 | 989 to 1,003 | 223 to 242 |
+| 1,500 | 1,453 to 1,521 | 370 to 489 |
+| 2,000 | 1,534 to 1,603 | Up to 8,159 |
+| 4,000, for 60 s | 1,257 to 1,629; 1,420 on average | Up to 34,185 |
+
+All 2,700 answers were right, and 48 requests failed. [The busiest dataset starved](bugs/busiest-dataset-starves.md), and latency was not normal 18 s after the overload.
+At 2,000/s the sequencer used 3.3 ms of CPU time per commit: 28% for G1, 21% for decoding and screening, 16% for applying, and 5%, or about 170 µs, on the serial thread.
+
+**Wrong guess: the serial thread was all that stood between 1,600 and 3,000.** Eight cores allow 2.7 ms per commit at that rate.
+
+## Later changes
+
+| Change | Evidence | Its own gain |
+|---|---|---|
+| A dedicated sequencer's young generation is at least 25% of the heap | The third synthetic run | Not measured at that size |
+| Its node cache has 2/5 of the heap, not 1/6 | By the cache's estimate, 1/6 of 8 GiB holds about 35 entries for each of 20,000 tables, the backlog that starts compaction | Not measured |
+| The screen reads the write log first, and the index only for older versions | With one dataset, parsing the newest segments took 29% of the sequencer | 6% for the log instead. With `--datasets 1 --tables 34 --writers 1000` on eight cores, 499 commits/s instead of 216. |
+
+That dataset still fell behind in the warm-up and stayed there: its p50 was 9 s, and 12 requests failed. Most refusals were for the backlog limit, which its tables reach in about 3 s.
+
+## Next
+
+- The node cache keeps an estimated 24 objects for each decoded entry, and G1 copies them all. Encoded entries would have 4, but grouping and compaction would have to decode them.
+- The throttle, the probes and the digester each look up the same tables, and the probes are created twice, before and after the upload.
+- Checkpoints, cleanup and schema changes still drain the window.
