@@ -87,3 +87,5 @@ A cheap refusal was not enough. The kernel gave the loop a fifth of the core, as
 - Below saturation, each version check wakes three reader threads.
 - Three and eight times the reference load on 32 cores are not measured. In the one attempt, the virtual machine waited 1,330 and 650 CPU seconds for its host, and both runs failed most queries.
   One run at the reference load had a median of 1.3 ms and a p99 of 4.4 ms.
+
+[Batches](query-batches.md) have since replaced the start permits and the count of waiting answers.

@@ -48,7 +48,5 @@ Two further changes were switched on and off in one JVM, in three alternating ph
 
 ## Remaining
 
-- The window assumed that other tenants wait in the JVM's run queue behind the flood's version checks. The query log showed otherwise: of a median of 38 ms, they spent 0.4 ms in the executor.
-  The event loop had 18% of the core beside five carrier threads, so they probably wait in their sockets, where no tenant is known. More CPU time for the loop is the next thing to try.
-- Beside the heavy flood, a 4 ms statement spent 45 ms in DuckDB, whose process has a lower priority than the carrier threads.
+- The others did wait in the JVM's run queue, and DuckDB's process starved beside the carriers. [Batches](query-batches.md) has the cause, and the later design and figures.
 - Floods on the PostgreSQL port and through forwarding use the same queues, but their latency is not measured.

@@ -106,3 +106,18 @@ One core with G1 followed one dataset at 100 commits and 20 queries a second, wi
 
 **The target of 0.12 cores is missed.** Of the 0.37, the collector took 0.08, the compilers 0.05, queries 0.05, and decoding the outputs of compaction 0.04.
 A third of the young generation survives each pause. Decoded columns outside the heap are the next step.
+
+## A later profile
+
+One core with G1 at 100 commits and 100 queries a second used 0.39 cores, or 0.43 under the profiler. Nothing was changed as a result, because no part is large.
+
+| Part | Cores |
+|---|--:|
+| Queries, with the decoding that is deferred to them | 0.12 |
+| The collector; pauses of 17 ms covered 5% of the time | 0.10 |
+| The follower's rounds, and decoding the outputs of compaction | 0.07 |
+| Receiving files and metadata | 0.04 |
+| Waking carriers | 0.03 |
+| The compilers | 0.02 |
+
+The node allocates 1.3 MB per commit. With ZGC and 20 queries a second, it used 0.29 cores, and the query p99 was still 45 ms. So pauses are not its only cause.

@@ -59,10 +59,44 @@ The pause cost the floods no answers.
   and the others' p99 beside a light flood rose from 16 and 17 to 29 and 55. Beside the heavy flood, their median fell only from 2.7 to 2.2.
 - **Two permits for the heaviest tenant,** instead of eight. The others' median fell from 1.2 to 0.8, their p99 stayed, and the flood lost 40% of its answers.
 - **Pausing for DuckDB only above half of the cores, and for 20 ms.** That showed no gain. A tenant is charged only its time in the executor, which is about a third of what a light flood costs.
+- **That growth detects every overload.** One flood filled the queue within two samples, and a full queue does not grow: answers took 0.9 s for the whole phase. A queue that overflows for 50 ms is now overloaded.
+
+## Final runs
+
+`bin/measure-one-core` alternated with `1439f83f`, which ran twice. The launcher had meanwhile changed to ZGC on one core. Each JVM ran two rounds; the first lacked the rule on overflow.
+Unlike those above, these floods include their first second, in which connections open and the overload is detected. That probably sets the refusals' p99.
+
+| Build | 64 clients, answers/s | p99 at 1,000/s | Five times: answers/s | Refusals | p99 from 5 to 10 s later |
+|---|--:|--:|--:|---|--:|
+| New | 5,196; 5,595 | 9.8; 15 | 3,461; 2,014 | 8 / 390; 15 / 294 | 11; 5.1 |
+| `1439f83f` | 1,210 | 43 | 830 | 3 / 210 | 30 |
+| New | 5,287; 5,447 | 12; 15 | 3,118; 1,808 | 13 / 388; 31 / 313 | 7.8; 9.2 |
+| `1439f83f` | 1,231 | 104 | 622 | 24 / 384 | 104 |
+| New, at a load average above 130 | 3,495; 4,618 | 14; 29 | 3,625; 2,017 | 5 / 249; 33 / 325 | 25; 23 |
+
+**Each JVM's second flood got 42 to 44% fewer answers than its first.** The cause is unknown.
+
+| One run each | New | `1439f83f` |
+|---|---|---|
+| `dashboards` pages/s | 1,257; 970 | 546 |
+| The only query node restarts with an empty disk: ready after; p99 of the next 10 s | 23 s; 46 | 4 s; 9,999, and most were refused |
+| Following 100 commits/s, with checked answers: cores; query p99 | 0.29; 45 | 0.39; 44, with commits 16 s late |
+
+`bin/measure-tenants`, three rounds. No other tenant was refused.
+
+| Flood | Others' p99 | Their p50 / p99 in DuckDB |
+|---|---|---|
+| None | 4.0, 2.9, 5.9 | 3.6 / 12, 3.1 / 6.1, 3.5 / 7.8 |
+| 12,000 light/s | 18, 23, 17 | 31 / 64, 27 / 74, 28 / 48 |
+| 500 heavy/s | 23, 18, 36 | 34 / 82, 39 / 103, 39 / 73 |
+| 100 DuckDB/s | 6.5, 5.2, 5.6 | 7.1 / 38, 4.2 / 69, 5.3 / 22 |
+
+**The pause for DuckDB shows no gain here,** unlike in the comparison above. The cause is unknown; that comparison had no DuckDB flood between its phases.
+A repetition with G1 showed no gain either. It ran at a load average of 260 to 470, and in one phase the others waited 5 s and 7 were refused.
 
 ## What remains
 
 A refused request costs the loop 12.5 µs, against 19 before: 6.5 in the kernel, 2.3 in Netty's decoder, and under 1 in each other part. At five times a capacity of 6,000 queries/s, refusals so take a third of the core,
 and goodput cannot exceed 65%. The kernel's part alone would leave 84%. A parser of our own for refusals might save 3 µs, but would be a second opinion on where a request ends. It was not built.
 
-The others' p99 beside a light flood is now G1's pause, 12 ms for 3% of the time. Beside a heavy flood, each of their four wake-ups waits for a part of the kernel's time slice.
+With G1, the others' p99 beside a light flood is its pause, 12 ms for 3% of the time. Beside a heavy flood, each of their four wake-ups waits for a part of the kernel's time slice.

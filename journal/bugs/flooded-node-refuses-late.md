@@ -30,7 +30,8 @@ Now each request that arrives at a nonempty queue counts too, until the loop has
 | 18,000 | After | 5,688; 5,548 | 3,340; 3,573 | 49 / 368; 34 / 233 |
 | 25,000 | After, under a profiler | | 1,809 | 810 / 1,551 |
 
-"After" also leaves a busy node's writes to the loop. Five times the capacity still fails: a request costs the loop about 20 µs, 40% of it in the kernel, and the targets allow 12.
+Five times the capacity still failed, with refusals after 3.5 s. The loop now starts the queries itself, in [batches](../query-batches.md), and writes each refusal at once.
+At up to 30,000 requests a second, the median refusal takes 3 to 33 ms, and the p99 0.1 to 0.4 s. A request still costs the loop 12.5 µs, so refusals must become late below 80,000 a second; that was not measured.
 
 ## Failed attempts
 
@@ -43,3 +44,4 @@ None.
 ## Tests
 
 `CarrierBacklogTest.refusesAQueryWhoseConnectionWaitsForACarrier` occupies all carriers instead of sending a flood, and expects a refusal.
+`QueryQueueTest.startsOneBatchForEachRoundOfTheEventLoop` and `shortensAQueueThatAFloodHasFilledAtOnce` cover the batches.
