@@ -85,6 +85,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [following](following.md): A replica's cost of following commits
 - [replicas](replicas.md): How many replicas a dataset gets
 - [cold-start-capacity](cold-start-capacity.md): The load that 32 cores hold from a cold start
+- [heap-growth](heap-growth.md): Why five times the load collapses on a new machine, and the collectors tried
 - [frozen-replicas](frozen-replicas.md): Hedging around frozen nodes
 - [forwarding](forwarding.md): Forwarding and cancelling queries
 - [direct-replica-routing](direct-replica-routing.md): Clients that connect to replicas

@@ -61,7 +61,7 @@ that **no two rows isolate one change**.
 withheld 6 to 7 cores from both. The reference load then had queries at 1.2 / 4.9 and commits at 68 / 129, on 4.0 node cores.
 
 **A second repetition collapsed.** At `d8626c42`, with 30 s of warm-up and 30 s measured, queries took 539 / timeout and commits 6,226 / 22,725. In the warm-up 32,327 requests failed, and 11,649 after it.
-No answer was wrong. The processes used 26 cores, and the host withheld 1.7 on average, so the host alone does not explain it. Fair shares and the query log landed in between; they have not been ruled out.
+No answer was wrong. The processes used 26 cores, and the host withheld 1.7 on average, so the host alone does not explain it. [Heap growth](heap-growth.md) has the causes.
 
 Dividing the cores has a price: one large statement on a local cluster of two nodes uses 12 of the 32.
 

@@ -4,8 +4,8 @@
 
 ## Symptom
 
-After [a slow start](../cold-start-capacity.md) at five times the reference load, a third of the queries kept failing. The replica that was not the sequencer
-read 457 metadata ranges a second, instead of none. In another run the store's CPU time tripled.
+After [a slow start](../heap-growth.md) at five times the reference load, queries kept failing for over 30 s. The replica that was not the sequencer
+read 457 metadata ranges a second, instead of none.
 
 ## Cause
 
@@ -16,7 +16,7 @@ That lock had [a convoy](lock-convoys.md), in which the feed then waited too.
 ## Fix
 
 Three platform threads send the feed, apply its metadata and cache its files. `NodeCache` and `NodeRing` use `BargingLock`.
-At eight times the load, the same sample then had 4 metadata reads and 21 file misses a second, against 457 and 926.
+At eight times the load, the same sample then had 4 metadata reads and 21 file misses a second, against 457 and 926. Bursts of misses remain: a thread dump of that run, seconds later, had 88 queries in such a fetch.
 
 ## Test
 

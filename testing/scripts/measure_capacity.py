@@ -2,7 +2,7 @@
 """Runs `lockstep bench` on a new local cluster, and prints latencies beside the CPU time by thread.
 
 Options that are not listed here go to `lockstep bench`. Linux only.
-See journal/cold-start-capacity.md.
+See journal/heap-growth.md.
 """
 
 import argparse
@@ -41,7 +41,7 @@ SERIES_COLUMNS = {
     "backlog": ("lockstep_compaction_backlog", 1000),
     "get/s": (r"store_requests_per_s\{GET\}", 1),
     "drop/s": ("lockstep_dropped_pushes_per_s", 1),
-    "GiB": ("resident_bytes.*", 1 << 30),
+    "GiB": (r"resident_bytes\{node.*", 1 << 30),
 }
 SUMMARY_LINE = re.compile(r"(query|commit|failed_\w+|cores\{\w+\}) |PASSED|FAILED")
 PROGRESS_LINE = re.compile(r" *(-?\d+) s \|")

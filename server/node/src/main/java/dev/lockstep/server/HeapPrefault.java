@@ -8,6 +8,7 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;
+import java.nio.channels.ClosedByInterruptException;
 import java.time.Duration;
 import java.util.LongSummaryStatistics;
 import java.util.regex.Pattern;
@@ -29,8 +30,11 @@ final class HeapPrefault implements AutoCloseable {
   /** Faults pages in without changing their content. Linux has it since 5.14. */
   private static final int MADV_POPULATE_WRITE = 23;
 
+  /** Replaces small pages by a huge one with the same content. Linux has it since 6.1. */
+  private static final int MADV_COLLAPSE = 25;
+
   /** Each call holds the lock on the address space. */
-  private static final long CHUNK_BYTES = 2 << 20;
+  static final long CHUNK_BYTES = 2 << 20;
 
   private static final long LEAD_BYTES = 400 << 20;
 
@@ -50,25 +54,42 @@ final class HeapPrefault implements AutoCloseable {
     return prefault;
   }
 
-  /** G1 takes old regions from the start of the heap, and young ones from its end. */
   private static void followHeap() {
     try {
-      LongSummaryStatistics addresses = readHeapAddresses();
-      long lower = addresses.getMin();
-      long upper = addresses.getMax();
-      while (lower < upper) {
-        long lowerTarget = addresses.getMin() + readPeakBytes(/* isOld= */ true) + LEAD_BYTES;
-        long upperTarget = addresses.getMax() - readPeakBytes(/* isOld= */ false) - LEAD_BYTES;
-        boolean advancesLower = lower < lowerTarget && populateChunk(lower);
-        boolean advancesUpper = upper > upperTarget && populateChunk(upper - CHUNK_BYTES);
-        lower += advancesLower ? CHUNK_BYTES : 0;
-        upper -= advancesUpper ? CHUNK_BYTES : 0;
-        Thread.sleep(advancesLower || advancesUpper ? Duration.ZERO : POLL_INTERVAL);
+      if (ZgcHeap.isInUse()) {
+        followZgcHeap();
+      } else {
+        followG1Heap();
       }
-    } catch (InterruptedException _) {
+    } catch (InterruptedException | ClosedByInterruptException _) {
       // The node is stopping.
     } catch (Throwable e) {
       LOG.warn("prefaulting the heap failed, so collections will be slower while it grows", e);
+    }
+  }
+
+  private static void followZgcHeap() throws Throwable {
+    ZgcHeap heap = new ZgcHeap();
+    while (true) {
+      heap.updateSoftLimit();
+      heap.collapseNewMappings();
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** G1 takes old regions from the start of the heap, and young ones from its end. */
+  private static void followG1Heap() throws Throwable {
+    LongSummaryStatistics addresses = readHeapAddresses();
+    long lower = addresses.getMin();
+    long upper = addresses.getMax();
+    while (lower < upper) {
+      long lowerTarget = addresses.getMin() + readPeakBytes(/* isOld= */ true) + LEAD_BYTES;
+      long upperTarget = addresses.getMax() - readPeakBytes(/* isOld= */ false) - LEAD_BYTES;
+      boolean advancesLower = lower < lowerTarget && populateChunk(lower);
+      boolean advancesUpper = upper > upperTarget && populateChunk(upper - CHUNK_BYTES);
+      lower += advancesLower ? CHUNK_BYTES : 0;
+      upper -= advancesUpper ? CHUNK_BYTES : 0;
+      Thread.sleep(advancesLower || advancesUpper ? Duration.ZERO : POLL_INTERVAL);
     }
   }
 
@@ -96,6 +117,11 @@ final class HeapPrefault implements AutoCloseable {
   /** Returns false if the memory at {@code address} is not committed. */
   static boolean populateChunk(long address) throws Throwable {
     return (int) Native.MADVISE.invokeExact(address, CHUNK_BYTES, MADV_POPULATE_WRITE) == 0;
+  }
+
+  /** Faults a chunk in as one huge page, if the kernel has one available. */
+  static void collapseChunk(long address) throws Throwable {
+    var _ = (int) Native.MADVISE.invokeExact(address, CHUNK_BYTES, MADV_COLLAPSE);
   }
 
   @Override

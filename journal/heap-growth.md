@@ -1,0 +1,73 @@
+# Heap growth and the collector at five times the load
+
+## Problem
+
+Five times the reference load [held in one run and collapsed in others](cold-start-capacity.md#on-32-cores). **It is still not held reliably.** `bin/measure-capacity` now prints latencies beside
+the CPU time by thread. All figures are from 32 AMD EPYC cores of a shared host, unless stated. Latencies are p50 / p99 in ms, and no answer was wrong.
+
+```sh
+bin/measure-capacity --scale 5 --history-rows 300000 --preload-window 20s --warm-up 20s --duration 20s --sample-interval 4s
+```
+
+| At `46219b9a`, in this order on a new virtual machine | Failed | Query | Commit | Node cores | Collector's | Kernel's, at most |
+|---|--:|--:|--:|--:|--:|--:|
+| ZGC | 66,029 | Timeout | 2,120 / 11,944 | 19.6 | 4.6 to 7.2 | 15 |
+| ZGC again | 0 | 2.5 / 26 | 125 / 269 | 15.7 | 2.6 to 3.3 | 6 |
+| G1, with a goal of 20 ms | 0 | 0.9 / 24 | 95 / 192 | 11.7 | 1.1 | 5 |
+| Generational Shenandoah | 0 | 1.0 / 35 | 93 / 252 | 13.0 | 1.0 to 1.7 | 7 |
+| ZGC, on another new machine | 27,298 | 652 / timeout | 487 / 6,197 | 19.3 | 3.9 to 5.5 | 15 |
+
+**The trigger is the first touch of memory.** The host backs a virtual machine's pages on demand, for seconds per GiB. ZGC answered the load by growing both heaps to
+their 16 GiB, in pages of 4 KiB, which took about 10 cores for 8 s. Both first runs on a machine collapsed, and the second run did not.
+
+Two loops kept the backlog. Only the first is fixed.
+
+1. [The feed waited behind the queries that had missed it](bugs/late-feed-sustains-overload.md).
+2. A young collection costs ZGC about five times what it costs G1: 750 against 150 ms of CPU time on 8 cores. Under a backlog they ran back to back, so
+   the waiting commits survived each one, and the next took longer: from 0.5 to 4.3 s on the sequencer's node. That the waiting commits are what survives is inferred, not measured.
+
+*Wrong guesses:* queries read few more files (4.0 when healthy, at most 5.4 in a collapse), and neither fair shares nor the query log appeared in a profile or a thread dump.
+Only one node logged allocation stalls, and a later collapse had none.
+
+## Options
+
+| Option | Result |
+|---|---|
+| **ZGC with a soft limit near the live data, and huge pages through `MADV_COLLAPSE`** (`ZgcHeap`, chosen); includes the feed's fix | The kernel's peak halved, but the collector still took 4 to 5 cores. First runs had 6,099 failures with 4 GiB of headroom, and 7,345 with 5.3 GiB and the smaller write log below |
+| That, promoting at once, with a spike tolerance of 1 | No failure in a second run, but normal only after 24 s |
+| Generational Shenandoah | A cycle costs as much as ZGC's; it runs fewer by touching the whole heap. It ignored a changed soft limit, and [has crashed on JDK 25](https://github.com/adoptium/adoptium-support/issues/1386) |
+| Touching the whole heap at the start | Not built. An idle local cluster would take a third of the machine's memory |
+| G1 with a goal of 10 ms | On 8 cores at `--scale 1.25`, 0.9 / 29. The young generation's minimum of 5% makes pauses of 25 to 40 ms |
+| G1 with `MaxGCPauseMillis=6`, `NewSize=160m`, `G1MaxNewSizePercent=10`, `MaxTenuringThreshold=0` and compact headers | Similar options gave 0.8 / 14 in that setup. But the reference load had 1.2 / 9.3 against ZGC's 1.2 / 4.8. A first run at five times had 24,377 failures: the host withheld 5 cores, and the median pause was over 20 ms |
+| Six nodes with `ActiveProcessorCount=8` | Commits took 10.6 s at the median, against 5.8 s without it |
+
+## Fewer survivors
+
+A heap dump at 125 commits a second had 7.0 million live objects on the sequencer's node, and 2.6 million on the other. `WriteLog` held 4.3 million: the decoded
+writes of 30 s, of which digests rule out nearly all. Small writes now stay encoded until a check needs them, which by that dump removes about 2.4 million.
+The sequencer also no longer pushes metadata to its own node, where the undecoded copy displaced the decoded one. Neither gain in CPU time was isolated.
+
+## Result
+
+One run per row, with all changes. Steal time differs so much that the rows at five times cannot be compared with those above.
+
+| Scale; nodes | New machine | Failed | Query | Commit | Node cores | Stolen cores |
+|---|---|--:|--:|--:|--:|--:|
+| 1; 2, without `ZgcHeap` | No | 0 | 1.2 / 4.8 | 68 / 138 | 3.5 | 0 |
+| 1; 2 | No | 0 | 1.1 / 4.6 | 66 / 125 | 3.3 | 0 |
+| 5; 2 | Yes | 17,899 | 1,090 / timeout | 3,592 / 13,902 | 17.7 | 1 to 7 |
+| 5; 2 | No | 12,833 | 203 / timeout | 7,127 / 19,284 | 16.5 | 2 to 8 |
+| 5; 6, with compact headers | No | 0 | 14 / 1,253 | 5,808 / 15,213 | 21.5 | 0 to 1 |
+
+`ZgcHeap` lowers the nodes' resident memory at the reference load from 17 to 13 GiB.
+
+Recovery was measured only with the rejected G1 options, on 8 cores, once each. After 60 s at six times `--scale 0.8`, of which about 60% was served, latencies were normal
+within 5 s. With three nodes at `--scale 0.7`, two kills and restarts gave no 5 s with a query p99 above 88, and one failed request, which was not identified.
+
+## Remaining
+
+- Five times the load needs about 23 cores when healthy. Even in a collapse this kernel leaves 2 to 7 idle, so a few stolen ones make it a plain overload.
+- Above 40 open intents, writers [store their own data packs](embedded-files.md), so a backlog costs more PUTs.
+- The sequencer's PUTs run on virtual threads, behind its node's queries. On saturated cores the serial section was idle for 80% of the time while commits took seconds.
+- Concurrent misses of one metadata node are fetched separately.
+- Outside the collector the profile is flat: no method of ours has more than 2%.
