@@ -164,6 +164,9 @@ final class BatchBuilder {
     if (editor.isComplete()) {
       editor.fillVersions();
       latestPublication = sealPack();
+    } else if (window.isEmpty() && batch.listOutcomes().isEmpty()) {
+      // The gaps that failed commits leave could fill the pack, which nothing would then seal.
+      editor = editor.openReplacement();
     }
   }
 

@@ -142,12 +142,16 @@ public final class TestCommits {
   }
 
   private static Change createAppend(DataPack pack, int tableIndex) {
+    return createAppend(pack, tableIndex, /* fileBytes= */ 8);
+  }
+
+  public static Change createAppend(DataPack pack, int tableIndex, int fileBytes) {
     ColumnBounds range = ColumnBounds.of(Value.ofLong(1 << 20), Value.ofLong(1 << 30), false);
     Bounds bounds =
         new Bounds(SCHEMA.getColumnIds().stream().collect(Collectors.toMap(id -> id, _ -> range)));
     DataFile file =
         new DataFile(
-            pack.addFile(new byte[8]), 50, SCHEMA.id(), SCHEMA.getColumnIds(), List.of(), bounds);
+            pack.addFile(new byte[fileBytes]), 50, SCHEMA.id(), SCHEMA.getColumnIds(), List.of(), bounds);
     return new Change.WriteRows(getTarget(tableIndex), List.of(new EntryContent.Rows(file)), null);
   }
 }

@@ -376,6 +376,13 @@ public final class HeadEditor {
     return next;
   }
 
+  /** Returns an editor that starts the same pack again. No commit may be pending or finished. */
+  public HeadEditor openReplacement() {
+    checkState(
+        pendingCommits.isEmpty() && changeSets.isEmpty(), "pack=%s has commits", pack.getPackId());
+    return open(reader, requireNonNull(basePointer), pack.getPackId().epoch());
+  }
+
   private void addVersion(BatchState next) {
     state = next;
     indexVersion();
