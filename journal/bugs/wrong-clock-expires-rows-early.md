@@ -27,7 +27,7 @@ None.
 ## Cost
 
 A clock that is behind delays expiry by its error. The node logs a warning from five minutes on.
-If everything runs on one machine, there is only one clock: its jump is slowed by the rate limit, and cannot be told from downtime after a restart.
+If everything runs on one machine, there is [only one clock](only-clock-expires-rows-early.md).
 
 ## Tests
 

@@ -17,12 +17,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TtlTest extends WarehouseTestBase {
   private static final String TRIPS = "fleet.trips";
@@ -115,6 +118,52 @@ class TtlTest extends WarehouseTestBase {
               metrics,
               other.getCommitService()::getEarliestClockTime)
           .runStep();
+
+      assertThat(other.query("SELECT id FROM fleet.trips")).containsExactly("2");
+    }
+  }
+
+  @Test
+  void expiresNothingEarlyAfterTheOnlyClockJumps(@TempDir Path otherDirectory) {
+    assertRecentRowSurvivesClockJump(otherDirectory, /* restartsNode= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/only-clock-expires-rows-early.md",
+      withExceptions = AssertionError.class)
+  void expiresNothingEarlyAfterARestartWithTheOnlyClockAhead(@TempDir Path otherDirectory) {
+    assertRecentRowSurvivesClockJump(otherDirectory, /* restartsNode= */ true);
+  }
+
+  private void assertRecentRowSurvivesClockJump(Path otherDirectory, boolean restartsNode) {
+    AtomicReference<Duration> offset = new AtomicReference<>(Duration.ZERO);
+    AtomicLong monotonicNanos = new AtomicLong();
+    try (TestWarehouse other =
+        new TestWarehouse(
+            otherDirectory,
+            ShiftedSchedulers.replaceWallClock(() -> Instant.now().plus(offset.get())))) {
+      other.execute(
+          "CREATE SCHEMA fleet",
+          "CREATE TABLE fleet.trips (id INT, closed TIMESTAMPTZ)",
+          "INSERT INTO fleet.trips VALUES (1, now() - INTERVAL 2 HOUR), (2, now())",
+          SET_TTL);
+      Supplier<RowExpirer> expirerFactory =
+          () ->
+              new RowExpirer(
+                  ShiftedSchedulers.replaceMonotonicClock(
+                      other.createMaintenanceContext(), monotonicNanos::get),
+                  other.getEngine(),
+                  MaintenanceDuties.ALL,
+                  metrics,
+                  other.getCommitService()::getEarliestClockTime);
+      RowExpirer running = expirerFactory.get();
+      running.runStep();
+      Duration elapsedTime = Duration.ofHours(23);
+      monotonicNanos.set(elapsedTime.toNanos());
+      offset.set(elapsedTime.plusDays(365));
+
+      (restartsNode ? expirerFactory.get() : running).runStep();
 
       assertThat(other.query("SELECT id FROM fleet.trips")).containsExactly("2");
     }

@@ -151,7 +151,12 @@ public final class TestCommits {
         new Bounds(SCHEMA.getColumnIds().stream().collect(Collectors.toMap(id -> id, _ -> range)));
     DataFile file =
         new DataFile(
-            pack.addFile(new byte[fileBytes]), 50, SCHEMA.id(), SCHEMA.getColumnIds(), List.of(), bounds);
+            pack.addFile(new byte[fileBytes]),
+            50,
+            SCHEMA.id(),
+            SCHEMA.getColumnIds(),
+            List.of(),
+            bounds);
     return new Change.WriteRows(getTarget(tableIndex), List.of(new EntryContent.Rows(file)), null);
   }
 }

@@ -5,23 +5,29 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows a wall clock, but advances at most twice as fast as monotonic time. That bounds the rows
- * that expire early when all clocks jump together. Not thread-safe.
+ * Follows a wall clock, but advances no faster than monotonic time and its drift, so that no row
+ * expires early when all clocks jump together. Not thread-safe.
  */
 final class ExpiryClock {
-  private static final int MAX_RATE = 2;
+  /** Allows a drift of 0.1%, twice the highest rate at which ntpd slews a clock. */
+  private static final int DRIFT_DIVISOR = 1000;
 
-  private @Nullable Instant time;
+  private @Nullable Instant maxTime;
   private long advancedAtNanos;
 
   Instant advanceTime(Instant wallTime, long nowNanos) {
-    if (time == null || wallTime.isAfter(time)) {
-      time =
-          time == null
-              ? wallTime
-              : Comparators.min(wallTime, time.plusNanos(MAX_RATE * (nowNanos - advancedAtNanos)));
-      advancedAtNanos = nowNanos;
+    if (maxTime == null) {
+      maxTime = wallTime;
+    } else {
+      long elapsedNanos = nowNanos - advancedAtNanos;
+      Instant expected = maxTime.plusNanos(elapsedNanos);
+      // A clock that is behind for a while does not lower the bound, so its correction is no jump.
+      maxTime =
+          Comparators.max(
+              expected,
+              Comparators.min(wallTime, expected.plusNanos(elapsedNanos / DRIFT_DIVISOR)));
     }
-    return Comparators.min(time, wallTime);
+    advancedAtNanos = nowNanos;
+    return Comparators.min(maxTime, wallTime);
   }
 }

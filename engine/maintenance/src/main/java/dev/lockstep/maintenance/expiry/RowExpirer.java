@@ -115,7 +115,7 @@ public final class RowExpirer {
       Instant now = Comparators.min(versionTime, maxTime);
       if (now.plus(MAX_SILENT_DELAY).isBefore(versionTime)) {
         LOG.warn(
-            "rows expire as of time={}, not versionTime={}, because clocks disagree or have jumped; check those of the nodes, the store and the catalog",
+            "rows expire as of time={}, not versionTime={}, because clocks disagree or have jumped; check those of the nodes, the store and the catalog, and restart this node if they are right",
             now,
             versionTime);
       }

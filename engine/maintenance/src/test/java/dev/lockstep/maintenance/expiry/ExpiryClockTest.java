@@ -13,12 +13,12 @@ class ExpiryClockTest {
   private final ExpiryClock clock = new ExpiryClock();
 
   @Test
-  void followsAJumpOfWallTimeAtTwiceTheMonotonicRate() {
+  void followsAJumpOfWallTimeOnlyAtTheDriftRate() {
     Instant jumped = START.plus(Duration.ofDays(365));
 
     assertThat(clock.advanceTime(START, 0)).isEqualTo(START);
-    assertThat(clock.advanceTime(jumped, MINUTE_NANOS)).isEqualTo(START.plusSeconds(120));
-    assertThat(clock.advanceTime(jumped, 2 * MINUTE_NANOS)).isEqualTo(START.plusSeconds(240));
+    assertThat(clock.advanceTime(jumped, MINUTE_NANOS)).isEqualTo(START.plusMillis(60_060));
+    assertThat(clock.advanceTime(jumped, 2 * MINUTE_NANOS)).isEqualTo(START.plusMillis(120_120));
   }
 
   @Test
