@@ -36,6 +36,8 @@ CONSUMERS_PER_PARTITION = 2
 OUTCOME_SAMPLE_SIZE = 50
 TENANT_PARTITION = 1
 BENCH_REQUESTS_FAILED = 3
+# At --scale 1, all tables together exceed the limit of table references in a statement.
+TABLES_PER_CHECKSUM_QUERY = 100
 
 Task = Callable[[threading.Event], None]
 
@@ -75,12 +77,16 @@ def create_writers(cluster: LocalCluster, model: StreamModel) -> list[Task]:
 def compute_checksums(client: lockstep.Client, **selector: Any) -> list[Any]:
     """Returns the row count and checksum of every table, including the benchmark's."""
     tables = client.query("FROM information_schema.tables", **selector).table.to_pylist()
-    sql = " UNION ALL ".join(
-        f"SELECT '{name}' AS name, count(*) AS row_count, sum(hash(t))::VARCHAR AS checksum"
-        f" FROM {name} t"
-        for name in (f"{table['table_schema']}.{table['table_name']}" for table in tables)
-    )
-    return list(client.query(f"{sql} ORDER BY name", **selector).table.to_pylist())
+    names = sorted(f"{table['table_schema']}.{table['table_name']}" for table in tables)
+    checksums = []
+    for start_index in range(0, len(names), TABLES_PER_CHECKSUM_QUERY):
+        sql = " UNION ALL ".join(
+            f"SELECT '{name}' AS name, count(*) AS row_count, sum(hash(t))::VARCHAR AS checksum"
+            f" FROM {name} t"
+            for name in names[start_index : start_index + TABLES_PER_CHECKSUM_QUERY]
+        )
+        checksums += client.query(f"{sql} ORDER BY name", **selector).table.to_pylist()
+    return checksums
 
 
 class BackupTest:
@@ -104,15 +110,7 @@ class BackupTest:
         cluster.run_command("cluster", "up", "--jvm-option=-Xmx2g", *arguments)
 
     def list_node_options(self) -> list[str]:
-        credentials = self.backup_store.read_description()["store_credentials"]
-        options = {
-            "disable": "warm_up",
-            "backup-prefixes": "s3://backups/",
-            "backup-endpoints": self.backup_store.list_processes("store")[0]["url"],
-            "backup-access-key-id": credentials["access_key_id"],
-            "backup-secret-access-key": credentials["secret_access_key"],
-        }
-        return [f"--node-option={name}={value}" for name, value in options.items()]
+        return ["--node-option=disable=warm_up", *self.backup_store.list_backup_options()]
 
     def create_warehouse(self) -> None:
         self.start_cluster(
@@ -156,8 +154,7 @@ class BackupTest:
         return float(match[1]) if match else 0
 
     def count_backup_puts(self) -> int:
-        store = self.backup_store.list_processes("store")[0]
-        return int(json.loads(self.backup_store.fetch_text(store, "/-/stats"))["requests"]["PUT"])
+        return int(self.backup_store.fetch_store_stats()["requests"]["PUT"])
 
     def wait_for_copying_node(self) -> Any:
         """Waits until one backup completes and the next one writes, and returns their node."""

@@ -50,8 +50,22 @@ class LocalCluster:
             request_timeout_s=REQUEST_TIMEOUT_S,
         )
 
-    def fetch_text(self, process: Any, path: str) -> str:
+    def fetch_text(self, process: Any, path: str, body: bytes | None = None) -> str:
         headers = {"Authorization": f"Bearer {self.read_description()['token']}"}
-        request = urllib.request.Request(process["url"] + path, headers=headers)
+        request = urllib.request.Request(process["url"] + path, body, headers=headers)
         with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_S) as response:
             return str(response.read(), "utf-8")
+
+    def fetch_store_stats(self) -> Any:
+        return json.loads(self.fetch_text(self.list_processes("store")[0], "/-/stats"))
+
+    def list_backup_options(self) -> list[str]:
+        """Returns the options with which another cluster keeps its backups in this one's store."""
+        credentials = self.read_description()["store_credentials"]
+        options = {
+            "backup-prefixes": "s3://backups/",
+            "backup-endpoints": self.list_processes("store")[0]["url"],
+            "backup-access-key-id": credentials["access_key_id"],
+            "backup-secret-access-key": credentials["secret_access_key"],
+        }
+        return [f"--node-option={name}={value}" for name, value in options.items()]
