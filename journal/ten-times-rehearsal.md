@@ -51,3 +51,8 @@ The run's time limit ended it before the final audit. Latencies are means of eac
 | 1,000 again, after 16 s | 990 | 149 / 275 |
 
 The guess that a sequencer with cores of its own would be much faster was wrong. It used 6.3 cores: 26% for G1, 23% for receiving and screening submissions, 13% for applying them, and 5% in the serial section.
+
+## Next question
+
+On 900 query nodes the hottest dataset gets 32 replicas that do little else. Can they serve its 950 queries a second while each follows its 100 commits? Thirty-two one-core machines
+with that dataset alone answer this. The same machines then run `dashboards` at the reference load, which last had 604 failures from a cold start.
