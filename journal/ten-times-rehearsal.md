@@ -56,3 +56,24 @@ The guess that a sequencer with cores of its own would be much faster was wrong.
 
 On 900 query nodes the hottest dataset gets 32 replicas that do little else. Can they serve its 950 queries a second while each follows its 100 commits? Thirty-two one-core machines
 with that dataset alone answer this. The same machines then run `dashboards` at the reference load, which last had 604 failures from a cold start.
+
+One run each at `a30c847d`, with round trips of 2.2 / 5.7 ms. Every answer and both audits were right.
+
+| Load | Failed in the warm-up; after it | Query, ms | Commit |
+|---|--:|--:|--:|
+| `--datasets 1 --tables 33 --query-rate 950 --preload-window 60s`, 70 s | 40,695; 20,374 | 6,210 / timeout | 135 / 333 |
+| `--workload dashboards`, 60 s | 1,157; 0 | 9.2 / 87 | 110 / 233 |
+
+**They cannot, so a thousand one-core machines would fail too, and were not borrowed.** The dataset grew to 23 replicas within 40 s and stopped there, because their statements take little slot time.
+Each was saturated at about 25 statements a second. One promoted 4 GB in the run, and ZGC had 32% of another's samples. C2 had 3% there: its lower priority may prolong the saturation, which was not tested.
+The replicas fetched 40 MB/s, and half of the speculative executions were discarded, since the feed lagged.
+
+`dashboards` needed 40 s to recover from its cold start.
+
+## Options, none built
+
+| Option | Expected effect |
+|---|---|
+| A few larger query nodes, to which [hot datasets already move](ten-times-load.md#one-core-cannot-follow-the-hottest-dataset) | Sufficient on 903 machines, after failures in the first 20 s. Choosing them by the commit rate would start the dataset there. |
+| Divide a hot dataset's tables among its replicas | Each would follow a fraction of the files. It needs loads by table, and a shorter `ACCEPTANCE_PERIOD`. |
+| Decoded columns outside the heap | Removes most promotion, and so most of the collector's work |
