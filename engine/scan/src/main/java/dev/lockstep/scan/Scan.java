@@ -56,6 +56,9 @@ public interface Scan extends ScanReader {
    */
   void expectFullRead();
 
+  /** Announces that {@link #limitReadAhead} may follow, which cannot undo a fetch. */
+  void limitFetchAhead();
+
   /** Withdraws {@link #expectFullRead}, and releases what was decoded too far ahead. */
   void limitReadAhead();
 

@@ -122,7 +122,7 @@ public final class PlanExecution implements BatchSource {
     if (!isStarted) {
       isStarted = true;
       root.expectFullRead();
-      root.setProgressListener(resultForecast);
+      root.setProgressListener((ProgressListener.Streaming) resultForecast::addProgress);
     }
     return root.readBatch();
   }

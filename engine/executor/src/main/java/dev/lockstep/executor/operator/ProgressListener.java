@@ -17,4 +17,8 @@ interface ProgressListener {
   /** The listener of a consumer that reads all rows, and forks the pipeline. */
   @FunctionalInterface
   interface Forking extends ProgressListener {}
+
+  /** The listener of a statement's result, which may become a stream. */
+  @FunctionalInterface
+  interface Streaming extends ProgressListener {}
 }

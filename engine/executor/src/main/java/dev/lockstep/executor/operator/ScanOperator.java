@@ -81,6 +81,9 @@ final class ScanOperator implements Operator {
       if (firstRows != null && estimateMaxRowCount() >= context.getRowsPerWorker() / 2) {
         getScan().narrowToFirstRows(firstRows);
       }
+      if (progressListener instanceof ProgressListener.Streaming) {
+        getScan().limitFetchAhead();
+      }
       getScan().setSegmentListener(this::reportProgress);
     }
     return getScan();

@@ -96,6 +96,11 @@ record RestrictedScan(Scan filtered, Filter rowFilter) implements Scan {
   }
 
   @Override
+  public void limitFetchAhead() {
+    filtered.limitFetchAhead();
+  }
+
+  @Override
   public void limitReadAhead() {
     filtered.limitReadAhead();
   }

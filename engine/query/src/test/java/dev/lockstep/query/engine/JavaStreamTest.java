@@ -28,6 +28,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -173,6 +174,27 @@ class JavaStreamTest extends EngineTestBase {
     }
     assertThatThrownBy(result::readRow).isInstanceOf(QueryCancelledException.class);
     assertThatThrownBy(result::readRow).isInstanceOf(QueryCancelledException.class);
+  }
+
+  @Test
+  void fetchesAtMost32MibAheadOfTheBufferedRows() {
+    warehouse.createTable("f.blobs", "content BLOB");
+    Random random = new Random(0);
+    List<Object[]> rows = new ArrayList<>();
+    for (int index = 0; index < 1000; index++) {
+      byte[] content = new byte[4096];
+      random.nextBytes(content);
+      rows.add(new Object[] {content});
+    }
+    for (int index = 0; index < 25; index++) {
+      warehouse.write("f.blobs", warehouse.stageRows("f.blobs", rows));
+    }
+
+    try (QueryResult result = execute("FROM f.blobs")) {
+      assertThat(result.getStats().fallbackReason()).isNull();
+      // The first 16 MiB of the result end in the fifth file.
+      assertThat(result.getStats().fetchedBytes()).isBetween(16L << 20, (20L + 32) << 20);
+    }
   }
 
   @Test

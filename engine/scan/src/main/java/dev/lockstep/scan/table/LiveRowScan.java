@@ -260,6 +260,11 @@ public final class LiveRowScan implements Scan {
   }
 
   @Override
+  public void limitFetchAhead() {
+    queue.limitFetchAhead();
+  }
+
+  @Override
   public void limitReadAhead() {
     queue.limitReadAhead();
   }

@@ -58,6 +58,7 @@ final class ReadAhead {
     final Split split;
     long diskBytes;
     long heapBytes;
+    long fetchedBytes;
     @Nullable List<Split> result;
 
     Load(Split split) {
@@ -86,6 +87,7 @@ final class ReadAhead {
   private long diskBytes;
   private long heapBytes;
   private long fetchedBytes;
+  private long unreadFetchedBytes;
   private int loadCount;
   private boolean isHeapExhausted;
   private boolean hasReadSegment;
@@ -154,6 +156,18 @@ final class ReadAhead {
         || exceedsStalledWindow();
   }
 
+  /** Returns whether another load like the last would fetch too far ahead for a stream. */
+  boolean isAtFetchLimit() {
+    return !loads.isEmpty()
+        && unreadFetchedBytes + loads.getLast().fetchedBytes > MAX_DISK_WINDOW_BYTES;
+  }
+
+  private void recordFetch(Load load, List<FileRange> ranges) {
+    load.fetchedBytes = sumLengths(ranges);
+    fetchedBytes += load.fetchedBytes;
+    unreadFetchedBytes += load.fetchedBytes;
+  }
+
   private boolean exceedsStalledWindow() {
     return mayStall && diskBytes + heapBytes > MAX_DISK_WINDOW_BYTES;
   }
@@ -166,6 +180,7 @@ final class ReadAhead {
       if (load.heapBytes > 0 && exceedsStalledWindow()) {
         loads.remove(load);
         unorderedLoads.remove(load);
+        unreadFetchedBytes -= load.fetchedBytes;
         heapBytes -= load.heapBytes;
         if (load.result != null) {
           store.getReadAheadBudget().releaseBytes(load.heapBytes);
@@ -191,7 +206,7 @@ final class ReadAhead {
     Load load = new Load(split);
     load.diskBytes = sumLengths(ranges);
     diskBytes += load.diskBytes;
-    fetchedBytes += load.diskBytes;
+    recordFetch(load, ranges);
     CompletableFuture<Boolean> fetched = store.prefetchRanges(context, ranges, isBulk());
     addLoad(
         load,
@@ -218,7 +233,7 @@ final class ReadAhead {
       return false;
     }
     heapBytes += load.heapBytes;
-    fetchedBytes += sumLengths(ranges);
+    recordFetch(load, ranges);
     // The rest of a larger scan would only evict its start.
     boolean writesToDisk =
         preparer.mayFitIn(store.getDiskCapacityBytes())
@@ -283,6 +298,7 @@ final class ReadAhead {
     }
     loads.remove(load);
     diskBytes -= load.diskBytes;
+    unreadFetchedBytes -= load.fetchedBytes;
     heapBytes -= load.heapBytes;
     store.getReadAheadBudget().releaseBytes(load.heapBytes);
     isHeapExhausted &= load.heapBytes == 0;

@@ -49,6 +49,7 @@ final class SplitQueue {
   private @Nullable ReadOrder readOrder;
   private Demand demand;
   private double share = 1;
+  private boolean limitsFetchAhead;
 
   /** Null while all splits have been in memory. */
   private @Nullable ReadAhead readAhead;
@@ -133,6 +134,10 @@ final class SplitQueue {
     if (demand == Demand.INCREMENTAL && readAhead == null) {
       demand = Demand.FULL;
     }
+  }
+
+  synchronized void limitFetchAhead() {
+    limitsFetchAhead = true;
   }
 
   synchronized void limitReadAhead() {
@@ -232,7 +237,7 @@ final class SplitQueue {
   /** Fills the read-ahead window, and returns a split that is on the node. */
   private @Nullable Split pollLocalSplit(boolean mayBlock) {
     while (true) {
-      if (!pending.isEmpty() && (readAhead == null || !readAhead.isFull(filter))) {
+      if (!pending.isEmpty() && !isWindowFull()) {
         Split split = pending.remove();
         if (!isSelected(split)) {
           continue;
@@ -267,6 +272,11 @@ final class SplitQueue {
         return result.splits().getFirst();
       }
     }
+  }
+
+  private boolean isWindowFull() {
+    return readAhead != null
+        && (readAhead.isFull(filter) || (limitsFetchAhead && readAhead.isAtFetchLimit()));
   }
 
   private boolean hasLoads() {
