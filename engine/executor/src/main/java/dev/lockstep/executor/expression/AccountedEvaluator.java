@@ -23,8 +23,17 @@ final class AccountedEvaluator implements Evaluator {
         expression instanceof Call call
             && !call.arguments().isEmpty()
             && call.getArgumentType(0).isText();
-    this.createsText = expression instanceof Call && expression.type().isText();
+    this.createsText =
+        expression instanceof Call call && call.type().isText() && !returnsOperand(call);
     context.reserveBytes(NODE_BYTES);
+  }
+
+  private static boolean returnsOperand(Call call) {
+    return switch (call.name()) {
+      case "case", "coalesce" -> true;
+      case "cast" -> Casts.keepsRepresentation(call.getArgumentType(0), call.type());
+      default -> false;
+    };
   }
 
   @Override

@@ -43,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Large results of the Java executor. */
 class JavaStreamTest extends EngineTestBase {
@@ -178,6 +179,19 @@ class JavaStreamTest extends EngineTestBase {
 
   @Test
   void fetchesAtMost32MibAheadOfTheBufferedRows() {
+    assertLimitedFetches("java");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stream-fetches-too-far-ahead.md",
+      withExceptions = AssertionError.class)
+  void fetchesAtMost32MibAheadOfDuckDb() {
+    engine = openEngine(config -> config.withExecutorMemoryBytes(0).withMaxSerialRows(1000));
+    assertLimitedFetches("duckdb");
+  }
+
+  private void assertLimitedFetches(String expectedExecutor) {
     warehouse.createTable("f.blobs", "content BLOB");
     Random random = new Random(0);
     List<Object[]> rows = new ArrayList<>();
@@ -191,7 +205,7 @@ class JavaStreamTest extends EngineTestBase {
     }
 
     try (QueryResult result = execute("FROM f.blobs")) {
-      assertThat(result.getStats().fallbackReason()).isNull();
+      assertThat(result.getStats().getExecutor()).isEqualTo(expectedExecutor);
       // The first 16 MiB of the result end in the fifth file.
       assertThat(result.getStats().fetchedBytes()).isBetween(16L << 20, (20L + 32) << 20);
     }
@@ -295,6 +309,16 @@ class JavaStreamTest extends EngineTestBase {
     assertThat(output.getCount()).isGreaterThan(((long) rowCount * columnCount) << 20);
     assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes)
         .isLessThan(output.getCount());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"if(range > 0, body, '')", "coalesce(if(range < 0, 'x', NULL), body)"})
+  void finishesAStreamThatSelectsAmongLateSharedStrings(String expression) {
+    QueryResult result = execute(prepareWideRows(5000, 1).replace("body", expression));
+
+    assertThat(result.readAllRows().stream().filter(row -> !row.contains("")).count())
+        .isEqualTo(5000);
+    assertThat(result.getStats().fallbackReason()).isNull();
   }
 
   @Test
