@@ -55,14 +55,22 @@ One run per row, with all changes. Steal time differs so much that the rows at f
 |---|---|--:|--:|--:|--:|--:|
 | 1; 2, without `ZgcHeap` | No | 0 | 1.2 / 4.8 | 68 / 138 | 3.5 | 0 |
 | 1; 2 | No | 0 | 1.1 / 4.6 | 66 / 125 | 3.3 | 0 |
+| **4; 2** | Yes | 0 | 1.1 / 8.5 | 80 / 187 | 12.7 | 0 to 2 |
+| **4; 2** | No | 0 | 1.0 / 5.1 | 70 / 167 | 11.7 | 0 to 1 |
+| 4; 6 | No | 0 | 4.5 / 217 | 202 / 2,787 | 19.6 | 0 to 1 |
 | 5; 2 | Yes | 17,899 | 1,090 / timeout | 3,592 / 13,902 | 17.7 | 1 to 7 |
 | 5; 2 | No | 12,833 | 203 / timeout | 7,127 / 19,284 | 16.5 | 2 to 8 |
 | 5; 6, with compact headers | No | 0 | 14 / 1,253 | 5,808 / 15,213 | 21.5 | 0 to 1 |
 
+At four times, two nodes cleared the backlog of the start in 10 s, and six in 35 s. That scale was not run before these changes.
 `ZgcHeap` lowers the nodes' resident memory at the reference load from 17 to 13 GiB.
 
-Recovery was measured only with the rejected G1 options, on 8 cores, once each. After 60 s at six times `--scale 0.8`, of which about 60% was served, latencies were normal
-within 5 s. With three nodes at `--scale 0.7`, two kills and restarts gave no 5 s with a query p99 above 88, and one failed request, which was not identified.
+Recovery was measured only on 8 cores that other work shared, once per cell:
+
+| | The defaults | The rejected G1 options, on a quieter machine |
+|---|---|---|
+| 60 s at six times `--scale 0.8`, of which 30 to 60% was served | Normal within 10 s; no failure | Within 5 s; no failure |
+| Kill and restart among three nodes at `--scale 0.7` | **Not shown.** Commits took 4 s before the kill, and 6 s at the end; three requests failed | The worst 5 s had a query p99 of 88; one request failed |
 
 ## Remaining
 
