@@ -135,6 +135,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [compaction-assignment](compaction-assignment.md): Which node compacts a table
 - [compaction-cost](compaction-cost.md): The CPU time of compaction
 - [compaction-output-growth](compaction-output-growth.md): Why compaction's output grew in the soak
+- [checkpoint-erasure](checkpoint-erasure.md): Erasing dead metadata without copying the live metadata
 - [cleanup](cleanup.md): Deleting garbage safely under pauses and clock jumps
 - [delete-rate](delete-rate.md): Adapting deletes to S3's throttling
 

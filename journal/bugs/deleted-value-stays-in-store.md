@@ -29,6 +29,7 @@ None.
 
 ## Cost
 
+[A later change](../checkpoint-erasure.md) removed the full copies that this section describes.
 While data changes, all live metadata is copied every 5 minutes, and each copy is stored for 1.3 periods. Nodes read the moved nodes again. The interval
 grows so that the copies average at most 256 KiB/s, up to 12 hours; see large-metadata-delays-erasure.md. A new sequencer's node makes one copy too.
 An entry of a nearly idle warehouse can reach a checkpoint that it did not reach before, so with large metadata its bounds can stay longer than they did.

@@ -1,23 +1,21 @@
-# Large metadata delays the erasure of bounds
+# Large metadata delayed the erasure of bounds
 
 - Ids: storage-8
 - Rank: 3
-- Status: open
+- Status: fixed
 - Finder: the developer (a model) of [the fix for smaller warehouses](deleted-value-stays-in-store.md), from the code
-- Known issue: Above 75 MiB of live metadata (less with a retention period below an hour), a deleted value that is short enough to be in column bounds stays in the store longer than stated, by about 70 minutes per GiB of metadata and at most 12 hours, plus the time to copy that metadata.
 
 ## Symptom
 
-Shown by a test only.
+Above 75 MiB of live metadata, a deleted value in column bounds stayed about 70 minutes longer per GiB, and at most 12 hours. Shown by a test only.
 
 ## Cause
 
-Removing a dead node from the store takes a copy of all live metadata, the outcomes of keys included, and `ErasureSchedule` limits the average rate of those copies.
-They pass through the sequencer, at 512 KiB a commit.
+Removing a dead node from the store took a copy of all live metadata, the outcomes of keys included, and `ErasureSchedule` limited the average rate of those copies.
 
 ## Fix
 
-Checkpoints must be retired one by one. That needs a record of the dead entries in each, and a way to find its live nodes without a walk of all newer ones.
+[Only the checkpoints with dead nodes are rewritten](../checkpoint-erasure.md), and the interval no longer depends on any size.
 
 ## Failed attempts
 
@@ -25,8 +23,8 @@ None.
 
 ## Cost
 
-None.
+Changes that touch most checkpoints of a large warehouse now copy them more often.
 
 ## Tests
 
-`ErasureTest.erasesBoundsInTimeBesideLargeMetadata` is expected to fail.
+`ErasureTest.erasesBoundsInTimeBesideLargeMetadata` and `rewritesOnlyCheckpointsWithDeadNodes` fail without the fix. `CheckpointRetirementTest` covers concurrent commits.

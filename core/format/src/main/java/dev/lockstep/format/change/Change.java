@@ -7,6 +7,7 @@ import dev.lockstep.format.Feature;
 import dev.lockstep.format.FeatureSet;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.ledger.ObjectRecord;
+import dev.lockstep.format.pack.EvacuationPlan;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.EntryContent;
@@ -174,6 +175,18 @@ public sealed interface Change {
    * emptied ones.
    */
   record Checkpoint(long packsBefore, long checkpointsBefore) implements Maintenance {}
+
+  /**
+   * One bounded step of moving metadata out of selected checkpoints.
+   *
+   * @param unusedCheckpoints are dropped; the head of {@code plan} must have no node in them
+   */
+  record RetireCheckpoints(EvacuationPlan plan, List<ObjectRecord> unusedCheckpoints)
+      implements Maintenance {
+    public RetireCheckpoints {
+      unusedCheckpoints = List.copyOf(unusedCheckpoints);
+    }
+  }
 
   /**
    * Removes expired versions (closed-open ranges) from the index, and releases objects for

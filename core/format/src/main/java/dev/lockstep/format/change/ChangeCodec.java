@@ -1,10 +1,15 @@
 package dev.lockstep.format.change;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.ledger.ObjectRecord;
+import dev.lockstep.format.pack.CompactRefs;
+import dev.lockstep.format.pack.EvacuationPlan;
+import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.proto.ChangeProtos;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
@@ -82,18 +87,21 @@ final class ChangeCodec {
               .getCheckpointBuilder()
               .setPacksBefore(packsBefore)
               .setCheckpointsBefore(checkpointsBefore);
-      case Change.Expire(var versions, var objects) -> {
-        var expire =
-            proto.getExpireBuilder().addAllObjects(Lists.transform(objects, ObjectRecord::toProto));
-        versions.forEach(
-            range ->
-                expire
-                    .addVersionRanges(range.lowerEndpoint())
-                    .addVersionRanges(range.upperEndpoint()));
-      }
+      case Change.RetireCheckpoints retire -> proto.setRetireCheckpoints(encodeRetirement(retire));
+      case Change.Expire expire -> proto.setExpire(encodeExpire(expire));
       case Change.ReleaseDroppedTables _ ->
           proto.setReleaseDroppedTables(
               ChangeProtos.Change.ReleaseDroppedTables.getDefaultInstance());
+    }
+    return proto.build();
+  }
+
+  private static ChangeProtos.Change.Expire encodeExpire(Change.Expire expire) {
+    var proto =
+        ChangeProtos.Change.Expire.newBuilder()
+            .addAllObjects(Lists.transform(expire.objects(), ObjectRecord::toProto));
+    for (Range<Long> range : expire.versions()) {
+      proto.addVersionRanges(range.lowerEndpoint()).addVersionRanges(range.upperEndpoint());
     }
     return proto.build();
   }
@@ -164,6 +172,7 @@ final class ChangeCodec {
       case CHECKPOINT ->
           new Change.Checkpoint(
               proto.getCheckpoint().getPacksBefore(), proto.getCheckpoint().getCheckpointsBefore());
+      case RETIRE_CHECKPOINTS -> decodeRetirement(proto.getRetireCheckpoints());
       case EXPIRE ->
           new Change.Expire(
               Lists.transform(
@@ -208,5 +217,26 @@ final class ChangeCodec {
         move.getStream(),
         move.hasExpected() ? move.getExpected() : null,
         move.hasNext() ? move.getNext() : null);
+  }
+
+  private static ChangeProtos.Change.RetireCheckpoints encodeRetirement(
+      Change.RetireCheckpoints retire) {
+    EvacuationPlan plan = retire.plan();
+    return ChangeProtos.Change.RetireCheckpoints.newBuilder()
+        .setHeadEpoch(plan.headPack().epoch())
+        .setHeadSequence(plan.headPack().sequence())
+        .addAllCheckpointSequences(plan.checkpointSequences())
+        .setAncestors(CompactRefs.encodeRefs(plan.ancestors()))
+        .addAllUnusedCheckpoints(Lists.transform(retire.unusedCheckpoints(), ObjectRecord::toProto))
+        .build();
+  }
+
+  private static Change decodeRetirement(ChangeProtos.Change.RetireCheckpoints proto) {
+    return new Change.RetireCheckpoints(
+        new EvacuationPlan(
+            new PackId(/* checkpoint= */ false, proto.getHeadEpoch(), proto.getHeadSequence()),
+            ImmutableSortedSet.copyOf(proto.getCheckpointSequencesList()),
+            ImmutableSet.copyOf(CompactRefs.decodeRefs(proto.getAncestors()))),
+        Lists.transform(proto.getUnusedCheckpointsList(), ObjectRecord::fromProto));
   }
 }

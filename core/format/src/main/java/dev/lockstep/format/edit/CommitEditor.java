@@ -11,6 +11,7 @@ import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.ledger.LedgerEditor;
 import dev.lockstep.format.ledger.ReferenceChange;
+import dev.lockstep.format.pack.NodeEvacuator;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.NodeRelocator;
@@ -32,6 +33,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +102,8 @@ final class CommitEditor {
       switch (change) {
         case Change.Checkpoint checkpoint ->
             applyCheckpoint(checkpoint, requireNonNull(storedHead));
+        case Change.RetireCheckpoints retire ->
+            retireCheckpoints(retire, requireNonNull(storedHead));
         case Change.Expire expire -> applyExpire(expire);
         case Change.ReleaseDroppedTables _ -> releaseDroppedTables();
         default -> root.apply(change);
@@ -170,18 +175,34 @@ final class CommitEditor {
     NodeRelocator relocator =
         new NodeRelocator(pack, source, checkpoint.packsBefore(), checkpoint.checkpointsBefore());
     namespace.relocate(relocator);
-    versionIndex = relocateShared(relocator, versionIndex);
-    ledger.setRelocatedRoot(relocateShared(relocator, ledger.getRoot()));
-    droppedTables = relocateShared(relocator, droppedTables);
-    outcomes = relocateShared(relocator, outcomes);
+    moveSharedTrees(
+        ref -> {
+          relocator.prefetch(List.of(ref));
+          return relocator.relocate(PackWriter.SHARED_SCOPE, ref);
+        });
   }
 
-  private static @Nullable NodeRef relocateShared(NodeRelocator relocator, @Nullable NodeRef ref) {
-    if (ref == null) {
-      return null;
+  private void retireCheckpoints(Change.RetireCheckpoints retire, NodeRef storedHead) {
+    // Only within one epoch is the stored head certain to descend from the one that was searched.
+    if (retire.plan().headPack().epoch() != storedHead.pack().epoch()) {
+      throw new ChangeRefusedException("the plan to retire checkpoints", "is of another epoch");
     }
-    relocator.prefetch(List.of(ref));
-    return relocator.relocate(PackWriter.SHARED_SCOPE, ref);
+    ledger.dropPacks(writer, retire.unusedCheckpoints(), version);
+    NodeEvacuator evacuator = new NodeEvacuator(pack, source, retire.plan());
+    namespace.evacuateNodes(evacuator);
+    moveSharedTrees(ref -> evacuator.evacuateSubtree(PackWriter.SHARED_SCOPE, ref, Set.of()));
+  }
+
+  /** Replaces each tree outside the namespace with the equivalent that {@code mover} returns. */
+  private void moveSharedTrees(UnaryOperator<NodeRef> mover) {
+    versionIndex = moveTree(mover, versionIndex);
+    ledger.setRelocatedRoot(moveTree(mover, ledger.getRoot()));
+    droppedTables = moveTree(mover, droppedTables);
+    outcomes = moveTree(mover, outcomes);
+  }
+
+  private static @Nullable NodeRef moveTree(UnaryOperator<NodeRef> mover, @Nullable NodeRef ref) {
+    return ref == null ? null : mover.apply(ref);
   }
 
   private void applyExpire(Change.Expire expire) {

@@ -1,6 +1,7 @@
 package dev.lockstep.format.edit;
 
 import com.google.protobuf.ByteString;
+import dev.lockstep.format.pack.NodeEvacuator;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.NodeRelocator;
@@ -17,6 +18,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -105,28 +108,44 @@ final class NamespaceEditor {
 
   /** Relocates each dataset in its own scope, so that its followers receive the moved nodes. */
   void relocate(NodeRelocator relocator) {
-    List<Dataset> all =
-        Dataset.TREE.listAll(sharedWriter, datasets).stream()
-            .map(item -> getDataset(item.getValue().name()))
-            .toList();
-    relocator.prefetch(
-        all.stream().flatMap(dataset -> Stream.ofNullable(dataset.relations())).toList());
+    List<Dataset> all = listDatasets();
+    relocator.prefetch(listRelationRoots(all));
+    moveRelationTrees(all, relocator::relocate);
+    // Relocating the tree while a dataset below it is unfinished would bypass that dataset's scope.
+    if (datasets != null && listRelationRoots(all).stream().noneMatch(relocator::needsRelocation)) {
+      datasets = relocator.relocate(PackWriter.SHARED_SCOPE, datasets);
+    }
+  }
+
+  void evacuateNodes(NodeEvacuator evacuator) {
+    List<Dataset> all = listDatasets();
+    moveRelationTrees(all, (scope, ref) -> evacuator.evacuateSubtree(scope, ref, Set.of()));
+    if (datasets != null) {
+      datasets =
+          evacuator.evacuateSubtree(
+              PackWriter.SHARED_SCOPE, datasets, Set.copyOf(listRelationRoots(all)));
+    }
+  }
+
+  private List<Dataset> listDatasets() {
+    return Dataset.TREE.listAll(sharedWriter, datasets).stream()
+        .map(item -> getDataset(item.getValue().name()))
+        .toList();
+  }
+
+  private static List<NodeRef> listRelationRoots(List<Dataset> all) {
+    return all.stream().flatMap(dataset -> Stream.ofNullable(dataset.relations())).toList();
+  }
+
+  /** {@code mover} takes a scope and a tree, and returns an equivalent tree. */
+  private void moveRelationTrees(List<Dataset> all, BiFunction<String, NodeRef, NodeRef> mover) {
     for (Dataset dataset : all) {
       NodeRef relations = dataset.relations();
-      NodeRef relocated =
-          relations == null
-              ? null
-              : relocator.relocate(Identifiers.normalize(dataset.name()), relations);
-      if (!Objects.equals(relocated, relations)) {
-        putDataset(new Dataset(dataset.name(), relocated));
+      NodeRef moved =
+          relations == null ? null : mover.apply(Identifiers.normalize(dataset.name()), relations);
+      if (!Objects.equals(moved, relations)) {
+        putDataset(new Dataset(dataset.name(), moved));
       }
-    }
-    // Relocating the tree while a dataset below it is unfinished would bypass that dataset's scope.
-    if (datasets != null
-        && all.stream()
-            .flatMap(dataset -> Stream.ofNullable(dataset.relations()))
-            .noneMatch(relocator::needsRelocation)) {
-      datasets = relocator.relocate(PackWriter.SHARED_SCOPE, datasets);
     }
   }
 

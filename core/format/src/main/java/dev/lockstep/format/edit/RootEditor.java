@@ -116,7 +116,10 @@ final class RootEditor {
               markChanged(openCompatible(target)).addUserEntries(contents, keyHashes, packVersion));
       case Change.RestoreEntries restore -> restoreEntries(restore);
       case Change.Compact compact -> compact(compact);
-      case Change.Checkpoint _, Change.Expire _, Change.ReleaseDroppedTables _ ->
+      case Change.Checkpoint _,
+          Change.RetireCheckpoints _,
+          Change.Expire _,
+          Change.ReleaseDroppedTables _ ->
           throw new IllegalArgumentException(
               "change applies to the head, not to a root: " + change);
     }

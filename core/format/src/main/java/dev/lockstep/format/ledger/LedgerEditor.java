@@ -105,7 +105,13 @@ public final class LedgerEditor {
    * {@code version}.
    */
   public void dropUnreferencedPacks(NodeReader reader, NodeRef head, long version, int limit) {
-    for (ObjectRecord pack : new ObjectLedger(reader, root).listUnreferencedPacks(head, limit)) {
+    dropPacks(reader, new ObjectLedger(reader, root).listUnreferencedPacks(head, limit), version);
+  }
+
+  /** Releases the nodes of those {@code packs} whose records have not changed since. */
+  public void dropPacks(NodeReader reader, List<ObjectRecord> packs, long version) {
+    ObjectLedger.TREE.prefetch(reader, root, packs.stream().map(LedgerEditor::getKey).toList());
+    for (ObjectRecord pack : packs) {
       if (find(reader, getKey(pack)).equals(Optional.of(pack))) {
         put(pack.releaseNodes(version));
       }

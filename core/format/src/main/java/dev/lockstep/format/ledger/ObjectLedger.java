@@ -133,6 +133,12 @@ public final class ObjectLedger {
         Integer.MAX_VALUE);
   }
 
+  /** Returns the checkpoints up to {@code maxSequence} that are not dropped. */
+  public List<ObjectRecord> listCheckpoints(long maxSequence) {
+    return list(
+        null, summary -> summary.oldestCheckpoint() <= maxSequence, _ -> true, Integer.MAX_VALUE);
+  }
+
   private List<ObjectRecord> list(
       @Nullable ObjectRecord previous,
       Predicate<LedgerSummary> summaryFilter,

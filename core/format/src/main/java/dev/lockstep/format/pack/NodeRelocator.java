@@ -10,7 +10,7 @@ import java.util.List;
  */
 public final class NodeRelocator {
   /** Bounds the time that one step adds to the sequencer's serial section and to its PUT. */
-  private static final int MAX_STEP_BYTES = 512 << 10;
+  public static final int MAX_STEP_BYTES = 512 << 10;
 
   /** Prefetching runs breadth-first, so it needs more bytes to cover the same depth-first step. */
   private static final int MAX_PREFETCH_BYTES = 8 * MAX_STEP_BYTES;

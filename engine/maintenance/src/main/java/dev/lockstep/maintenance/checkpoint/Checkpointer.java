@@ -8,11 +8,13 @@ import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceMetrics;
 import dev.lockstep.maintenance.PointerTimeline;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Retires old metadata packs by having the sequencer copy what survives in them. It waits until a
- * pack is old enough for most of its nodes to be superseded. It rewrites checkpoints once half of
- * their bytes are garbage, and when {@link ErasureSchedule} says that they may hold deleted values.
+ * pack is old enough for most of its nodes to be superseded. It rewrites the oldest checkpoints
+ * once half of all checkpoint bytes are garbage, and those with dead nodes when {@link
+ * ErasureSchedule} says so.
  */
 public final class Checkpointer {
   static final String MESSAGE = "checkpoint";
@@ -36,6 +38,7 @@ public final class Checkpointer {
   private PointerTimeline timeline;
   private long packsBefore;
   private long checkpointsBefore;
+  private @Nullable CheckpointRetirement retirement;
 
   public Checkpointer(MaintenanceContext context, MaintenanceMetrics metrics) {
     this.context = context;
@@ -65,6 +68,23 @@ public final class Checkpointer {
       pointer = commitCheckpoint();
       hasPacksToDrop = false;
     }
+    continueRetirement();
+  }
+
+  private void continueRetirement() {
+    for (int i = 0; i < MAX_COMMITS_PER_STEP && retirement != null; i++) {
+      if (retirement.isFinished()) {
+        retirement = null;
+        return;
+      }
+      Change.RetireCheckpoints change =
+          retirement.planChange(context.heads().readFromCatalog().head());
+      if (!context.commitChange(change, MESSAGE)) {
+        return;
+      }
+      retirement.recordCommit(change);
+      metrics.checkpointCount.increment();
+    }
   }
 
   private RootPointer commitCheckpoint() {
@@ -76,12 +96,14 @@ public final class Checkpointer {
   /** Returns the latest pointer. A node that died by some pack is in no later object. */
   private RootPointer startErasureIfDue(RootPointer latest) {
     RootPointer old = timeline.findPointerOlderThan(packAge).orElse(null);
-    if (old == null || !erasure.isDue(old.version(), latest, packAge)) {
+    if (old == null || retirement != null || !erasure.isDue(old.version(), latest, packAge)) {
       return latest;
     }
     packsBefore = Math.max(packsBefore, old.getSequence() + 1);
-    checkpointsBefore = Math.max(checkpointsBefore, old.getSequence() + 1);
     RootPointer pointer = commitCheckpoint();
+    retirement =
+        new CheckpointRetirement(
+            context.nodes(), pointer.head(), context.openLedger(pointer), old.getSequence());
     erasure.recordStart(old.version());
     return pointer;
   }

@@ -12,14 +12,10 @@ import java.util.Set;
 import java.util.stream.LongStream;
 
 /**
- * Decides when all old metadata objects are rewritten. Their dead nodes can hold deleted values, in
- * bounds, conditions and hashes, and nothing records which objects have any. See
- * journal/bugs/deleted-value-stays-in-store.md.
+ * Decides when the old metadata objects with dead nodes are rewritten. Such nodes can hold deleted
+ * values, in bounds, conditions and hashes. See journal/checkpoint-erasure.md.
  */
 final class ErasureSchedule {
-  /** Bounds the average rate of these copies, which pass through the sequencer. */
-  private static final long BYTES_PER_SECOND = 256 << 10;
-
   /** Half of the day that compaction leaves of the promised 7 days. */
   private static final Duration MAX_INTERVAL = Duration.ofHours(12);
 
@@ -50,12 +46,11 @@ final class ErasureSchedule {
       erasedVersion = Math.max(erasedVersion, version);
       return false;
     }
-    Duration copyTime = Duration.ofSeconds(latest.head().checkpointBytes() / BYTES_PER_SECOND);
     // Each copy is stored for the whole period. The first does not wait for a long period, because
     // this timer starts again with each process.
     Duration rotationInterval =
         hasStarted ? context.retention().getPolicy().getRotationInterval() : minInterval;
-    Duration interval = Comparators.min(Comparators.max(rotationInterval, copyTime), MAX_INTERVAL);
+    Duration interval = Comparators.min(rotationInterval, MAX_INTERVAL);
     return context.scheduler().hasElapsed(lastStartNanos, interval);
   }
 

@@ -28,7 +28,10 @@ import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ObjectSummary;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -37,7 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No object keeps a deleted value after its rewrite and the retention period. */
 class ErasureTest {
@@ -193,11 +196,49 @@ class ErasureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/large-metadata-delays-erasure.md",
-      withExceptions = AssertionError.class)
   void erasesBoundsInTimeBesideLargeMetadata() {
     assertErasedWithShortPeriod(/* viewBytes= */ 24 << 20);
+  }
+
+  /** The rounds after the first show that a move does not spread to further checkpoints. */
+  @ParameterizedTest
+  @ValueSource(ints = {128, 512})
+  void rewritesOnlyCheckpointsWithDeadNodes(int viewCount) {
+    warehouse.writeRows(drivers, List.of(createRow(1, 1L, SECRET)));
+    String sql = "SELECT '%s'".formatted("x".repeat(64 << 10));
+    warehouse.commit(
+        _ ->
+            IntStream.range(0, viewCount)
+                .<Change>mapToObj(
+                    index -> new Change.PutView(new TableName("fleet", "v" + index), sql, false))
+                .toList());
+    Duration interval = RETENTION.dividedBy(12);
+    warehouse.passTime(interval.multipliedBy(4));
+    Map<String, Long> initialSizes = getCheckpointSizes();
+    checkState(
+        listKeysWithSecret().stream().anyMatch(initialSizes::containsKey),
+        "no checkpoint has the value");
+    warehouse.deleteRows(drivers, "id = 1");
+    warehouse.compactFully();
+
+    Map<String, Long> writtenSizes = new HashMap<>();
+    for (int round = 0; round < ERASURE_TIME.dividedBy(interval); round++) {
+      warehouse.writeRows(drivers, List.of(createRow(round, 1L, "")));
+      warehouse.passTime(interval);
+      writtenSizes.putAll(getCheckpointSizes());
+    }
+
+    writtenSizes.keySet().removeAll(initialSizes.keySet());
+    assertThat(writtenSizes.values().stream().mapToLong(Long::longValue).sum()).isLessThan(3 << 20);
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  private Map<String, Long> getCheckpointSizes() {
+    return warehouse
+        .objects
+        .streamObjects("metadata/")
+        .filter(object -> object.key().endsWith(".checkpoint"))
+        .collect(Collectors.toMap(ObjectSummary::key, ObjectSummary::size));
   }
 
   /** Each copy of the metadata is stored for the period, so their count must not grow with it. */
