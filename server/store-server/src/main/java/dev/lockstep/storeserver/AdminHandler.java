@@ -81,13 +81,16 @@ final class AdminHandler extends Handler.Abstract {
     return new Reply(
         HttpStatus.OK_200,
         ("{\"requests\": {%s}, \"bytes_written\": %s, \"bytes_read\": %s, "
-                + "\"object_count\": %s, \"stored_bytes\": %s}")
+                + "\"object_count\": %s, \"stored_bytes\": %s, \"unrepaired_count\": %s, "
+                + "\"throttled_count\": %s}")
             .formatted(
                 requests,
                 counters.getBytesWritten(),
                 counters.getBytesRead(),
                 usage.getObjectCount(),
-                usage.getStoredBytes()));
+                usage.getStoredBytes(),
+                member.getUnrepairedCount(),
+                shaper.getThrottledCount()));
   }
 
   private Reply getReadiness() {

@@ -2,6 +2,7 @@ package dev.lockstep.storeserver;
 
 import dev.lockstep.storeserver.traffic.LatencyModel;
 import dev.lockstep.storeserver.traffic.TrafficLimits;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
 
@@ -9,11 +10,15 @@ import java.util.Optional;
 public enum StoreProfile {
   NONE("none"),
   S3("s3"),
-  S3_SLOW("s3-slow");
+  S3_SLOW("s3-slow"),
+  S3_COLD("s3-cold");
 
   private static final long BYTES_PER_SECOND = 80_000_000;
   private static final int WRITES_PER_SECOND = 3_500;
   private static final int READS_PER_SECOND = 5_500;
+
+  /** AWS documents only that scaling is gradual. */
+  private static final Duration COLD_SPLIT_DELAY = Duration.ofMinutes(5);
 
   private final String profileName;
 
@@ -21,7 +26,7 @@ public enum StoreProfile {
     this.profileName = profileName;
   }
 
-  /** Parses {@code none}, {@code s3} or {@code s3-slow}. */
+  /** Parses {@code none}, {@code s3}, {@code s3-slow} or {@code s3-cold}. */
   public static StoreProfile parse(String name) {
     return Arrays.stream(values())
         .filter(profile -> profile.profileName.equalsIgnoreCase(name))
@@ -36,7 +41,7 @@ public enum StoreProfile {
   Optional<TrafficLimits> getLimits() {
     return switch (this) {
       case NONE -> Optional.empty();
-      case S3 -> createLimits(new LatencyModel(30, 120), new LatencyModel(25, 100));
+      case S3, S3_COLD -> createLimits(new LatencyModel(30, 120), new LatencyModel(25, 100));
       case S3_SLOW -> createLimits(new LatencyModel(60, 200), new LatencyModel(30, 115));
     };
   }
@@ -46,8 +51,14 @@ public enum StoreProfile {
     return profileName;
   }
 
-  private static Optional<TrafficLimits> createLimits(LatencyModel write, LatencyModel read) {
+  private Optional<TrafficLimits> createLimits(LatencyModel write, LatencyModel read) {
     return Optional.of(
-        new TrafficLimits(write, read, BYTES_PER_SECOND, WRITES_PER_SECOND, READS_PER_SECOND));
+        new TrafficLimits(
+            write,
+            read,
+            BYTES_PER_SECOND,
+            WRITES_PER_SECOND,
+            READS_PER_SECOND,
+            this == S3_COLD ? COLD_SPLIT_DELAY : Duration.ZERO));
   }
 }

@@ -60,7 +60,8 @@ class AdminEndpointTest {
         .isEqualToIgnoringWhitespace(
             """
             {"requests": {"PUT": 3, "GET": 1, "HEAD": 1, "LIST": 1, "DELETE": 1},
-             "bytes_written": 15, "bytes_read": 2, "object_count": 1, "stored_bytes": 5}
+             "bytes_written": 15, "bytes_read": 2, "object_count": 1, "stored_bytes": 5,
+             "unrepaired_count": 0, "throttled_count": 0}
             """);
     assertThat(sendRequest(1, "GET", "/-/stats", "").body())
         .contains("\"PUT\": 0", "\"GET\": 0", "\"object_count\": 1");

@@ -25,7 +25,7 @@ public record ClusterOptions(
     int basePort,
     Map<String, String> nodeOptions,
     List<String> jvmOptions) {
-  private static final List<String> STORE_PROFILES = List.of("none", "s3", "s3-slow");
+  private static final List<String> STORE_PROFILES = List.of("none", "s3", "s3-slow", "s3-cold");
 
   public static final int ANY_PORT = 0;
   public static final ClusterOptions DEFAULTS =

@@ -39,7 +39,7 @@ final class ClusterUpCommand extends ClusterSubcommand {
   @Option(
       names = "--store-profile",
       paramLabel = "PROFILE",
-      description = "The store's added latency: none, s3 or s3-slow (default: none).")
+      description = "The store's added latency: none, s3, s3-slow or s3-cold (default: none).")
   private @Nullable String storeProfile;
 
   @Option(

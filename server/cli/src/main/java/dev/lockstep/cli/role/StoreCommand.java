@@ -56,7 +56,8 @@ public final class StoreCommand implements Callable<Integer> {
   @Option(
       names = "--profile",
       defaultValue = "none",
-      description = "The added latency and throttling: none, s3 or s3-slow (default: none).")
+      description =
+          "The added latency and throttling: none, s3, s3-slow or s3-cold (default: none).")
   private String profile;
 
   @Option(names = "--access-key-id", defaultValue = "lockstep", description = "Default: lockstep.")

@@ -227,6 +227,12 @@ final class Database implements AutoCloseable {
     }
   }
 
+  static boolean isCorruption(LockstepException error) {
+    return error.getCause() instanceof RocksDBException rocksError
+        && rocksError.getStatus() != null
+        && rocksError.getStatus().getCode() == Status.Code.Corruption;
+  }
+
   /** RocksDB stays read-only after a write error, and resumes by itself only after this one. */
   private static boolean isDiskFull(Exception error) {
     return error instanceof RocksDBException rocksError

@@ -16,9 +16,11 @@ import dev.lockstep.storeserver.proto.Entry;
 import dev.lockstep.storeserver.proto.EntryPage;
 import dev.lockstep.storeserver.proto.ObjectVersion;
 import dev.lockstep.storeserver.proto.Register;
+import dev.lockstep.storeserver.proto.ScrubCursor;
 import dev.lockstep.storeserver.proto.Watermarks;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -29,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionStage;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Index rows: {@code r shard key} holds a register, {@code c versionId} holds inline content or
  * an empty marker for a content file, {@code i shard} holds the store's id, {@code m shard} its
- * watermarks, and {@code w processId} the number of writes of that process.
+ * watermarks, {@code s} the scrub cursor, and {@code w processId} the number of writes of that
+ * process.
  */
 public final class Disk implements AutoCloseable {
   /**
@@ -47,6 +51,7 @@ public final class Disk implements AutoCloseable {
   private static final int MAX_INDEXED_CONTENT_BYTES = 16 << 10;
 
   private static final byte[] LAYOUT_KEY = {'l'};
+  private static final byte[] SCRUB_CURSOR_KEY = {'s'};
   private static final int REGISTER_KEY_HEADER_BYTES = 1 + Integer.BYTES;
 
   private final Database database;
@@ -121,6 +126,17 @@ public final class Disk implements AutoCloseable {
   public void putWatermarks(int shardIndex, Watermarks watermarks) {
     database.commitMutations(
         List.of(new Mutation(getWatermarksKey(shardIndex), watermarks.toByteArray())),
+        DiskUsage.getDefaultInstance());
+  }
+
+  public ScrubCursor getScrubCursor() {
+    byte[] value = database.findValue(SCRUB_CURSOR_KEY);
+    return value == null ? ScrubCursor.getDefaultInstance() : parseRow(ScrubCursor.parser(), value);
+  }
+
+  public void putScrubCursor(ScrubCursor cursor) {
+    database.commitMutations(
+        List.of(new Mutation(SCRUB_CURSOR_KEY, cursor.toByteArray())),
         DiskUsage.getDefaultInstance());
   }
 
@@ -199,17 +215,36 @@ public final class Disk implements AutoCloseable {
 
   /** Reads the whole copy of {@code version}. A read error counts as damage. */
   public boolean hasIntactContent(ObjectVersion version) {
+    return hasIntactContent(version, _ -> {});
+  }
+
+  /** Also calls {@code rateLimiter} with the byte count of each read. */
+  public boolean hasIntactContent(ObjectVersion version, IntConsumer rateLimiter) {
     ByteSource content =
         new ByteSource() {
           @Override
           public InputStream openStream() throws IOException {
-            return openContent(version, 0, version.getSize()).orElseThrow(EOFException::new);
+            return new FilterInputStream(
+                openContent(version, 0, version.getSize()).orElseThrow(EOFException::new)) {
+              @Override
+              public int read(byte[] target, int offset, int maxLength) throws IOException {
+                int length = super.read(target, offset, maxLength);
+                rateLimiter.accept(Math.max(length, 0));
+                return length;
+              }
+            };
           }
         };
     try {
       return ContentChecksums.isIntact(version, content);
     } catch (IOException e) {
       return false;
+    } catch (LockstepException e) {
+      // The index verifies the content that it holds with checksums of its own.
+      if (Database.isCorruption(e)) {
+        return false;
+      }
+      throw e;
     }
   }
 

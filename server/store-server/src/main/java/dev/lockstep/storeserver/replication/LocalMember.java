@@ -1,11 +1,13 @@
 package dev.lockstep.storeserver.replication;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storeserver.disk.Disk;
 import dev.lockstep.storeserver.proto.ContentRequest;
+import dev.lockstep.storeserver.proto.Entry;
 import dev.lockstep.storeserver.proto.ReplicaRequest;
 import dev.lockstep.storeserver.proto.ReplicaResponse;
 import java.io.IOException;
@@ -29,6 +31,7 @@ public final class LocalMember implements Member, AutoCloseable {
   private final Disk disk;
   private final MonotonicClock clock;
   private final Keyspace keyspace;
+  private final Scrubber scrubber;
   private final Map<Integer, Replica> replicasByShardIndex = new HashMap<>();
   private final List<Quorum> quorums = new ArrayList<>();
   private final List<TombstonePurger> purgers = new ArrayList<>();
@@ -47,6 +50,13 @@ public final class LocalMember implements Member, AutoCloseable {
       RandomGenerator random) {
     this.disk = disk;
     this.clock = clock;
+    this.scrubber =
+        new Scrubber(
+            disk,
+            topology.getShardCount(),
+            this::repairContent,
+            RateLimiter.create(Scrubber.BYTES_PER_SECOND)::acquire,
+            wallClock);
     if (topology.memberCount() == 1) {
       keyspace = new Keyspace(topology, List.of(new UnreplicatedShard(disk, this)));
       return;
@@ -75,13 +85,28 @@ public final class LocalMember implements Member, AutoCloseable {
     keyspace = new Keyspace(topology, shards);
   }
 
-  /** Starts catch-up, background repair and the purge of tombstones. */
+  /** Starts catch-up, background repair, the scrub and the purge of tombstones. */
   public void start() {
     for (Replica replica : replicasByShardIndex.values()) {
       backgroundThreads.add(Thread.startVirtualThread(new ReplicaSynchronizer(replica, clock)));
     }
     purgers.forEach(purger -> backgroundThreads.add(Thread.startVirtualThread(purger)));
     backgroundThreads.add(Thread.startVirtualThread(this::runNotifier));
+    // A read of a file would block the carrier of a virtual thread.
+    backgroundThreads.add(Thread.ofPlatform().name("store-scrubber").daemon().start(scrubber));
+  }
+
+  /** Returns how often the scrub has found a damaged copy that it could not replace. */
+  public long getUnrepairedCount() {
+    return scrubber.getUnrepairedCount();
+  }
+
+  private void repairContent(int shardIndex, Entry entry) throws IOException {
+    Replica replica = replicasByShardIndex.get(shardIndex);
+    // A single member has no replicas.
+    if (replica != null) {
+      replica.repairContent(entry.getKey(), entry.getRegister().getVersion());
+    }
   }
 
   @VisibleForTesting

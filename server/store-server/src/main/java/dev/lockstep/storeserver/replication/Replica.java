@@ -210,7 +210,7 @@ final class Replica {
         yield createResponse(Status.OK).build();
       }
       case CHECK_CONTENT -> {
-        repairContent(request.getCheckContent());
+        checkContent(request.getCheckContent());
         yield createResponse(Status.OK).build();
       }
       case OPERATION_NOT_SET -> throw new IOException("the replica request has no operation");
@@ -252,8 +252,8 @@ final class Replica {
     }
   }
 
-  /** Replaces this replica's copy with an intact one of a peer, if it is missing or damaged. */
-  private void repairContent(ReplicaRequest.CheckContent request) throws IOException {
+  /** Repairs this replica's copy if it is missing or damaged. */
+  private void checkContent(ReplicaRequest.CheckContent request) throws IOException {
     ByteString key = request.getKey();
     ObjectVersion version = disk.getRegister(shardIndex, key).getVersion();
     if (!version.getId().equals(request.getVersionId())
@@ -261,6 +261,11 @@ final class Replica {
         || disk.hasIntactContent(version)) {
       return;
     }
+    repairContent(key, version);
+  }
+
+  /** Replaces this replica's copy of {@code version} with an intact one of a peer. */
+  void repairContent(ByteString key, ObjectVersion version) throws IOException {
     ContentSources sources = new ContentSources(peers, shardIndex, key, version);
     Optional<StagedContent> fetched = sources.fetchIntactContent(disk.getFiles());
     if (fetched.isEmpty()) {

@@ -76,6 +76,10 @@ public final class S3Handler extends Handler.Abstract {
     return true;
   }
 
+  static S3Error createSlowDownError() {
+    return new S3Error(Code.SLOW_DOWN, "reduce the request rate for this prefix");
+  }
+
   static S3Error convertError(Exception exception) {
     if (exception instanceof S3Error error) {
       return error;
@@ -98,7 +102,7 @@ public final class S3Handler extends Handler.Abstract {
     Operation operation = Operation.classifyRequest(request);
     counters.countRequest(operation.getRequestType());
     if (!shaper.admitRequest(operation.getRequestType(), request.path())) {
-      throw new S3Error(Code.SLOW_DOWN, "reduce the request rate for this prefix");
+      throw createSlowDownError();
     }
     if (shaper.drawTokenExpiry()) {
       throw new S3Error(Code.EXPIRED_TOKEN, "the session token has expired");

@@ -13,6 +13,7 @@ import dev.lockstep.storeserver.request.Payload;
 import dev.lockstep.storeserver.request.S3Error;
 import dev.lockstep.storeserver.request.S3Request;
 import dev.lockstep.storeserver.traffic.RequestCounters;
+import dev.lockstep.storeserver.traffic.RequestType;
 import dev.lockstep.storeserver.traffic.TrafficShaper;
 import java.io.IOException;
 import java.io.InputStream;
@@ -157,11 +158,19 @@ final class WriteOperations {
         XmlRecords.findElements(root, "Quiet").stream()
             .anyMatch(quiet -> Boolean.parseBoolean(quiet.getTextContent()));
     String bucket = exchange.request().bucket();
+    int admittedCount = 0;
+    while (admittedCount < keys.size()
+        && shaper.admitKey(RequestType.DELETE, "/" + bucket + "/" + keys.get(admittedCount))) {
+      admittedCount++;
+    }
     List<Optional<S3Error>> errors =
-        deleteKeys(Lists.transform(keys, key -> StorageKeys.getObjectKey(bucket, key)));
+        deleteKeys(
+            Lists.transform(
+                keys.subList(0, admittedCount), key -> StorageKeys.getObjectKey(bucket, key)));
     XmlDocument result = new XmlDocument("DeleteResult");
     for (int index = 0; index < keys.size(); index++) {
-      Optional<S3Error> error = errors.get(index);
+      Optional<S3Error> error =
+          index < admittedCount ? errors.get(index) : Optional.of(S3Handler.createSlowDownError());
       if (error.isPresent() || !isQuiet) {
         XmlDocument entry =
             error.isPresent() ? XmlDocument.describeError(error.get()) : new XmlDocument("Deleted");

@@ -1,28 +1,24 @@
 package dev.lockstep.storeserver.traffic;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.MonotonicClock;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /** Delays and throttles client requests as S3 would. Thread-safe. */
 public final class TrafficShaper {
-  private static final int MAX_TRACKED_PREFIXES = 10_000;
   private static final double NANOS_PER_SECOND = 1e9;
-
-  private record RateKey(boolean isWrite, String prefix) {}
 
   private record Burst(long startNanos, Duration duration, double probability) {}
 
   private final Optional<TrafficLimits> limits;
   private final MonotonicClock clock;
   private final RandomGenerator random;
-  private final Cache<RateKey, TokenBucket> buckets =
-      Caffeine.newBuilder().maximumSize(MAX_TRACKED_PREFIXES).executor(Runnable::run).build();
+  private final Optional<RequestRates> rates;
+  private final LongAdder throttledCount = new LongAdder();
   private volatile Burst slowDown;
   private volatile Burst tokenExpiry;
 
@@ -30,6 +26,7 @@ public final class TrafficShaper {
   public TrafficShaper(
       Optional<TrafficLimits> limits, MonotonicClock clock, RandomGenerator random) {
     this.limits = limits;
+    this.rates = limits.map(active -> new RequestRates(active, clock));
     this.clock = clock;
     this.random = random;
     this.slowDown = new Burst(clock.getNanos(), Duration.ZERO, 0);
@@ -50,17 +47,27 @@ public final class TrafficShaper {
     return drawFailure(tokenExpiry);
   }
 
-  /** Returns false for a 503. The rate limit is shared by keys equal up to their last slash. */
+  /** Returns false for a 503. */
   public boolean admitRequest(RequestType type, String path) {
     if (drawFailure(slowDown)) {
+      throttledCount.increment();
       return false;
     }
-    if (limits.isEmpty()) {
-      return true;
+    return admitKey(type, path);
+  }
+
+  /** Applies only the rate limit, for which S3 counts each key of a DeleteObjects as a request. */
+  public boolean admitKey(RequestType type, String path) {
+    boolean isAdmitted = rates.isEmpty() || rates.get().admitRequest(type, path);
+    if (!isAdmitted) {
+      throttledCount.increment();
     }
-    int rate = type.isWrite() ? limits.get().writesPerSecond() : limits.get().readsPerSecond();
-    RateKey key = new RateKey(type.isWrite(), path.substring(0, path.lastIndexOf('/') + 1));
-    return buckets.get(key, _ -> new TokenBucket(rate)).tryAcquire();
+    return isAdmitted;
+  }
+
+  /** Returns the number of requests and keys that were refused. */
+  public long getThrottledCount() {
+    return throttledCount.sum();
   }
 
   /** Sleeps for the latency to the first byte. */
@@ -86,27 +93,5 @@ public final class TrafficShaper {
   private boolean drawFailure(Burst burst) {
     return !clock.hasElapsed(burst.startNanos(), burst.duration())
         && random.nextDouble() < burst.probability();
-  }
-
-  /** Allows a burst of one second's requests. */
-  private final class TokenBucket {
-    private final int ratePerSecond;
-    private double tokens;
-    private long refillNanos = clock.getNanos();
-
-    TokenBucket(int ratePerSecond) {
-      this.ratePerSecond = ratePerSecond;
-      this.tokens = ratePerSecond;
-    }
-
-    synchronized boolean tryAcquire() {
-      long nowNanos = clock.getNanos();
-      double refill = (nowNanos - refillNanos) / NANOS_PER_SECOND * ratePerSecond;
-      tokens = Math.min(ratePerSecond, tokens + refill);
-      refillNanos = nowNanos;
-      boolean isAvailable = tokens >= 1;
-      tokens -= isAvailable ? 1 : 0;
-      return isAvailable;
-    }
   }
 }

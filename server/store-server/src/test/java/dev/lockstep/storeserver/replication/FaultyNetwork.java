@@ -9,6 +9,7 @@ import dev.lockstep.storeserver.proto.ReplicaResponse;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ final class FaultyNetwork implements AutoCloseable {
   private final Random random;
   private final Map<Integer, RunningMember> membersByIndex = new ConcurrentHashMap<>();
   private volatile Interceptor interceptor = RELIABLE;
+  private volatile Duration wallClockOffset = Duration.ZERO;
 
   FaultyNetwork(Path directory, int memberCount, long seed) throws IOException {
     this.directory = directory;
@@ -66,15 +68,24 @@ final class FaultyNetwork implements AutoCloseable {
     return running.member();
   }
 
+  void advanceWallClocks(Duration duration) {
+    wallClockOffset = wallClockOffset.plus(duration);
+  }
+
+  Disk getDisk(int index) {
+    return membersByIndex.get(index).disk();
+  }
+
   long getObjectCount(int index) {
-    return membersByIndex.get(index).disk().getUsage().getObjectCount();
+    return getDisk(index).getUsage().getObjectCount();
   }
 
   void startMember(int index) throws IOException {
     Topology topology = new Topology(memberCount, index);
     Disk disk = Disk.open(getDataDirectory(index), topology.describeMember(index));
     // Skewed clocks make ballots lose and retry, which synchronized clocks would rarely do.
-    InstantSource wallClock = () -> InstantSource.system().instant().plusSeconds(3600L * index);
+    InstantSource wallClock =
+        () -> InstantSource.system().instant().plus(wallClockOffset).plusSeconds(3600L * index);
     LocalMember member =
         new LocalMember(topology, disk, Link::new, MonotonicClock.SYSTEM, wallClock, random);
     membersByIndex.put(index, new RunningMember(member, disk));

@@ -16,9 +16,24 @@ class TrafficShaperTest {
 
   private final AtomicLong nowNanos = new AtomicLong();
   private final Random random = new Random(1);
-  private final TrafficShaper shaper =
-      new TrafficShaper(
-          Optional.of(new TrafficLimits(LATENCY, LATENCY, 1, 100, 200)), nowNanos::get, random);
+  private TrafficShaper shaper = createShaper(Duration.ZERO);
+
+  @Test
+  void sharesRateOfNewBucketUntilThrottlingSplitsIt() {
+    shaper = createShaper(Duration.ofSeconds(3));
+    for (int second = 0; second < 2; second++) {
+      assertThat(countAdmitted(RequestType.PUT, "/bucket/a/x/")).isEqualTo(100);
+      assertThat(countAdmitted(RequestType.PUT, "/bucket/b/")).isZero();
+      // Idle time splits nothing.
+      nowNanos.addAndGet(Duration.ofHours(1).toNanos());
+    }
+    assertThat(shaper.getThrottledCount()).isEqualTo(3_800);
+
+    // The first refusal of the third second splits the bucket, but not its directories.
+    assertThat(countAdmitted(RequestType.PUT, "/bucket/a/x/")).isEqualTo(200);
+    assertThat(countAdmitted(RequestType.PUT, "/bucket/a/y/")).isZero();
+    assertThat(countAdmitted(RequestType.PUT, "/bucket/b/")).isEqualTo(100);
+  }
 
   @Test
   void limitsReadsAndWritesOfEachPrefixSeparately() {
@@ -50,6 +65,13 @@ class TrafficShaperTest {
 
     assertThat(nanos[50_000] / 1e6).isCloseTo(30, withinPercentage(3));
     assertThat(nanos[99_000] / 1e6).isCloseTo(120, withinPercentage(3));
+  }
+
+  private TrafficShaper createShaper(Duration splitDelay) {
+    return new TrafficShaper(
+        Optional.of(new TrafficLimits(LATENCY, LATENCY, 1, 100, 200, splitDelay)),
+        nowNanos::get,
+        random);
   }
 
   private long countAdmitted(RequestType type, String prefix) {

@@ -49,7 +49,7 @@ public final class ChaosCommand implements CommandPlugin {
       description = "Default: all of ${COMPLETION-CANDIDATES}.")
   private List<FaultKind> faultKinds = List.of();
 
-  @Option(names = "--store-profile", description = "none, s3 or s3-slow. Default: none.")
+  @Option(names = "--store-profile", description = "none, s3, s3-slow or s3-cold. Default: none.")
   private String storeProfile = "none";
 
   @Option(names = "--node-option", paramLabel = "NAME=VALUE", description = "For every node.")
