@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,7 @@ public final class Execution implements AutoCloseable {
 
   private final List<InputCheck> inputChecks = new CopyOnWriteArrayList<>();
   private final AtomicLong maxResultBytes = new AtomicLong();
+  private volatile LongSupplier fetchCounter = () -> 0;
   private final List<RowSource> rowSources = new ArrayList<>();
 
   // Guarded by this.
@@ -296,6 +298,15 @@ public final class Execution implements AutoCloseable {
   /** Subjects a write to the heap limit of queries, because it runs a user's query. */
   public void limitHeap() {
     isHeapLimited = true;
+  }
+
+  /** {@code counter} returns the bytes that the row sources have fetched from the store. */
+  public void setFetchCounter(LongSupplier counter) {
+    fetchCounter = counter;
+  }
+
+  long getFetchedBytes() {
+    return fetchCounter.getAsLong();
   }
 
   /** Reserves the heap of the largest result message so far, once decoded. */

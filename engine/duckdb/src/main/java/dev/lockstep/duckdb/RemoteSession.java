@@ -47,6 +47,9 @@ final class RemoteSession {
   /** Bounds the delay of the first row while other statements still run in a retired process. */
   private static final Duration SPOOL_TIMEOUT = Duration.ofSeconds(10);
 
+  /** With its scan's own read-ahead, a stream then stays within 32 MiB of its reader. */
+  private static final long MAX_SPOOL_FETCHED_BYTES = 16 << 20;
+
   private final Database database;
   private final Execution execution;
   private final Workload workload;
@@ -124,6 +127,7 @@ final class RemoteSession {
     ResultSpool parts = database.createSpool();
     spool = parts;
     execution.register(parts::close);
+    long maxFetchedBytes = Math.max(execution.getFetchedBytes(), MAX_SPOOL_FETCHED_BYTES);
     long startNanos = MonotonicClock.SYSTEM.getNanos();
     while (true) {
       Message part = receiveFromProcess();
@@ -135,7 +139,9 @@ final class RemoteSession {
         return;
       }
       boolean mustStream =
-          parts.isFull() || MonotonicClock.SYSTEM.hasElapsed(startNanos, SPOOL_TIMEOUT);
+          parts.isFull()
+              || execution.getFetchedBytes() > maxFetchedBytes
+              || MonotonicClock.SYSTEM.hasElapsed(startNanos, SPOOL_TIMEOUT);
       boolean isLong = mustStream || MonotonicClock.SYSTEM.hasElapsed(startNanos, RETIREMENT_DELAY);
       if ((isLong && retireProcess()) || mustStream) {
         return;

@@ -56,9 +56,14 @@ public final class Planner {
     return ColumnPruning.prunePlan(FilterPushdown.rewritePlan(plan));
   }
 
+  /** Rewrites the NaN constants of a serialized plan as Jackson expects them. */
+  public static String normalizeNans(String json) {
+    return json.replace("\"value\":NAN", "\"value\":NaN");
+  }
+
   private static JsonNode parseJson(String json) {
     try {
-      return MAPPER.readTree(json.replace("\"value\":NAN", "\"value\":NaN"));
+      return MAPPER.readTree(normalizeNans(json));
     } catch (JsonProcessingException _) {
       throw new UnsupportedPlanException("deeply nested plan");
     }

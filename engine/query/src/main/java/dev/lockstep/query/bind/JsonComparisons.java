@@ -5,12 +5,14 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowBatch;
+import dev.lockstep.executor.plan.Planner;
 import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.sql.json.JsonFunction;
 import dev.lockstep.sql.lexer.Lexer;
@@ -29,6 +31,7 @@ final class JsonComparisons {
   private static final ObjectMapper MAPPER =
       new ObjectMapper(
           JsonFactory.builder()
+              .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
               .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(2_500).build())
               .build());
 
@@ -116,7 +119,7 @@ final class JsonComparisons {
 
   private static JsonNode parsePlans(String json) {
     try {
-      return MAPPER.readTree(json).path("plans");
+      return MAPPER.readTree(Planner.normalizeNans(json)).path("plans");
     } catch (JsonProcessingException e) {
       throw new LockstepException(
           ErrorCode.LIMIT_EXCEEDED, "the statement is nested too deeply", e);

@@ -75,6 +75,8 @@ final class ScanSources {
     this.scanner = components.scanner();
     this.execution = execution;
     this.context = components.createScanContext(execution, queryContext);
+    ScanCounters counters = context.getCounters();
+    execution.setFetchCounter(() -> counters.get(ScanCounters.Counter.FETCHED_BYTES));
     this.parquetSources = new ParquetSources(components.temporaryFiles(), execution);
     this.viewSources = new ViewSources(components, execution, queryContext);
     this.resolver = new RelationResolver(queryContext);

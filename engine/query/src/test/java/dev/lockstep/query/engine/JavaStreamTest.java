@@ -179,7 +179,7 @@ class JavaStreamTest extends EngineTestBase {
 
   @Test
   void fetchesAtMost32MibAheadOfTheBufferedRows() {
-    assertLimitedFetches("java");
+    assertLimitedFetches("FROM f.blobs", "java");
   }
 
   @Test
@@ -188,15 +188,21 @@ class JavaStreamTest extends EngineTestBase {
       withExceptions = AssertionError.class)
   void fetchesAtMost32MibAheadOfDuckDb() {
     engine = openEngine(config -> config.withExecutorMemoryBytes(0).withMaxSerialRows(1000));
-    assertLimitedFetches("duckdb");
+    assertLimitedFetches("FROM f.blobs", "duckdb");
   }
 
-  private void assertLimitedFetches(String expectedExecutor) {
+  @Test
+  void fetchesAtMost32MibAheadForASpool() {
+    engine = openEngine(config -> config.withExecutorMemoryBytes(0));
+    assertLimitedFetches("SELECT content, random() FROM f.blobs LIMIT 400000", "duckdb");
+  }
+
+  private void assertLimitedFetches(String sql, String expectedExecutor) {
     warehouse.createTable("f.blobs", "content BLOB");
     Random random = new Random(0);
     List<Object[]> rows = new ArrayList<>();
-    for (int index = 0; index < 1000; index++) {
-      byte[] content = new byte[4096];
+    for (int index = 0; index < 16_000; index++) {
+      byte[] content = new byte[250];
       random.nextBytes(content);
       rows.add(new Object[] {content});
     }
@@ -204,7 +210,7 @@ class JavaStreamTest extends EngineTestBase {
       warehouse.write("f.blobs", warehouse.stageRows("f.blobs", rows));
     }
 
-    try (QueryResult result = execute("FROM f.blobs")) {
+    try (QueryResult result = execute(sql)) {
       assertThat(result.getStats().getExecutor()).isEqualTo(expectedExecutor);
       // The first 16 MiB of the result end in the fifth file.
       assertThat(result.getStats().fetchedBytes()).isBetween(16L << 20, (20L + 32) << 20);

@@ -38,6 +38,14 @@ final class StoredJsonTest extends EngineTestBase {
   }
 
   @Test
+  void acceptsNonFiniteConstantsBesideJson() {
+    String sql = "SELECT ('[1]'::JSON ->> 0) < '2', 'NaN'::FLOAT / 2, '-Infinity'::DOUBLE / 2";
+
+    assertThat(execute(sql).readAllRows().getFirst())
+        .containsExactly(true, Float.NaN, Double.NEGATIVE_INFINITY);
+  }
+
+  @Test
   void returnsTheValueBesideAColumnNamedVariant() {
     assertThat(query("SELECT variant FROM (SELECT reverse(reverse(j)) AS variant FROM f.t)"))
         .isEqualTo("{\"text\": \"cut at \\ud83d\"}");
