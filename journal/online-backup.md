@@ -44,3 +44,23 @@ Three were restored without the original disks. The five stream tables equalled 
 checksums that the original had given for it, and racing consumers resumed with no gap or duplicate. Imported files are not in this test.
 
 The run did not show that [pruning could delete the newest backup](bugs/prune-deletes-newest-backup.md), because a schedule always adds a later one.
+
+At `ff26a764`, one run with `--scale 0.25` passed after three kills and freezes of 70 and 15 s. Of 24 backups, 16 remained and passed `backup verify`. Three were restored, and their 505 tables were right.
+With `--scale 1` those shared cores were overloaded: no answer was wrong, but the checksum query was refused for 120 s, so nothing was restored.
+In that run a slow backup completed after a later version's. The list is in order of completion, so a backup's time can be minutes after its version's.
+
+## Cost under the reference load
+
+Two runs of `bin/measure-backup --warm-up-s 35 --duration-s 100` at `94ea0760`, on 32 otherwise idle cores. Each sample is the query p99 of one second, in ms.
+
+| Samples | Median | Mean | Maximum | Objects copied | Duration |
+|---|---|---|---|---|---|
+| Between backups | 4.13, 4.03 | 4.92, 4.46 | 22.0, 9.3 | | |
+| First backup | 4.38, 4.08 | 6.48, 4.98 | 26.5, 12.8 | 2,444, 2,424 | 27, 26 s |
+| Later backups | 4.06, 4.19 | 4.78, 4.26 | 15.0, 7.9 | 1,515 to 1,667, all new | 22 to 25 s |
+
+A backup copied about 68 objects a second, and the load added about 47. So that load gets no backup every 10 s, and at about 1.5 times as many objects each backup would take longer than the last.
+
+`Gatherers.mapConcurrent` completes in order, so one large object left the other 15 slots idle. A semaphore now bounds the copies, within a window of 1,024.
+On shared cores, two full backups of an idle warehouse with about 1,460 objects took 19.2 and 15.3 s, against 24.6 and 19.0 s before; the runs did not alternate.
+The table was not measured again. More than 16 concurrent copies, and omitting the HEAD before each, are untried.

@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
@@ -16,6 +18,9 @@ import java.util.stream.Gatherers;
 /** Copies objects between stores with bounded concurrency, and reports its progress. */
 final class ObjectCopier {
   private static final int MAX_CONCURRENT_COPIES = 16;
+
+  /** {@code mapConcurrent} completes in order, so a small window would idle behind a slow copy. */
+  private static final int MAX_PENDING_COPIES = 1_024;
 
   /** A larger object passes through the scratch disk. */
   private static final int MAX_BUFFERED_BYTES = 4 << 20;
@@ -39,15 +44,30 @@ final class ObjectCopier {
 
   static <T> void runConcurrently(
       Collection<T> inputs, Consumer<T> task, Runnable completionListener) {
+    Semaphore permits = new Semaphore(MAX_CONCURRENT_COPIES, /* fair= */ true);
     inputs.stream()
         .gather(
             Gatherers.mapConcurrent(
-                MAX_CONCURRENT_COPIES,
+                MAX_PENDING_COPIES,
                 input -> {
-                  task.accept(input);
+                  runWithPermit(permits, () -> task.accept(input));
                   return input;
                 }))
         .forEach(_ -> completionListener.run());
+  }
+
+  private static void runWithPermit(Semaphore permits, Runnable task) {
+    try {
+      permits.acquire();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("interrupted while waiting for a copy permit");
+    }
+    try {
+      task.run();
+    } finally {
+      permits.release();
+    }
   }
 
   void copyObject(ObjectStore source, String sourceKey, ObjectStore target, String targetKey) {
