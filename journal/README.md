@@ -70,6 +70,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [partial-aggregates](partial-aggregates.md): Reusing each file's aggregates
 - [materialized-views](materialized-views.md): Exact views from stored partial aggregates
 - [view-choice](view-choice.md): Caching the match with views, preloading partial aggregates, and views in DuckDB
+- [short-statements](short-statements.md): The fixed cost of small joins and scans
 - [view-maintenance](view-maintenance.md): Partial aggregates against maintenance in the commit
 - [duckdb-processes](duckdb-processes.md): Isolating DuckDB in child processes
 - [local-file-integrity](local-file-integrity.md): Detecting damaged files on a node's disk

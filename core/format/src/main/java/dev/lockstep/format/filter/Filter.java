@@ -1,12 +1,14 @@
 package dev.lockstep.format.filter;
 
 import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,7 +94,8 @@ public sealed interface Filter {
   }
 
   static Filter and(List<Filter> operands) {
-    List<Filter> kept = operands.stream().filter(operand -> !operand.isAll()).toList();
+    List<Filter> kept = new ArrayList<>(operands);
+    kept.removeIf(Filter::isAll);
     return kept.size() == 1 ? kept.getFirst() : new And(kept);
   }
 
@@ -115,18 +118,19 @@ public sealed interface Filter {
 
   /** Returns the columns that this filter compares. */
   default Set<Integer> getColumnIds() {
-    return switch (this) {
-      case And(var operands) -> collectColumnIds(operands);
-      case Or(var operands) -> collectColumnIds(operands);
-      case Range range -> Set.of(range.columnId);
-      case IsNull(int columnId) -> Set.of(columnId);
-    };
+    Set<Integer> columnIds = new HashSet<>();
+    visitColumnIds(columnIds::add);
+    return columnIds;
   }
 
-  private static Set<Integer> collectColumnIds(List<Filter> operands) {
-    Set<Integer> columnIds = new HashSet<>();
-    operands.forEach(operand -> columnIds.addAll(operand.getColumnIds()));
-    return columnIds;
+  /** Visits the column of each comparison, so an id may repeat. */
+  default void visitColumnIds(IntConsumer visitor) {
+    switch (this) {
+      case And(var operands) -> operands.forEach(operand -> operand.visitColumnIds(visitor));
+      case Or(var operands) -> operands.forEach(operand -> operand.visitColumnIds(visitor));
+      case Range range -> visitor.accept(range.columnId);
+      case IsNull(int columnId) -> visitor.accept(columnId);
+    }
   }
 
   /** Returns false only if no row within {@code bounds} satisfies this filter. */

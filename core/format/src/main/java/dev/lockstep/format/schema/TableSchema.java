@@ -3,6 +3,7 @@ package dev.lockstep.format.schema;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.proto.SchemaProtos;
 import java.util.HashSet;
@@ -184,7 +185,16 @@ public record TableSchema(
   }
 
   public Optional<Column> findColumn(int columnId) {
-    return columns.stream().filter(column -> column.id() == columnId).findFirst();
+    // Ids are consecutive from 1 until a column is dropped. Every scan calls this for each filter.
+    if (columnId > 0 && columnId <= columns.size() && columns.get(columnId - 1).id() == columnId) {
+      return Optional.of(columns.get(columnId - 1));
+    }
+    for (Column column : columns) {
+      if (column.id() == columnId) {
+        return Optional.of(column);
+      }
+    }
+    return Optional.empty();
   }
 
   public Column getColumn(int columnId) {
@@ -197,24 +207,28 @@ public record TableSchema(
   }
 
   public List<Column> getKeyColumns() {
-    return primaryKey.stream().map(this::getColumn).toList();
+    return selectColumns(primaryKey);
+  }
+
+  private List<Column> selectColumns(List<Integer> columnIds) {
+    return ImmutableList.copyOf(Lists.transform(columnIds, this::getColumn));
   }
 
   /** Returns the clustering columns, else the primary key, else the first timestamp column. */
   public List<Column> getSortColumns() {
     if (!clustering.isEmpty()) {
-      return clustering.stream().map(this::getColumn).toList();
+      return selectColumns(clustering);
     }
     if (hasPrimaryKey()) {
       return getKeyColumns();
     }
-    return columns.stream()
-        .filter(
-            column ->
-                column.type().kind() == TypeKind.TIMESTAMP
-                    || column.type().kind() == TypeKind.TIMESTAMPTZ)
-        .limit(1)
-        .toList();
+    for (Column column : columns) {
+      if (column.type().kind() == TypeKind.TIMESTAMP
+          || column.type().kind() == TypeKind.TIMESTAMPTZ) {
+        return List.of(column);
+      }
+    }
+    return List.of();
   }
 
   public SchemaProtos.TableSchema toProto() {

@@ -90,13 +90,13 @@ public sealed interface Expression {
   default Expression replaceColumns(Function<ColumnRef, Expression> replacement) {
     return switch (this) {
       case ColumnRef column -> replacement.apply(column);
-      case Call call ->
-          new Call(
-              call.name,
-              call.arguments.stream()
-                  .map(argument -> argument.replaceColumns(replacement))
-                  .toList(),
-              call.type);
+      case Call call -> {
+        Expression[] arguments = new Expression[call.arguments.size()];
+        for (int i = 0; i < arguments.length; i++) {
+          arguments[i] = call.arguments.get(i).replaceColumns(replacement);
+        }
+        yield new Call(call.name, List.of(arguments), call.type);
+      }
       case Constant _, Parameter _ -> this;
     };
   }

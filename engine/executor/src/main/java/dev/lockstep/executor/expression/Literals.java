@@ -3,6 +3,7 @@ package dev.lockstep.executor.expression;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.ValueType.Kind;
@@ -52,18 +53,20 @@ public final class Literals {
   }
 
   private static Constant parseNumber(String sql) {
+    // Most parameters are integers, which need neither a regular expression nor a BigInteger.
+    Long integer = sql.length() <= ColumnType.MAX_DECIMAL_PRECISION ? Longs.tryParse(sql) : null;
+    if (integer != null) {
+      return new Constant(
+          integer, integer == integer.intValue() ? ValueType.INTEGER : ValueType.BIGINT);
+    }
     Matcher number = NUMBER.matcher(sql);
     checkSupported(number.matches(), "literal");
     int scale = number.end(2) - number.start(2);
     int precision = number.end(1) - number.start(1) + scale;
     checkSupported(precision <= ColumnType.MAX_DECIMAL_PRECISION, "literal above 38 digits");
     BigInteger unscaled = new BigInteger(sql.replace(".", ""));
-    ValueType type = ValueType.of(Kind.HUGEINT);
-    if (scale > 0) {
-      type = new ValueType(Kind.DECIMAL, precision, scale);
-    } else if (unscaled.bitLength() < Long.SIZE) {
-      type = unscaled.bitLength() < Integer.SIZE ? ValueType.INTEGER : ValueType.BIGINT;
-    }
+    ValueType type =
+        scale > 0 ? new ValueType(Kind.DECIMAL, precision, scale) : ValueType.of(Kind.HUGEINT);
     return new Constant(Vector.narrowInteger(unscaled), type);
   }
 

@@ -31,10 +31,17 @@ final class JoinFilters {
 
   private JoinFilters() {}
 
-  /** Lets {@code input} omit the rows whose {@code key} equals none of {@code values}. */
+  /**
+   * Lets {@code input}, which has about {@code rowCount} rows, omit those whose {@code key} equals
+   * none of {@code values}.
+   */
   static void narrowByKey(
-      Operator input, Expression key, Vector values, boolean isNullSafe, MemoryAccount memory) {
-    long rowCount = input.estimateRowCount();
+      Operator input,
+      long rowCount,
+      Expression key,
+      Vector values,
+      boolean isNullSafe,
+      MemoryAccount memory) {
     if (rowCount < 2L * values.getSize()) {
       return;
     }

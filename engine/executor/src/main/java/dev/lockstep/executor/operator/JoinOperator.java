@@ -100,9 +100,15 @@ final class JoinOperator implements Operator {
   }
 
   private void narrowByKeys(Batch keys, JoinSide side) {
-    for (int i = 0; !isPlanned && i < keys.vectors().size(); i++) {
+    if (isPlanned || keys.vectors().isEmpty()) {
+      return;
+    }
+    // A new estimate after each key would sample the table again.
+    long rowCount = side.input().estimateRowCount();
+    for (int i = 0; i < keys.vectors().size(); i++) {
       JoinFilters.narrowByKey(
           side.input(),
+          rowCount,
           side.keys().get(i),
           keys.getVector(i),
           node.keys().get(i).isNullSafe(),

@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Orders inner joins while it reads their build sides. It collects the relation that seems
@@ -21,6 +23,9 @@ import java.util.List;
 final class JoinScheduler {
   /** A build side with more rows per key is joined only if no other join is left. */
   private static final double MAX_EARLY_FAN_OUT = 1.25;
+
+  /** A further filter on a relation costs about as much as probing this many of its rows. */
+  private static final int MIN_ROWS_TO_NARROW_AGAIN = 256;
 
   private record Candidate(JoinRelation probe, JoinRelation build, double fanOut) {
     double estimateRowCount() {
@@ -32,6 +37,7 @@ final class JoinScheduler {
   private final List<JoinRelation> relations;
   private final JoinPredicates predicates;
   private final List<ColumnRef> outputs;
+  private final Set<JoinRelation> narrowedRelations = new HashSet<>();
 
   JoinScheduler(JoinGraph graph, List<JoinRelation> inputs, PlanExecution execution) {
     this.execution = execution;
@@ -92,9 +98,18 @@ final class JoinScheduler {
   private void narrowRelations(List<JoinRelation> targets, JoinRelation source) {
     ExecutionContext context = execution.getContext();
     for (JoinRelation target : targets) {
-      for (JoinKey key : predicates.listKeys(target, source)) {
+      List<JoinKey> keys = predicates.listKeys(target, source);
+      if (keys.isEmpty()) {
+        continue;
+      }
+      long rowCount = target.getOperator().estimateRowCount();
+      if (!narrowedRelations.add(target) && rowCount < MIN_ROWS_TO_NARROW_AGAIN) {
+        continue;
+      }
+      for (JoinKey key : keys) {
         JoinFilters.narrowByKey(
             target.getOperator(),
+            rowCount,
             target.localizeColumns(key.left()),
             source.evaluateKeys(List.of(key.right()), context).getVector(0),
             key.isNullSafe(),

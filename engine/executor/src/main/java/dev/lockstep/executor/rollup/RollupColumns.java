@@ -28,11 +28,16 @@ final class RollupColumns {
   private final RollupDefinition definition;
   private final TableSchema tableSchema;
   private final List<Column> usedColumns;
+  private final boolean hasComputedKeys;
 
   RollupColumns(RollupDefinition definition, TableSchema tableSchema, List<Column> usedColumns) {
     this.usedColumns = new ArrayList<>(usedColumns);
     this.definition = definition;
     this.tableSchema = tableSchema;
+    this.hasComputedKeys =
+        Iterables.any(
+            definition.dimensionsById.values(),
+            dimension -> dimension.expression() instanceof Call);
   }
 
   List<Column> listUsedColumns() {
@@ -101,7 +106,7 @@ final class RollupColumns {
 
   private Expression replaceComputedKeys(
       Expression expression, BiFunction<Integer, ValueType, Expression> replacement) {
-    if (!(expression instanceof Call call)) {
+    if (!(expression instanceof Call call) || !hasComputedKeys) {
       return expression;
     }
     Integer id = definition.dimensionsById.inverse().get(new Dimension(call, 1));

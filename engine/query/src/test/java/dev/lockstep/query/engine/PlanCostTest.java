@@ -55,6 +55,10 @@ final class PlanCostTest extends EngineTestBase {
           arg_max of NULL | 30 | 20 | SELECT sum(speed) FROM (SELECT arg_max(speed, time) AS speed FROM f.readings JOIN f.trucks ON id = truck WHERE fleet = 3 GROUP BY id)
           """)
   void returnsFewRowsFromEachOperator(String name, String expected, long maxRowCount, String sql) {
+    assertRowCounts(expected, maxRowCount, sql);
+  }
+
+  private void assertRowCounts(String expected, long maxRowCount, String sql) {
     assertThat(query(sql)).isEqualTo(expected);
 
     String plan = query("EXPLAIN ANALYZE " + sql);
@@ -63,6 +67,20 @@ final class PlanCostTest extends EngineTestBase {
     assertThat(ROW_COUNT.matcher(plan).results().map(match -> Long.valueOf(match.group(1))))
         .as(plan)
         .allMatch(rowCount -> rowCount <= maxRowCount);
+  }
+
+  @Test
+  void buildsOnASmallTableIfTheSampleOfALargeOneHasNoMatch() {
+    // Decodes the columns. No sampled block has a row of truck 1.
+    assertThat(query("SELECT count(truck + time) FROM f.readings")).isEqualTo("60000");
+    warehouse.createTable("f.times", "time INTEGER");
+    warehouse.write(
+        "f.times",
+        warehouse.stageRows(
+            "f.times", IntStream.range(0, 20).mapToObj(time -> new Object[] {time}).toList()));
+
+    assertRowCounts(
+        "20", 20, "SELECT count(*) FROM f.readings JOIN f.times USING (time) WHERE truck = 1");
   }
 
   @Test

@@ -32,8 +32,10 @@ public final class LookupColumns {
 
   void recordScan(Table table, Filter filter) {
     Optional<Integer> columnId = findLookup(filter);
-    // Nearly every scan confirms a vote that is already at its maximum.
-    if (!new Vote(columnId, MAX_LEAD).equals(votesByTableId.getIfPresent(table.getId()))) {
+    // Nearly every scan confirms a vote that is already at its maximum. A quiet read skips the
+    // cache's eviction bookkeeping, and an evicted vote is learned again.
+    Vote current = votesByTableId.policy().getIfPresentQuietly(table.getId());
+    if (!new Vote(columnId, MAX_LEAD).equals(current)) {
       votesByTableId.asMap().merge(table.getId(), new Vote(columnId, 1), Vote::add);
     }
   }
@@ -49,8 +51,15 @@ public final class LookupColumns {
   /** Returns the id of a column that {@code filter} restricts to single values. */
   public static Optional<Integer> findLookup(Filter filter) {
     return switch (filter) {
-      case Filter.And(var operands) ->
-          operands.stream().flatMap(operand -> findLookup(operand).stream()).findFirst();
+      case Filter.And(var operands) -> {
+        for (Filter operand : operands) {
+          Optional<Integer> columnId = findLookup(operand);
+          if (columnId.isPresent()) {
+            yield columnId;
+          }
+        }
+        yield Optional.empty();
+      }
       case Filter.Or(var operands) -> {
         List<Optional<Integer>> columnIds =
             operands.stream().map(LookupColumns::findLookup).distinct().toList();

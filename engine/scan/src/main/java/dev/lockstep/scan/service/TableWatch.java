@@ -112,11 +112,12 @@ final class TableWatch {
   }
 
   private void recordFilter(Filter filter, long now) {
-    for (int columnId : filter.getColumnIds()) {
-      ColumnUse use = getUse(columnId);
-      use.lastUseNanos = now;
-      use.isFiltered = true;
-    }
+    filter.visitColumnIds(
+        columnId -> {
+          ColumnUse use = getUse(columnId);
+          use.lastUseNanos = now;
+          use.isFiltered = true;
+        });
   }
 
   private ColumnUse getUse(int columnId) {

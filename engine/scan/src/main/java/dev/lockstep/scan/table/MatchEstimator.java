@@ -50,8 +50,10 @@ final class MatchEstimator {
       endRow += split.getRowCount();
       matchCount += weight == 0 ? 0 : weight * spacing * estimateSelectivity(split);
     }
-    // A sample without a match does not prove that there is none.
-    return Math.max((long) matchCount, rowCount / MIN_SAMPLED_ROW_COUNT);
+    // A sample without a match does not prove that there is none. Each sampled row represents about
+    // GROUP_BLOCKS rows, so a lower estimate would wrongly rank below a small table's exact count.
+    long minMatchCount = Math.max(PackedCodes.GROUP_BLOCKS, rowCount / MIN_SAMPLED_ROW_COUNT);
+    return Math.max((long) matchCount, minMatchCount);
   }
 
   /** Tests one block of each group of blocks. */
