@@ -46,7 +46,7 @@ Each is one run, and latencies are in ms. **The serial thread is no longer the l
 | Pipeline, `-Xmn3g` | 4,000 | 2,599 | 531 to 1,257 | 28, 4.6 s |
 
 With the pipeline, the serial thread had 2 to 3% of the process's samples, and G1 35 to 40%. **Sustained overload ended worse than before, and the cause is not established.**
-The profiles show cache misses, and the standby used 2.7 cores instead of 0.5, which suggests a takeover.
+The profiles show cache misses, and the standby used 2.7 cores instead of 0.5, which suggests a takeover. It [did not recur](#repeated-runs) after the later changes.
 
 **Real ingest and compaction,** with all processes on 32 cores and the first three changes of the next section. The host withheld 138 s of CPU time, against 14 in run B of [the earlier entry](commit-rate-limit.md).
 
@@ -76,6 +76,33 @@ At 2,000/s the sequencer used 3.3 ms of CPU time per commit: 28% for G1, 21% for
 | The screen reads the write log first, and the index only for older versions | With one dataset, parsing the newest segments took 29% of the sequencer | 6% for the log instead. With `--datasets 1 --tables 34 --writers 1000` on eight cores, 499 commits/s instead of 216. |
 
 That dataset still fell behind in the warm-up and stayed there: its p50 was 9 s, and 12 requests failed. Most refusals were for the backlog limit, which its tables reach in about 3 s.
+
+## Repeated runs
+
+Two bad runs preceded [the fix of a hang](bugs/failed-commits-fill-pack.md). Each was repeated once at `901015d8`. Neither recurred, so neither cause is established.
+
+**Sustained synthetic overload,** with 3,000 commits/s offered as above, ended at **1,827 to 2,390 commits/s** in its last 15 s. Its worst 5 s after the ramp had 1,412, and its longest gap was 1.0 s.
+There was one epoch, and the standby used 0.5 cores. In each 5 s after the ramp, 2,855 to 10,628 attempts failed and were retried; the load generator does not record their error codes.
+The 68 pauses after 45 s took 6.6 s, at most 0.7 s each. One was a full collection, and 6 of 8 GiB were in use at the end, so a longer overload still needs a run.
+The hang fix, the young generation and the node cache all changed between the runs, and only the earlier ones had a profiler attached.
+
+**Checkpoints and cleanup,** at 350 commits/s on a machine shared with other jobs. The second run had 12 cores, about 85% busy:
+
+```
+bin/lockstep bench commits --dir /tmp/cleanup --writers 700 --ramp --warm-up 20s --duration 240s \
+  --node-option disable=warm_up --node-option retention=30s --faults 85s=kill_sequencer,95s=recover
+```
+
+| Run | Duration | Acknowledged/s | p50 | p99 | Longest gap | Failed requests | Epochs before the kill |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| First, inconclusive | 100 s | 180 | 32,129 | 81,396 | 52 s | 17,660 | 10 |
+| Second | 240 s | 350 | 118 | 1,384 | 0.9 s | 0 | 1 |
+
+All 2,700 answers were right in both. In the second, about 4 checkpoints ran per second, and cleanup deleted 350 to 814 objects/s after 40 s. Its worst 10 s had a p99 of 2.9 s.
+
+The first was already 10 s behind at the end of its warm-up. Its epochs 2 to 9 lasted 2 to 14 s, and each ended in a takeover or a rejected catalog transaction.
+Its long gap began before the kill, and coincided with about 35 s in which requests to the catalog and all three witnesses timed out. That suggests a starved machine, which the hang would not explain.
+Whether the takeovers prolonged the backlog is not known.
 
 ## Next
 
