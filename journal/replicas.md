@@ -45,3 +45,16 @@ budget, so that slow pages cannot use it up. A hedge of an unknown shape runs on
 
 A frozen node misses the target of three times the steady p99. Store reads rose to 23 a second in that interval. One cause was that a new replica's working set had one query per
 shape, and shapes ignore the digits in table names. `9c40f843` samples by tables too; the run was not repeated.
+
+## Datasets that are written often
+
+**Problem.** The planner knew only the time of queries. [One-core replicas](ten-times-rehearsal.md) of a dataset with 100 commits a second were saturated by following, reported little load,
+and so also got other datasets. Larger nodes were found only through growth, which took 20 s and 10,000 failed queries.
+
+**Rule.** The sequencer already estimates each dataset's compaction from the files that it admits, at 0.1 ms each. Following costs about 0.15 ms a file, so the same figure now counts toward every replica's utilization.
+It asks for no further replicas, since each would repeat it. If it exceeds 2% of the smallest node, which is about ten commits a second of `fleet` on one core, the dataset moves to the largest nodes
+in the next round, with all its replicas at once. Thirty one-core nodes held 15 commits a second, and none held 100.
+
+The large nodes take the busiest datasets until a quarter of their cores is planned. Without that bound, three large nodes among 900 would receive everything.
+
+*Found by reading:* a dataset on busy large nodes moved one replica to a small node in one round, and dropped it in the next round of growth. A move now keeps the node size.

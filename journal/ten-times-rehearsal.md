@@ -77,3 +77,9 @@ The replicas fetched 40 MB/s, and half of the speculative executions were discar
 | A few larger query nodes, to which [hot datasets already move](ten-times-load.md#one-core-cannot-follow-the-hottest-dataset) | Sufficient on 903 machines, after failures in the first 20 s. Choosing them by the commit rate would start the dataset there. |
 | Divide a hot dataset's tables among its replicas | Each would follow a fraction of the files. It needs loads by table, and a shorter `ACCEPTANCE_PERIOD`. |
 | Decoded columns outside the heap | Removes most promotion, and so most of the collector's work |
+
+## With a few large query nodes
+
+The planner now [places datasets by their commits too](replicas.md#datasets-that-are-written-often). Ten times the load needs about 80 busy cores, so one machine cannot show the result. Does a cold start at that load hold without a failed request
+when eight query nodes have 8 cores? A hundred one-core nodes beside them should each follow about 15 commits a second, as at the reference load, and are the fewest that can. The other machines are as above.
+Only if this holds are 300 and 1,000 machines worth borrowing.

@@ -35,6 +35,11 @@ final class CompactorPlanner {
     loads.addBusyTime(Ascii.toLowerCase(dataset), Duration.ofNanos(NANOS_PER_ENTRY * entryCount));
   }
 
+  /** Returns the cores that compacting each dataset takes. Following it takes about as many. */
+  Map<String, Double> getWriteLoads() {
+    return loads.getLoads();
+  }
+
   /** Returns the counts above one, by dataset. */
   Map<String, Integer> planCounts(List<Member> members, Map<String, Integer> previousCounts) {
     IntSummaryStatistics coreCounts =

@@ -4,6 +4,7 @@ import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,8 +22,9 @@ import java.util.stream.Stream;
  * <p>So a dataset gets as many owners as its load needs at that share, and a new owner is the least
  * utilized node. Every change costs a cold cache, so none is made within {@link #TOLERANCE}.
  *
- * <p>Every owner repeats its dataset's commits. So a dataset that has grown onto two larger nodes
- * leaves its small ones.
+ * <p>Every owner repeats its dataset's commits, so that work counts toward its utilization but adds
+ * no owners. A dataset leaves its small nodes if its commits would occupy them, or once it has
+ * grown onto two larger ones. The busiest go first, while the large nodes have room.
  *
  * <p>A standby node is an additional owner of the datasets that hashing assigns to it. It is listed
  * first, so once it is active, it stays and the last owner is dropped.
@@ -35,6 +37,21 @@ final class RoutePlanner {
   private static final double MIN_TARGET_UTILIZATION = 0.1;
 
   private static final double TOLERANCE = 1.5;
+
+  /** A node is too small for a dataset whose commits take more than this share of its cores. */
+  private static final double MAX_WRITE_UTILIZATION = 0.02;
+
+  /** Loads omit messages and garbage collection, so a node is full well below 1. */
+  private static final double MAX_LARGE_NODE_UTILIZATION = 0.25;
+
+  /**
+   * The loads by dataset.
+   *
+   * @param refusals the refused parts of {@code queries}, whose owners no bound on growth delays
+   * @param writes what each owner spends on commits
+   */
+  record Loads(
+      Map<String, Double> queries, Map<String, Double> refusals, Map<String, Double> writes) {}
 
   /**
    * {@code share} is the load of each of {@code ownerCount} owners, of about {@code coreCount}
@@ -51,14 +68,27 @@ final class RoutePlanner {
   private final double growthFactor;
   private final Map<Member, Double> loadsByMember = new LinkedHashMap<>();
 
+  private final int minOwnerCount;
+  private final int smallCoreCount;
+
+  /** The largest size that enough nodes reach to be all the owners of a dataset. */
+  private final int largeCoreCount;
+
+  private double spareLargeNodeLoad;
+
   private RoutePlanner(List<Member> members, double totalLoad, double growthFactor) {
     this.growthFactor = growthFactor;
-
     this.members = members;
     this.rendezvous = new Rendezvous(members);
-    int totalCoreCount = members.stream().mapToInt(Member::coreCount).sum();
-
-    this.targetUtilization = Math.max(MIN_TARGET_UTILIZATION, totalLoad / totalCoreCount);
+    int[] coreCounts = members.stream().mapToInt(Member::coreCount).sorted().toArray();
+    this.targetUtilization =
+        Math.max(MIN_TARGET_UTILIZATION, totalLoad / Arrays.stream(coreCounts).sum());
+    this.minOwnerCount = ClusterView.getMinOwnerCount(members.size());
+    this.smallCoreCount = coreCounts[0];
+    this.largeCoreCount = coreCounts[coreCounts.length - minOwnerCount];
+    this.spareLargeNodeLoad =
+        Math.max(MAX_LARGE_NODE_UTILIZATION, targetUtilization)
+            * Arrays.stream(coreCounts).filter(count -> count * 2 > largeCoreCount).sum();
     members.forEach(member -> loadsByMember.put(member, 0.0));
   }
 
@@ -66,14 +96,12 @@ final class RoutePlanner {
    * Returns the owners of the busiest datasets.
    *
    * @param growthFactor bounds a dataset's owner count to this multiple of its previous one,
-   *     rounded up. At 1, no dataset moves either.
-   * @param refusedLoads the refused parts of the loads, whose owners that bound does not delay
+   *     rounded up. At 1, only the datasets move whose commits would occupy a small node.
    */
   static Map<String, List<Member>> planRoutes(
       List<Member> members,
       Set<Member> standbyMembers,
-      Map<String, Double> loadsByDataset,
-      Map<String, Double> refusedLoads,
+      Loads loads,
       ClusterView previousView,
       double growthFactor) {
     Predicate<Member> isActive = not(standbyMembers::contains);
@@ -82,23 +110,17 @@ final class RoutePlanner {
     if (queryMembers.isEmpty()) {
       return Map.of();
     }
-    double totalLoad = loadsByDataset.values().stream().mapToDouble(Double::doubleValue).sum();
+    double totalLoad = loads.queries().values().stream().mapToDouble(Double::doubleValue).sum();
     RoutePlanner planner = new RoutePlanner(queryMembers, totalLoad, growthFactor);
     List<Route> busiestFirst = new ArrayList<>();
-    loadsByDataset.entrySet().stream()
+    loads.queries().entrySet().stream()
         .sorted(
             Map.Entry.<String, Double>comparingByValue()
                 .reversed()
                 .thenComparing(Map.Entry.comparingByKey()))
         .limit(MAX_ROUTES)
         .forEachOrdered(
-            entry ->
-                busiestFirst.add(
-                    planner.retainOwners(
-                        entry.getKey(),
-                        entry.getValue(),
-                        refusedLoads.getOrDefault(entry.getKey(), 0.0),
-                        previousView)));
+            entry -> busiestFirst.add(planner.retainOwners(entry.getKey(), loads, previousView)));
     Map<String, List<Member>> routes = new HashMap<>();
     for (Route route : busiestFirst) {
       planner.completeRoute(route);
@@ -127,13 +149,16 @@ final class RoutePlanner {
     return standbyMembers.size() * 2 <= queryMembers.size() ? standbyMembers : Set.of();
   }
 
-  private Route retainOwners(
-      String dataset, double load, double refusedLoad, ClusterView previousView) {
+  private Route retainOwners(String dataset, Loads loads, ClusterView previousView) {
+    double load = loads.queries().getOrDefault(dataset, 0.0);
+    double refusedLoad = loads.refusals().getOrDefault(dataset, 0.0);
+    double writeLoad = loads.writes().getOrDefault(dataset, 0.0);
     List<Member> activeOwners = previousView.getActiveOwners(dataset);
-    int coreCount = chooseCoreCount(activeOwners);
+    int coreCount = chooseCoreCount(activeOwners, load, writeLoad);
     int ownerCount =
         chooseOwnerCount(load / coreCount, refusedLoad / coreCount, activeOwners.size());
-    Route route = new Route(dataset, ownerCount, coreCount, load / ownerCount, new ArrayList<>());
+    double share = load / ownerCount + writeLoad;
+    Route route = new Route(dataset, ownerCount, coreCount, share, new ArrayList<>());
     boolean needsSmallOwners =
         members.stream().filter(member -> !isSmall(member, route)).limit(ownerCount).count()
             < ownerCount;
@@ -145,14 +170,27 @@ final class RoutePlanner {
     return route;
   }
 
+  private int chooseCoreCount(List<Member> owners, double load, double writeLoad) {
+    int coreCount =
+        writeLoad > MAX_WRITE_UTILIZATION * smallCoreCount
+            ? largeCoreCount
+            : getOwnerCoreCount(owners);
+    if (coreCount * 2 <= largeCoreCount) {
+      return coreCount;
+    }
+    boolean hasRoom = spareLargeNodeLoad > 0;
+    spareLargeNodeLoad -= load + writeLoad * minOwnerCount;
+    return hasRoom ? coreCount : smallCoreCount;
+  }
+
   /** The second largest owner counts, but only in a round of growth, by which it is warm. */
-  private int chooseCoreCount(List<Member> owners) {
+  private int getOwnerCoreCount(List<Member> owners) {
     return owners.stream()
         .mapToInt(Member::coreCount)
         .sorted()
         .skip(growthFactor > 1 ? Math.max(owners.size() - 2, 0) : 0)
         .findFirst()
-        .orElse(members.getFirst().coreCount());
+        .orElse(smallCoreCount);
   }
 
   private static boolean isSmall(Member member, Route route) {
@@ -180,6 +218,7 @@ final class RoutePlanner {
     double utilization = getUtilization(busiest, 0);
     if (utilization > targetUtilization * TOLERANCE) {
       listCandidates(route).stream()
+          .filter(candidate -> !isSmall(candidate, route) || isSmall(busiest, route))
           .findFirst()
           .filter(
               candidate ->

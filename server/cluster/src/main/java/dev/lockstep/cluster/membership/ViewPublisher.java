@@ -150,8 +150,7 @@ final class ViewPublisher implements AutoCloseable {
       return RoutePlanner.planRoutes(
           members,
           standbyMembers,
-          currentLoads,
-          loads.getRefusedLoads(),
+          new RoutePlanner.Loads(currentLoads, loads.getRefusedLoads(), compactors.getWriteLoads()),
           previous,
           allowsGrowth ? GROWTH_FACTOR : 1);
     }

@@ -36,12 +36,34 @@ class RoutePlannerTest {
         .collect(Collectors.toMap(rank -> "dataset" + rank, rank -> totalLoad / rank / weightSum));
   }
 
+  private static RoutePlanner.Loads toLoads(Map<String, Double> queryLoads) {
+    return new RoutePlanner.Loads(queryLoads, Map.of(), Map.of());
+  }
+
+  private static List<Member> createMixedMembers(int count, int largeCount) {
+    List<Member> members = new ArrayList<>(createMembers(count));
+    members
+        .subList(0, largeCount)
+        .replaceAll(
+            member ->
+                new Member(member.name(), member.rpcAddress(), member.url(), member.duties(), 8));
+    return members;
+  }
+
+  private static ClusterView planNextView(
+      ClusterView view, RoutePlanner.Loads loads, double growthFactor) {
+    return new ClusterView(
+        view.getMembers(),
+        RoutePlanner.planRoutes(view.getMembers(), Set.of(), loads, view, growthFactor),
+        "");
+  }
+
   private static ClusterView planView(
       List<Member> members, Map<String, Double> loads, ClusterView previous) {
     return new ClusterView(
         members,
         RoutePlanner.planRoutes(
-            members, Set.of(), loads, Map.of(), previous, Double.POSITIVE_INFINITY),
+            members, Set.of(), toLoads(loads), previous, Double.POSITIVE_INFINITY),
         "");
   }
 
@@ -88,7 +110,7 @@ class RoutePlannerTest {
     for (int round = 0; round < 3; round++) {
       Set<Member> standby = Set.of(joining);
       Map<String, List<Member>> routes =
-          RoutePlanner.planRoutes(members, standby, loads, Map.of(), during, 1);
+          RoutePlanner.planRoutes(members, standby, toLoads(loads), during, 1);
       during = ClusterView.parse(new ClusterView(members, standby, routes, "").toBytes());
     }
     ClusterView after = planView(members, loads, during);
@@ -124,18 +146,13 @@ class RoutePlannerTest {
 
   @Test
   void movesTheBusiestDatasetsToLargeNodesOnceThoseAreWarm() {
-    List<Member> members = new ArrayList<>(createMembers(900));
-    members
-        .subList(0, 16)
-        .replaceAll(
-            member ->
-                new Member(member.name(), member.rpcAddress(), member.url(), member.duties(), 8));
+    List<Member> members = createMixedMembers(900, 16);
     Map<String, Double> loads = createZipfLoads(600, 30);
     ClusterView first = new ClusterView(members, Map.of(), "");
     ClusterView view =
         new ClusterView(
-            members, RoutePlanner.planRoutes(members, Set.of(), loads, Map.of(), first, 2), "");
-    assertThat(RoutePlanner.planRoutes(members, Set.of(), loads, Map.of(), view, 1).get("dataset1"))
+            members, RoutePlanner.planRoutes(members, Set.of(), toLoads(loads), first, 2), "");
+    assertThat(RoutePlanner.planRoutes(members, Set.of(), toLoads(loads), view, 1).get("dataset1"))
         .containsAll(first.getOwners("dataset1"));
 
     view = planView(members, loads, view);
@@ -147,6 +164,55 @@ class RoutePlannerTest {
     }
     view = planView(members, loads, view);
     assertThat(planView(members, loads, view).getRoutes()).isEqualTo(view.getRoutes());
+  }
+
+  @Test
+  void movesOftenWrittenDatasetsToLargeNodesInTheFirstRound() {
+    var loads =
+        new RoutePlanner.Loads(createZipfLoads(600, 0.5), Map.of(), createZipfLoads(600, 2));
+
+    ClusterView view =
+        planNextView(new ClusterView(createMixedMembers(900, 8), Map.of(), ""), loads, 1);
+
+    for (int rank = 1; rank <= 10; rank++) {
+      assertThat(view.getOwners("dataset" + rank))
+          .hasSize(3)
+          .allMatch(owner -> owner.coreCount() == 8);
+    }
+    assertThat(view.getOwners("dataset100")).allMatch(owner -> owner.coreCount() == 1);
+  }
+
+  @Test
+  void leavesDatasetsOnSmallNodesWhenTheLargeOnesAreFullAndThenMovesNothing() {
+    Map<String, Double> equalLoads = new HashMap<>(createZipfLoads(200, 1));
+    equalLoads.replaceAll((_, _) -> 0.03);
+    var loads = new RoutePlanner.Loads(equalLoads, Map.of(), equalLoads);
+    List<Member> members = createMixedMembers(900, 3);
+    ClusterView view = new ClusterView(members, Map.of(), "");
+
+    for (int round = 0; round < 20; round++) {
+      view = planNextView(view, loads, 1 + round % 2);
+    }
+
+    // Each dataset costs an owner 0.04 cores, and a quarter of 8 cores is 2.
+    assertThat(view.listRoutedDatasets(members.getFirst())).hasSizeBetween(50, 51);
+    assertThat(planNextView(view, loads, 1).getRoutes()).isEqualTo(view.getRoutes());
+    assertThat(planNextView(view, loads, 2).getRoutes()).isEqualTo(view.getRoutes());
+  }
+
+  @Test
+  void addsNoOwnersForWritesButMovesOtherDatasetsOffThoseOwners() {
+    var loads = new RoutePlanner.Loads(createZipfLoads(60, 0.3), Map.of(), Map.of("dataset1", 0.3));
+    ClusterView view = new ClusterView(createMembers(30), Map.of(), "");
+
+    for (int round = 0; round < 3; round++) {
+      view = planNextView(view, loads, 2);
+    }
+
+    assertThat(view.getOwners("dataset1")).hasSize(3);
+    for (Member owner : view.getOwners("dataset1")) {
+      assertThat(view.listRoutedDatasets(owner)).containsExactly("dataset1");
+    }
   }
 
   @Test
@@ -170,12 +236,12 @@ class RoutePlannerTest {
           new ClusterView(
               members,
               RoutePlanner.planRoutes(
-                  members, Set.of(), loads, Map.of(), view, ViewPublisher.GROWTH_FACTOR),
+                  members, Set.of(), toLoads(loads), view, ViewPublisher.GROWTH_FACTOR),
               "");
       assertThat(view.getOwners("hot")).hasSize(expectedCount);
       assertThat(
               RoutePlanner.planRoutes(
-                  members, Set.of(), loads, Map.of(), view, /* growthFactor= */ 1))
+                  members, Set.of(), toLoads(loads), view, /* growthFactor= */ 1))
           .isEqualTo(view.getRoutes());
     }
   }
@@ -215,7 +281,7 @@ class RoutePlannerTest {
 
     assertThat(
             RoutePlanner.planRoutes(
-                members, Set.copyOf(members.subList(270, 300)), loads, Map.of(), view, 1))
+                members, Set.copyOf(members.subList(270, 300)), toLoads(loads), view, 1))
         .isEqualTo(view.getRoutes());
   }
 
@@ -230,8 +296,7 @@ class RoutePlannerTest {
         RoutePlanner.planRoutes(
             members,
             Set.of(),
-            estimator.getLoads(),
-            estimator.getRefusedLoads(),
+            new RoutePlanner.Loads(estimator.getLoads(), estimator.getRefusedLoads(), Map.of()),
             new ClusterView(members, Map.of(), ""),
             1);
 
