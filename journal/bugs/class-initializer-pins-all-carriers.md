@@ -17,7 +17,7 @@ We infer that the JVM had chosen the unmounted thread as the monitor's next owne
 
 ## Fix
 
-`CarrierWatchdog` starts a virtual thread every second. If that has not run after 3 s, it allows 64 more carriers until it has.
+`CarrierWatchdog` starts a virtual thread every second. If that has not run after 3 s, and [the carriers are idle](overload-adds-carriers.md), it allows 64 more carriers until it has.
 
 ## Failed attempts
 

@@ -3,6 +3,7 @@ package dev.lockstep.common;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import jdk.management.VirtualThreadSchedulerMXBean;
@@ -15,9 +16,16 @@ import jdk.management.VirtualThreadSchedulerMXBean;
 public final class CarrierWatchdog {
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
 
-  /** Far above the scheduling delay of a busy process, which more carriers would not help. */
-  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(3);
+  static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
 
+  /**
+   * Carriers that use more during a stall are overloaded, not deadlocked. More of them would starve
+   * the collector and the feed; see journal/bugs/overload-adds-carriers.md.
+   */
+  private static final Duration MAX_DEADLOCK_CPU_TIME = Duration.ofMillis(20);
+
+  private static final String CARRIER_CLASS_NAME = "jdk.internal.misc.CarrierThread";
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int ADDED_CARRIER_COUNT = 64;
   private static final int MAX_FILLER_TASK_COUNT = 1 << 16;
   private static final AtomicBoolean IS_STARTED = new AtomicBoolean();
@@ -29,6 +37,7 @@ public final class CarrierWatchdog {
     if (IS_STARTED.compareAndSet(false, true)) {
       VirtualThreadSchedulerMXBean carriers =
           requireNonNull(ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class));
+      var _ = sumCarrierCpuNanos(); // Initializes its classes before any deadlock.
       Thread.ofPlatform().daemon().name("carrier-watchdog").start(() -> runProbes(carriers));
     }
   }
@@ -38,14 +47,30 @@ public final class CarrierWatchdog {
     try {
       while (true) {
         Thread probe = Thread.startVirtualThread(() -> {});
-        if (!probe.join(STALL_TIMEOUT)) {
-          addTemporaryCarriers(carriers, probe);
+        probe.join(PROBE_INTERVAL);
+        while (probe.isAlive()) {
+          long startCpuNanos = sumCarrierCpuNanos();
+          if (!probe.join(STALL_TIMEOUT)
+              // The sum falls if a carrier ends.
+              && Math.abs(sumCarrierCpuNanos() - startCpuNanos) < MAX_DEADLOCK_CPU_TIME.toNanos()) {
+            addTemporaryCarriers(carriers, probe);
+          }
         }
         Thread.sleep(PROBE_INTERVAL);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private static long sumCarrierCpuNanos() {
+    long nanos = 0;
+    for (Thread thread : Thread.getAllStackTraces().keySet()) {
+      if (thread.getClass().getName().equals(CARRIER_CLASS_NAME)) {
+        nanos += THREADS.getThreadCpuTime(thread.threadId());
+      }
+    }
+    return nanos;
   }
 
   private static void addTemporaryCarriers(VirtualThreadSchedulerMXBean carriers, Thread probe)

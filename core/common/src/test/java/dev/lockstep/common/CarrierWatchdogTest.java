@@ -3,10 +3,12 @@ package dev.lockstep.common;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,6 +30,35 @@ class CarrierWatchdogTest {
     assertThat(BlockedInitializer.HAS_RUN_VIRTUAL_THREAD).isTrue();
     while (CARRIERS.getParallelism() != parallelism) {
       Thread.sleep(10);
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void addsNoCarrierWhileCarriersUseCpuTime() throws Exception {
+    int parallelism = CARRIERS.getParallelism();
+    CarrierWatchdog.startWatching();
+    AtomicBoolean isStopped = new AtomicBoolean();
+    Runnable busyLoop =
+        () -> {
+          while (!isStopped.get()) {
+            Thread.onSpinWait();
+          }
+        };
+    CARRIERS.setParallelism(1);
+    try {
+      // Carriers that are still active from an earlier test can each take one.
+      for (int index = 0; index <= CARRIERS.getPoolSize(); index++) {
+        Thread.startVirtualThread(busyLoop);
+      }
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      while (stopwatch.elapsed().compareTo(CarrierWatchdog.STALL_TIMEOUT.multipliedBy(3)) < 0) {
+        assertThat(CARRIERS.getParallelism()).isEqualTo(1);
+        Thread.sleep(1);
+      }
+    } finally {
+      isStopped.set(true);
+      CARRIERS.setParallelism(parallelism);
     }
   }
 
