@@ -27,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one statement's use of a DuckDB process does to the statements of other clients. */
@@ -108,9 +110,10 @@ final class NeighborIsolationTest {
     }
   }
 
-  @Test
-  void refusesAStatementThatLacksMemoryAlone() {
-    openRepeatable("stream").startQuery(STREAM);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAStatementThatLacksMemoryAlone(boolean isStreamRepeatable) {
+    (isStreamRepeatable ? openRepeatable("stream") : openExecution("stream")).startQuery(STREAM);
 
     assertThatThrownBy(() -> query("large", "SELECT median(range) FROM range(100000000)"))
         .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);

@@ -253,6 +253,8 @@ class JavaStreamTest extends EngineTestBase {
       -k::HUGEINT
       (x / k)::FLOAT
       x / (k - 1)
+      x / (k - 2)
+      ratio
       (-k)::DECIMAL(4,2)
       k * -12345678901234567890123.456789
       if(k = 1, '', 'longer than twelve bytes 😀')
@@ -266,12 +268,26 @@ class JavaStreamTest extends EngineTestBase {
       """)
   void writesTheSameArrowAsDuckDb(String expression) throws IOException {
     warehouse.createTable(
-        "f.v", "k INTEGER, x DOUBLE, document JSON, id UUID, content BLOB, day DATE");
+        "f.v", "k INTEGER, x DOUBLE, document JSON, id UUID, content BLOB, day DATE, ratio FLOAT");
     warehouse.insert(
         "f.v",
-        row(1, -0.1, "{}", new UUID(-1, 10), new byte[] {-1, 0}, LocalDate.of(1969, 12, 31)),
-        row(null, null, null, null, null, null),
-        row(2, -0.0, "null", new UUID(0, 0), new byte[0], LocalDate.of(2024, 3, 10)));
+        row(
+            1,
+            -0.1,
+            "{}",
+            new UUID(-1, 10),
+            new byte[] {-1, 0},
+            LocalDate.of(1969, 12, 31),
+            Float.NaN),
+        row(null, null, null, null, null, null, null),
+        row(
+            2,
+            -0.0,
+            "null",
+            new UUID(0, 0),
+            new byte[0],
+            LocalDate.of(2024, 3, 10),
+            Float.NEGATIVE_INFINITY));
     DuckDbQueryEngine reference = openEngine(config -> config.withExecutorMemoryBytes(0));
 
     for (int limit : List.of(0, 3)) {
@@ -279,6 +295,31 @@ class JavaStreamTest extends EngineTestBase {
       assertThat(readArrow(engine, sql)).containsExactlyElementsOf(readArrow(reference, sql));
     }
     assertThat(engine.getMetrics().fallbackCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      INTEGER     | -2147483648;2147483647
+      BIGINT      | -9223372036854775808;9223372036854775807
+      HUGEINT     | -99999999999999999999999999999999999999
+      FLOAT       | nan;inf;-0.0
+      DOUBLE      | nan;-inf;-0.0
+      DATE        | infinity;-infinity;1582-10-10
+      TIME        | 23:59:59.999999
+      TIMESTAMP   | infinity;-infinity;1969-12-31 23:59:59.999999
+      TIMESTAMPTZ | infinity;-infinity;2024-03-10 05:30:00+05:30
+      INTERVAL    | 0 days;14 months 1 day 100:02:03.04;-1 microsecond
+      """)
+  void writesTheSameArrowAsDuckDbForBoundaryValues(String type, String values) throws IOException {
+    DuckDbQueryEngine reference = openEngine(config -> config.withExecutorMemoryBytes(0));
+
+    for (String value : values.split(";", -1)) {
+      String sql = "SELECT if(range = 1, '%s'::%s, NULL) AS v FROM range(3)".formatted(value, type);
+      assertThat(readArrow(engine, sql)).as(sql).isEqualTo(readArrow(reference, sql));
+    }
   }
 
   @Test
