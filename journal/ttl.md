@@ -18,7 +18,7 @@ The first two were not built.
 
 - **Time.** The cutoff derives from the latest version's time, the median of the cluster's clocks ([version-times](version-times.md)). An idle warehouse has no recent version, so a due step first commits an empty maintenance version.
   The median alone [was not safe](bugs/wrong-clock-expires-rows-early.md) in small clusters, so the slowest known clock caps it: late expiry can be caught up, and early expiry cannot be undone after the retention period.
-  That cap gains at most 0.1% on the monotonic clock, which bounds a jump of all clocks at once, but [not across a restart](bugs/only-clock-expires-rows-early.md). The first limit, twice the monotonic rate, only slowed the loss.
+  That cap gains at most 0.1% on the monotonic clock, which bounds a jump of all clocks at once. [A stored time](bugs/only-clock-expires-rows-early.md) bounds it across restarts. The first limit, twice the monotonic rate, only slowed the loss.
 - **Races.** The commit reads each table's schema id, so a concurrent `DROP TTL`, longer TTL or restore refuses it. It reads no rows, so writers cannot starve it.
 - **No empty deletes.** A delete can wait days for its rewrite, and the bounds of its files match every later cutoff meanwhile. A step therefore looks for one live overdue row first, and commits anyway if that takes over 10 s.
 - **Schedule.** A table's compactor looks at the schemas every 10 s. A table is often loaded after `SET TTL`, so until its first expiry every write makes it due.

@@ -156,6 +156,11 @@ public final class CommitService implements AutoCloseable {
     return clusterClock.isDisputed();
   }
 
+  /** See {@link ClusterClock#hasRemotePeer}. */
+  public boolean hasRemotePeerClock() {
+    return clusterClock.hasRemotePeer();
+  }
+
   /** See {@link ClusterClock#getEarliestTime}. */
   public Instant getEarliestClockTime() {
     return clusterClock.getEarliestTime();

@@ -60,7 +60,8 @@ public final class Maintenance implements AutoCloseable {
       QueryEngine engine,
       Path scratchDirectory,
       MaintenanceDuties duties,
-      InstantSource earliestClock) {
+      InstantSource earliestClock,
+      BooleanSupplier isClockConfirmed) {
     MaintenanceMetrics metrics = new MaintenanceMetrics();
     DatasetCompactor compactor =
         new DatasetCompactor(context, engine, scratchDirectory, duties, metrics);
@@ -95,7 +96,12 @@ public final class Maintenance implements AutoCloseable {
         maintenance::getOrphanScanInterval,
         duties::isCollector,
         maintenance.orphanScanner::scanCurrentCatalog);
-    RowExpirer expirer = new RowExpirer(context, engine, duties, metrics, earliestClock);
+    RowExpirer expirer =
+        new RowExpirer(context, engine, duties, metrics, earliestClock, isClockConfirmed);
+    context
+        .scheduler()
+        .execute(
+            () -> maintenance.runStep("row expiry", () -> true, expirer::initializeConfirmedTime));
     maintenance.startLoop(
         "row expiry", () -> RowExpirer.STEP_INTERVAL, duties::mayOwnDatasets, expirer::runStep);
     RetainedImportScanner imports = new RetainedImportScanner(context, scratchDirectory);
@@ -129,18 +135,22 @@ public final class Maintenance implements AutoCloseable {
     scheduler.execute(
         () -> {
           while (waitForInterval(interval)) {
-            try {
-              if (isDuty.getAsBoolean()) {
-                step.run();
-              }
-            } catch (RuntimeException e) {
-              metrics.failureCount.increment();
-              if (!closed.isDone()) {
-                LOG.warn("{} stopped and will run again", name, e);
-              }
-            }
+            runStep(name, isDuty, step);
           }
         });
+  }
+
+  private void runStep(String name, BooleanSupplier isDuty, Runnable step) {
+    try {
+      if (isDuty.getAsBoolean()) {
+        step.run();
+      }
+    } catch (RuntimeException e) {
+      metrics.failureCount.increment();
+      if (!closed.isDone()) {
+        LOG.warn("{} stopped and will run again", name, e);
+      }
+    }
   }
 
   /** Waits in steps, because {@code interval} follows the period. Returns false once closed. */

@@ -188,7 +188,8 @@ final class TtlModelTest {
         node.getEngine(),
         MaintenanceDuties.ALL,
         metrics,
-        this::getTrueTime);
+        this::getTrueTime,
+        /* isClockConfirmed= */ () -> true);
   }
 
   private void recordVersion() {

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -25,30 +26,31 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TtlTest extends WarehouseTestBase {
   private static final String TRIPS = "fleet.trips";
   private static final String SET_TTL = "ALTER TABLE fleet.trips SET TTL closed + INTERVAL 1 DAY";
 
   private final MaintenanceMetrics metrics = new MaintenanceMetrics();
+  private final AtomicBoolean isClockConfirmed = new AtomicBoolean();
   private RowExpirer expirer;
 
   @BeforeEach
   void createTrips() {
-    expirer = createExpirer(warehouse.getEngine());
+    expirer = createExpirer(warehouse, warehouse.getEngine());
     warehouse.execute(
         "CREATE TABLE fleet.trips (id INT PRIMARY KEY, closed TIMESTAMPTZ)",
         "INSERT INTO fleet.trips VALUES (1, now() - INTERVAL 1441 MINUTE), (2, now() - INTERVAL 23 HOUR), (3, NULL)");
   }
 
-  private RowExpirer createExpirer(QueryEngine engine) {
+  private RowExpirer createExpirer(TestWarehouse node, QueryEngine engine) {
     return new RowExpirer(
-        warehouse.createMaintenanceContext(),
+        node.createMaintenanceContext(),
         engine,
         MaintenanceDuties.ALL,
         metrics,
-        warehouse.getCommitService()::getEarliestClockTime);
+        node.getCommitService()::getEarliestClockTime,
+        isClockConfirmed::get);
   }
 
   private List<String> expireAndListIds() {
@@ -92,7 +94,8 @@ class TtlTest extends WarehouseTestBase {
             warehouse.getEngine(),
             MaintenanceDuties.ALL,
             metrics,
-            fastClock);
+            fastClock,
+            /* isClockConfirmed= */ () -> true);
 
     assertThat(expireAndListIds()).containsExactly("2", "3");
   }
@@ -111,13 +114,7 @@ class TtlTest extends WarehouseTestBase {
           SET_TTL);
       offset.set(Duration.ZERO);
 
-      new RowExpirer(
-              other.createMaintenanceContext(),
-              other.getEngine(),
-              MaintenanceDuties.ALL,
-              metrics,
-              other.getCommitService()::getEarliestClockTime)
-          .runStep();
+      createExpirer(other, other.getEngine()).runStep();
 
       assertThat(other.query("SELECT id FROM fleet.trips")).containsExactly("2");
     }
@@ -129,11 +126,33 @@ class TtlTest extends WarehouseTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/only-clock-expires-rows-early.md",
-      withExceptions = AssertionError.class)
   void expiresNothingEarlyAfterARestartWithTheOnlyClockAhead(@TempDir Path otherDirectory) {
     assertRecentRowSurvivesClockJump(otherDirectory, /* restartsNode= */ true);
+  }
+
+  @Test
+  void startsFromTheLatestVersionUntilTheClockIsConfirmed(@TempDir Path otherDirectory) {
+    AtomicReference<Duration> offset = new AtomicReference<>(Duration.ZERO);
+    try (TestWarehouse other =
+        new TestWarehouse(
+            otherDirectory,
+            ShiftedSchedulers.replaceWallClock(() -> Instant.now().plus(offset.get())))) {
+      other.execute(
+          "CREATE SCHEMA fleet",
+          "CREATE TABLE fleet.trips (id INT, closed TIMESTAMPTZ)",
+          "INSERT INTO fleet.trips VALUES (1, now() - INTERVAL 2 DAY), (2, now())",
+          SET_TTL);
+      offset.set(Duration.ofDays(365));
+
+      for (int restartCount = 0; restartCount < 3; restartCount++) {
+        createExpirer(other, other.getEngine()).runStep();
+        assertThat(other.query("SELECT id FROM fleet.trips")).containsExactly("2");
+      }
+
+      isClockConfirmed.set(true);
+      createExpirer(other, other.getEngine()).runStep();
+      assertThat(other.query("SELECT id FROM fleet.trips")).isEmpty();
+    }
   }
 
   private void assertRecentRowSurvivesClockJump(Path otherDirectory, boolean restartsNode) {
@@ -156,7 +175,8 @@ class TtlTest extends WarehouseTestBase {
                   other.getEngine(),
                   MaintenanceDuties.ALL,
                   metrics,
-                  other.getCommitService()::getEarliestClockTime);
+                  other.getCommitService()::getEarliestClockTime,
+                  isClockConfirmed::get);
       RowExpirer running = expirerFactory.get();
       running.runStep();
       Duration elapsedTime = Duration.ofHours(23);
@@ -211,6 +231,7 @@ class TtlTest extends WarehouseTestBase {
     warehouse.execute(SET_TTL);
     expirer =
         createExpirer(
+            warehouse,
             Reflection.newProxy(
                 QueryEngine.class,
                 (_, method, arguments) -> {

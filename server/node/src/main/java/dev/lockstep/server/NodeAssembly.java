@@ -45,6 +45,7 @@ import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.maintenance.Maintenance;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.backup.BackupService;
+import dev.lockstep.maintenance.expiry.ConfirmedClock;
 import dev.lockstep.maintenance.throttle.BacklogThrottle;
 import dev.lockstep.maintenance.throttle.UpsertThrottle;
 import dev.lockstep.query.QueryConfig;
@@ -83,6 +84,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.Optional;
@@ -183,6 +185,36 @@ final class NodeAssembly {
                 store));
   }
 
+  private Maintenance startMaintenance(
+      CommitService commits, Retention retention, SnapshotResolver resolver, ClusterDuties duties)
+      throws IOException {
+    return shutdown.add(
+        Maintenance.start(
+            new MaintenanceContext(
+                backends.catalog(),
+                store,
+                nodeCache,
+                commits.getCommitter(),
+                commits.getHeadTracker(),
+                retention,
+                resolver,
+                SCHEDULER),
+            engine,
+            createEmptyDirectory("compaction"),
+            duties,
+            commits::getEarliestClockTime,
+            () -> isClockConfirmed(commits)));
+  }
+
+  /** Of all stores only AWS is surely on another machine: an endpoint can be a local container. */
+  private boolean isClockConfirmed(CommitService commits) {
+    Instant confirmedTime = config.confirmedTime();
+    return commits.hasRemotePeerClock()
+        || (backends.storeEndpoints().isEmpty() && store.estimateServerTime().isPresent())
+        || (confirmedTime != null
+            && ConfirmedClock.isWithinTolerance(confirmedTime, SCHEDULER.getWallTime()));
+  }
+
   NodeServices startServices() throws IOException {
     checkAdvertisedAddress();
     Catalog catalog = backends.catalog();
@@ -205,22 +237,7 @@ final class NodeAssembly {
       transactions.loadSchemas();
     }
     ClusterDuties duties = new ClusterDuties(membership, filePusher, rpcClient);
-    Maintenance maintenance =
-        shutdown.add(
-            Maintenance.start(
-                new MaintenanceContext(
-                    catalog,
-                    store,
-                    nodeCache,
-                    commits.getCommitter(),
-                    heads,
-                    retention,
-                    resolver,
-                    SCHEDULER),
-                engine,
-                createEmptyDirectory("compaction"),
-                duties,
-                commits::getEarliestClockTime));
+    Maintenance maintenance = startMaintenance(commits, retention, resolver, duties);
     Admission admission =
         new Admission(
             engine.getMemoryBudget(),

@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param adminToken accepted besides the issued tokens, with every right
  * @param retention the period of a new warehouse, and the minimum for an existing one
  * @param importPrefixes the {@code s3://bucket/prefix/} locations that imports may reference
+ * @param confirmedTime the current time according to an admin, which confirms a clock close to it
  */
 public record NodeConfig(
     String name,
@@ -34,11 +36,36 @@ public record NodeConfig(
     @Nullable Duration retention,
     List<String> importPrefixes,
     Resources resources,
-    Tuning tuning) {
+    Tuning tuning,
+    @Nullable Instant confirmedTime) {
   public static final int MIN_SECRET_LENGTH = 16;
 
   private static final Pattern NAME_PATTERN = Pattern.compile("[\\w.-]{1,64}");
   private static final Pattern TOKEN_PATTERN = Pattern.compile("\\p{Graph}+");
+
+  /** Creates the configuration of a node whose clock no admin has confirmed. */
+  public NodeConfig(
+      String name,
+      Path dataDirectory,
+      Network network,
+      Set<Duty> duties,
+      String adminToken,
+      @Nullable Duration retention,
+      List<String> importPrefixes,
+      Resources resources,
+      Tuning tuning) {
+    this(
+        name,
+        dataDirectory,
+        network,
+        duties,
+        adminToken,
+        retention,
+        importPrefixes,
+        resources,
+        tuning,
+        /* confirmedTime= */ null);
+  }
 
   public NodeConfig {
     checkArgument(

@@ -37,8 +37,20 @@ public final class ClusterClock {
   /** A sample is off by up to half a round trip, so an own clock that is close is more exact. */
   private static final Duration TOLERANCE = Duration.ofSeconds(1);
 
-  /** A wall time at an instant of this process's monotonic clock. */
-  private record Sample(Instant wallTime, long nanos) {
+  /**
+   * A wall time at an instant of this process's monotonic clock.
+   *
+   * @param bootId that of the machine that reported it; empty if unknown
+   */
+  private record Sample(Instant wallTime, long nanos, String bootId) {
+    Sample(Instant wallTime, long nanos) {
+      this(wallTime, nanos, "");
+    }
+
+    Sample(ClockReading reading, long nanos) {
+      this(Timestamps.toInstant(reading.getWallTimeMicros()), nanos, reading.getBootId());
+    }
+
     Instant getTimeAt(long nowNanos) {
       return wallTime.plusNanos(nowNanos - nanos);
     }
@@ -96,12 +108,22 @@ public final class ClusterClock {
   public Instant getEarliestTime() {
     long nowNanos = scheduler.getNanos();
     Stream<Instant> peerTimes =
-        Stream.concat(samplesByNode.values().stream(), Stream.ofNullable(sequencerWallTime))
-            .filter(sample -> !sample.hasExpiredAt(nowNanos))
-            .map(sample -> sample.getTimeAt(nowNanos));
+        streamPeerSamples(nowNanos).map(sample -> sample.getTimeAt(nowNanos));
     return Streams.concat(peerTimes, storeTime.get().stream(), catalogTime.get().stream())
         .reduce(scheduler.getWallTime(), Comparators::min)
         .plus(TOLERANCE);
+  }
+
+  /** Returns whether {@link #getEarliestTime} includes a node on another machine. */
+  public boolean hasRemotePeer() {
+    String ownBootId = scheduler.findBootId().orElse("");
+    return streamPeerSamples(scheduler.getNanos())
+        .anyMatch(sample -> !sample.bootId().isEmpty() && !sample.bootId().equals(ownBootId));
+  }
+
+  private Stream<Sample> streamPeerSamples(long nowNanos) {
+    return Stream.concat(samplesByNode.values().stream(), Stream.ofNullable(sequencerWallTime))
+        .filter(sample -> !sample.hasExpiredAt(nowNanos));
   }
 
   public ClockReading createRequestReading() {
@@ -129,8 +151,7 @@ public final class ClusterClock {
 
   public void recordRequestReading(ClockReading reading) {
     long nowNanos = scheduler.getNanos();
-    Sample sample =
-        new Sample(Timestamps.toInstant(reading.getWallTimeMicros()), reading.getSequencerNanos());
+    Sample sample = new Sample(reading, reading.getSequencerNanos());
     // A sample from the future shows that this machine was suspended.
     if (reading.getSequencerProcessId() != processId
         || sample.nanos() - nowNanos > MAX_ROUND_TRIP.toNanos()) {
@@ -159,7 +180,7 @@ public final class ClusterClock {
     }
     long nanos = sentAtNanos + roundTripNanos / 2;
     anchor = new Anchor(reading.getSequencerProcessId(), reading.getSequencerNanos(), nanos);
-    sequencerWallTime = new Sample(Timestamps.toInstant(reading.getWallTimeMicros()), nanos);
+    sequencerWallTime = new Sample(reading, nanos);
     boolean isAgreed = reading.hasAgreedTimeMicros();
     Sample sample =
         new Sample(
@@ -177,6 +198,7 @@ public final class ClusterClock {
   private ClockReading.Builder createReading() {
     return ClockReading.newBuilder()
         .setNodeName(nodeName)
+        .setBootId(scheduler.findBootId().orElse(""))
         .setWallTimeMicros(Timestamps.toMicros(scheduler.getWallTime()));
   }
 

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -23,6 +24,14 @@ import java.util.stream.IntStream;
 public interface Scheduler extends MonotonicClock, Executor {
   /** Returns the wall-clock time. It can jump, so it only labels versions and intents. */
   Instant getWallTime();
+
+  /**
+   * Returns the id of this machine's current boot, if known. Processes with equal ids share their
+   * wall clock and their monotonic clock.
+   */
+  default Optional<String> findBootId() {
+    return Optional.empty();
+  }
 
   /** Returns a generator that all tasks may share. */
   RandomGenerator getRandom();

@@ -8,10 +8,15 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LazyTimeouts;
 import dev.lockstep.common.LockstepException;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -33,7 +38,22 @@ public final class SystemScheduler implements Scheduler {
               requireNonNull(
                   ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)));
 
+  private final Optional<String> bootId = readBootId();
+
   private SystemScheduler() {}
+
+  private static Optional<String> readBootId() {
+    try {
+      return Optional.of(Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id")).getFirst());
+    } catch (IOException | NoSuchElementException _) {
+      return Optional.empty(); // Only Linux has the file.
+    }
+  }
+
+  @Override
+  public Optional<String> findBootId() {
+    return bootId;
+  }
 
   @Override
   public long getNanos() {

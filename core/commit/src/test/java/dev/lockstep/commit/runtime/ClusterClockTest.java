@@ -46,6 +46,25 @@ final class ClusterClockTest {
   }
 
   @Test
+  void countsOnlyPeersWithAnotherBootIdAsRemote() {
+    ClusterClock sequencer =
+        new ClusterClock("self", SystemScheduler.INSTANCE, Optional::empty, Optional::empty);
+    ClusterClock caller =
+        new ClusterClock("self", SystemScheduler.INSTANCE, Optional::empty, Optional::empty);
+    ClockReading local = createReading(sequencer, "peer", Instant.now());
+    assertThat(local.getBootId()).isEqualTo(SystemScheduler.INSTANCE.findBootId().orElse(""));
+
+    for (String bootId : List.of(local.getBootId(), "", "remote")) {
+      ClockReading reading = local.toBuilder().setBootId(bootId).build();
+      sequencer.recordRequestReading(reading);
+      caller.recordResponseReading(reading, System.nanoTime() + Duration.ofMinutes(1).toNanos());
+
+      assertThat(sequencer.hasRemotePeer()).isEqualTo(bootId.equals("remote"));
+      assertThat(caller.hasRemotePeer()).isEqualTo(bootId.equals("remote"));
+    }
+  }
+
+  @Test
   void isNotSetBackByLateRequestOrResponse() {
     ClusterClock clock =
         new ClusterClock("self", SystemScheduler.INSTANCE, Optional::empty, Optional::empty);

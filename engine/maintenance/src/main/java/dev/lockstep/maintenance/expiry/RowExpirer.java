@@ -37,6 +37,7 @@ import dev.lockstep.query.QueryEngine;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -44,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -76,30 +78,61 @@ public final class RowExpirer {
   private final MaintenanceDuties duties;
   private final MaintenanceMetrics metrics;
   private final InstantSource earliestClock;
+  private final BooleanSupplier isClockConfirmed;
+  private final ConfirmedClock confirmedClock;
   private final ExpiryClock clock = new ExpiryClock();
   private final Map<Long, Check> checksByTableId = new HashMap<>();
 
-  /** No cutoff derives from a time after that of {@code earliestClock}. */
+  /**
+   * No cutoff derives from a time after that of {@code earliestClock}.
+   *
+   * @param isClockConfirmed whether another machine or an admin confirms {@code earliestClock}
+   */
   public RowExpirer(
       MaintenanceContext context,
       QueryEngine engine,
       MaintenanceDuties duties,
       MaintenanceMetrics metrics,
-      InstantSource earliestClock) {
+      InstantSource earliestClock,
+      BooleanSupplier isClockConfirmed) {
+    this.isClockConfirmed = isClockConfirmed;
     this.earliestClock = earliestClock;
     this.context = context;
     this.engine = engine;
     this.duties = duties;
     this.metrics = metrics;
+    this.confirmedClock =
+        new ConfirmedClock(context.catalog(), context.scheduler(), this::readInitialTime);
+  }
+
+  /**
+   * Gives a catalog without a confirmed time one, before commits date versions by the current wall
+   * clock. Thread-safe.
+   */
+  public void initializeConfirmedTime() {
+    var _ = confirmedClock.readOrCreateEntry();
+  }
+
+  /** A warehouse without a TTL has nothing to lose, and starts from the clock as a new one does. */
+  private Instant readInitialTime() {
+    Instant now = earliestClock.instant();
+    try (SnapshotLease lease = context.snapshots().openSnapshot(new VersionSelector.Latest())) {
+      return listTablesWithTtl(lease.getSnapshot(), MaintenanceDuties.ALL).isEmpty()
+          ? now
+          : Comparators.min(now, getVersionTime(lease.getSnapshot()));
+    }
   }
 
   public void runStep() {
-    Instant maxTime = clock.advanceTime(earliestClock.instant(), context.scheduler().getNanos());
+    // Read first, so that earliestClock includes the clock that confirms it.
+    boolean isConfirmed = isClockConfirmed.getAsBoolean();
+    Instant wallTime = clock.advanceTime(earliestClock.instant(), context.scheduler().getNanos());
+    Instant maxTime = confirmedClock.advanceTime(wallTime, isConfirmed);
     List<TableName> dueTables;
     boolean isIdle;
     try (SnapshotLease lease = context.snapshots().openSnapshot(new VersionSelector.Latest())) {
       dueTables = listDueTables(lease.getSnapshot());
-      isIdle = getVersionTime(lease.getSnapshot()).plus(STEP_INTERVAL).isBefore(maxTime);
+      isIdle = getVersionTime(lease.getSnapshot()).plus(STEP_INTERVAL).isBefore(wallTime);
     }
     if (dueTables.isEmpty()) {
       return;
@@ -115,9 +148,10 @@ public final class RowExpirer {
       Instant now = Comparators.min(versionTime, maxTime);
       if (now.plus(MAX_SILENT_DELAY).isBefore(versionTime)) {
         LOG.warn(
-            "rows expire as of time={}, not versionTime={}, because clocks disagree or have jumped; check those of the nodes, the store and the catalog, and restart this node if they are right",
+            "rows expire as of time={}, not versionTime={}, because clocks disagree, have jumped, or are unconfirmed after a downtime; check those of the nodes, the store and the catalog, and if they are right, restart this node now with --confirmed-time={}",
             now,
-            versionTime);
+            versionTime,
+            context.scheduler().getWallTime().truncatedTo(ChronoUnit.SECONDS));
       }
       for (Collection<TableName> names :
           Multimaps.index(dueTables, TableName::dataset).asMap().values()) {
@@ -139,11 +173,17 @@ public final class RowExpirer {
   }
 
   private List<TableName> listDueTables(Snapshot snapshot) {
+    List<Table> tables = listTablesWithTtl(snapshot, duties);
+    checksByTableId.keySet().retainAll(Set.copyOf(Lists.transform(tables, Table::getId)));
+    return tables.stream().filter(this::isDue).map(Table::getName).toList();
+  }
+
+  private List<Table> listTablesWithTtl(Snapshot snapshot, MaintenanceDuties owner) {
     List<Table> tables = new ArrayList<>();
     for (Dataset dataset : snapshot.listDatasets()) {
       String name = Identifiers.normalize(dataset.name());
-      if (duties.ownsDataset(name)) {
-        Predicate<String> isOwned = duties.createTableFilter(name);
+      if (owner.ownsDataset(name)) {
+        Predicate<String> isOwned = owner.createTableFilter(name);
         snapshot.listTables(dataset).stream()
             .filter(table -> isOwned.test(table.getName().name()))
             .forEach(tables::add);
@@ -151,8 +191,7 @@ public final class RowExpirer {
     }
     Table.prefetchSchemas(context.nodes(), tables);
     tables.removeIf(table -> table.getSchema().findTtl().isEmpty());
-    checksByTableId.keySet().retainAll(Set.copyOf(Lists.transform(tables, Table::getId)));
-    return tables.stream().filter(this::isDue).map(Table::getName).toList();
+    return tables;
   }
 
   /**

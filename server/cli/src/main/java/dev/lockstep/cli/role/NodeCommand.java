@@ -33,6 +33,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -101,6 +102,13 @@ public final class NodeCommand implements Callable<Integer> {
           "How long a version stays readable after its last use. It never shortens the period"
               + " of an existing warehouse. Default: that period, or 1h for a new warehouse.")
   private @Nullable Duration retention;
+
+  @Option(
+      names = "--confirmed-time",
+      description =
+          "The current time, such as 2027-01-09T12:00:00Z. It lets TTLs count a long downtime of"
+              + " the only machine, and has no effect unless the clock is within 15 minutes of it.")
+  private @Nullable Instant confirmedTime;
 
   @Option(
       names = "--cors-origins",
@@ -218,6 +226,7 @@ public final class NodeCommand implements Callable<Integer> {
         retention,
         importPrefixes,
         new NodeConfig.Resources(cacheBytes, memoryCacheBytes, queryMemoryBytes, queryThreadCount),
-        new NodeConfig.Tuning(disabledOptimizations, slowQueryThreshold));
+        new NodeConfig.Tuning(disabledOptimizations, slowQueryThreshold),
+        confirmedTime);
   }
 }
