@@ -17,6 +17,16 @@ class UnusedCteTest extends WarehouseTestBase {
   }
 
   @Test
+  void ignoresAViewOfAMissingTableOnlyInAnUnusedCte() {
+    warehouse.execute("CREATE TABLE fleet.t (id INT)", "CREATE VIEW fleet.v AS FROM fleet.t");
+    warehouse.execute("ALTER TABLE fleet.t RENAME TO u");
+    String with = "WITH p AS (FROM fleet.v) ";
+
+    assertThat(warehouse.query(with + "SELECT count(*) FROM fleet.events")).containsExactly("3");
+    warehouse.assertRefused(ErrorCode.TABLE_NOT_FOUND, () -> warehouse.query(with + "FROM p"));
+  }
+
+  @Test
   void ignoresAMissingTableOnlyIfNoUsedCteReadsIt() {
     String with = "WITH p AS (FROM fleet.missing, other), q AS (FROM p) ";
 

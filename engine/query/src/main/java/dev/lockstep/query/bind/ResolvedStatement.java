@@ -67,14 +67,16 @@ final class ResolvedStatement {
     this.now = now;
     this.isFollowed = isFollowed;
     this.parser = parser;
-    this.root = resolveQuery(parsed, parameters, context.defaultDataset(), 0);
+    this.root =
+        resolveQuery(parsed, parameters, context.defaultDataset(), 0, /* isInUnusedCte= */ false);
   }
 
   private Query resolveQuery(
       StatementParser.Parsed parsed,
       List<String> parameters,
       @Nullable String defaultDataset,
-      int depth) {
+      int depth,
+      boolean isInUnusedCte) {
     Template template = parsed.template();
     checkSupported(!template.slots().isVolatile(), "volatile function or sample");
     Arguments arguments =
@@ -98,11 +100,12 @@ final class ResolvedStatement {
       resolver.prefetchTables(template, defaultDataset);
     }
     for (Scan scan : template.scans()) {
+      boolean isUnused = isInUnusedCte || scan.isUnused();
       checkSupported(
           ++relationCount <= Findings.MAX_RELATION_COUNT && depth < Findings.MAX_VIEW_DEPTH,
           "too many tables or views");
       checkSupported(
-          !scan.isUnused() || scan.dataset() != null || defaultDataset != null, "missing table");
+          !isUnused || scan.dataset() != null || defaultDataset != null, "missing table");
       TableName name = RelationResolver.qualifyName(scan, defaultDataset);
       checkSupported(!scan.describe() && !InformationSchema.contains(name), "system table");
       query.tableIndexes.add(tables.size());
@@ -116,10 +119,11 @@ final class ResolvedStatement {
         case AuthorizedRelation.View(String sql) -> {
           viewLength += sql.length();
           checkSupported(viewLength <= PlanCache.MAX_EXPANDED_LENGTH, "long statement");
-          query.views.add(resolveQuery(parser.apply(sql), List.of(), name.dataset(), depth + 1));
+          query.views.add(
+              resolveQuery(parser.apply(sql), List.of(), name.dataset(), depth + 1, isUnused));
         }
         case null -> {
-          checkSupported(!scan.isUnused(), "missing table");
+          checkSupported(!isUnused, "missing table");
           throw resolver.createNotFoundError(name);
         }
       }
