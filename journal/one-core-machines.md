@@ -71,3 +71,11 @@ Figures are the ranges of both generators' 10 s intervals.
   With the priority, it lowered the median of the first 10 s from 31 to 42 ms to 11 to 16, and the p99 of the next from 120 to 149 to 41 to 66. The two were not measured apart,
   and three runs on pinned cores of a busy machine showed no gain.
 - The first seconds still have a p99 of 2 to 3 s, mostly for fetches: a cluster that has never been queried holds no file.
+
+## Three hundred machines
+
+Thirty held, and [a hundred held ten times the load](ten-times-rehearsal.md#with-a-few-large-query-nodes). With 300, an entry node sees two queries a second, so its code, links and latency history stay cold; fewer machines cannot show that.
+
+1. Does `dashboards` start without a failure, now that overload adds no carrier threads?
+2. What is the p99 of `fleet`, also with a tenth of the nodes frozen or killed?
+3. With eight large nodes added, does ten times the load survive a kill of the sequencer and of the catalog's leader? A thousand machines are borrowed only if it does.

@@ -70,7 +70,7 @@ The replicas fetched 40 MB/s, and half of the speculative executions were discar
 
 `dashboards` needed 40 s to recover from its cold start.
 
-## Options, none built
+## Options
 
 | Option | Expected effect |
 |---|---|
@@ -83,3 +83,19 @@ The replicas fetched 40 MB/s, and half of the speculative executions were discar
 The planner now [places datasets by their commits too](replicas.md#datasets-that-are-written-often). Ten times the load needs about 80 busy cores, so one machine cannot show the result. Does a cold start at that load hold without a failed request
 when eight query nodes have 8 cores? A hundred one-core nodes beside them should each follow about 15 commits a second, as at the reference load, and are the fewest that can. The other machines are as above.
 Only if this holds are 300 and 1,000 machines worth borrowing.
+
+**It held,** in one run of 140 s at `e8361ff9` on 132 machines, with round trips of 2.8 / 9 ms. No request failed, and all 945,000 answers and the final audit were right.
+
+| Scheduled in | Query, ms | Commit |
+|---|--:|--:|
+| The first 10 s | 230 to 770 / 7,400 to 9,200 | 1,100 / 4,200 |
+| Seconds 10 to 40 | 11 to 17 / about 2,000 | 370 / 1,200 |
+| The measured 80 s | 10 to 13 / 230 to 320 | 290 / 720 |
+
+Ranges cover the three generators. The large nodes ran half of the statements on 1.3 cores each. The median one-core node used 26% of its core, and answered in 10 ms on average.
+The number of nodes changed too, so the planner's own gain is not isolated.
+
+- **A few one-core nodes made the whole p99.** One stayed saturated for the whole run, with 180 requests in flight. Its carrier threads had 41% of the core and its RPC event loop 2%, so every peer seemed silent,
+  and 88% of its forwards failed. The same state was reproduced on a pinned core: `CarrierWatchdog` took a long run queue for a deadlock, and added 64 carriers.
+  Measuring silence by the event loop's progress was considered, and not built, because it would only hide that.
+- **The sequencer** allocated 1.5 MB per commit, and paused for about 100 ms every 1.1 s. The host withheld 17% of its cores.

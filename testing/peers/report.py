@@ -13,7 +13,13 @@ from collections import defaultdict
 from html import escape
 from pathlib import Path
 
-SYSTEMS = ("lockstep", "postgresql", "peer", "limit", "baseline")
+SYSTEMS = {
+    "lockstep": "Lockstep",
+    "postgresql": "PostgreSQL",
+    "peer": "Iceberg and Nessie",
+    "limit": "DuckDB in memory",
+    "baseline": "Earlier Lockstep",
+}
 # A system holds a load if no request fails and neither p99 shows a growing backlog.
 MAX_HELD_P99_MS = 5000
 LATENCY_ROWS = (
@@ -59,6 +65,7 @@ DEFAULT_PANELS = (
 )
 COLORS = ("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#555555")
 PANEL_WIDTH, PANEL_HEIGHT, PANEL_COLUMN_COUNT = 480, 300, 2
+BAR_PANEL_HEIGHT = 140
 
 Results = dict[float, dict[str, list[dict]]]
 Lines = dict[str, list[tuple[float, float]]]
@@ -185,6 +192,10 @@ def compute_linear_ticks(maximum: float) -> list[float]:
     return [index * step for index in range(math.ceil(maximum / step) + 1)]
 
 
+def draw_text(x: float, y: float, text: str, anchor: str, color: str = "black") -> str:
+    return f'<text x="{x}" y="{y}" text-anchor="{anchor}" fill="{color}">{escape(text)}</text>'
+
+
 def draw_panel(title: str, x_label: str, lines: Lines, is_logarithmic: bool) -> str:
     left, right, top, bottom = 55, PANEL_WIDTH - 20, 30, PANEL_HEIGHT - 80
     x_values, y_values = zip(*(point for points in lines.values() for point in points), strict=True)
@@ -202,9 +213,6 @@ def draw_panel(title: str, x_label: str, lines: Lines, is_logarithmic: bool) -> 
     def scale_y(value: float) -> float:
         return round(bottom - (bottom - top) * (transform(value) - y_min) / (y_max - y_min), 1)
 
-    def draw_text(x: float, y: float, text: str, anchor: str, color: str = "black") -> str:
-        return f'<text x="{x}" y="{y}" text-anchor="{anchor}" fill="{color}">{escape(text)}</text>'
-
     parts = [draw_text(left, 18, title, "start"), draw_text(right, bottom + 30, x_label, "end")]
     parts += [draw_text(scale_x(x), bottom + 15, format_tick(x), "middle") for x in x_ticks]
     for y in y_ticks:
@@ -219,16 +227,16 @@ def draw_panel(title: str, x_label: str, lines: Lines, is_logarithmic: bool) -> 
     return "\n".join(parts)
 
 
-def write_svg(panels: list[str], path: Path) -> None:
+def write_svg(panels: list[str], path: Path, panel_height: int = PANEL_HEIGHT) -> None:
     width = PANEL_WIDTH * PANEL_COLUMN_COUNT
-    height = PANEL_HEIGHT * math.ceil(len(panels) / PANEL_COLUMN_COUNT)
+    height = panel_height * math.ceil(len(panels) / PANEL_COLUMN_COUNT)
     parts = [
         f'<svg xmlns="http://www.w3.org/2000/svg" width="{width}" height="{height}"'
         ' font-family="sans-serif" font-size="11"><rect width="100%" height="100%" fill="white"/>'
     ]
     for index, panel in enumerate(panels):
         row, column = divmod(index, PANEL_COLUMN_COUNT)
-        offset = f"{column * PANEL_WIDTH} {row * PANEL_HEIGHT}"
+        offset = f"{column * PANEL_WIDTH} {row * panel_height}"
         parts.append(f'<g transform="translate({offset})">\n{panel}\n</g>')
     path.write_text("\n".join(parts) + "\n</svg>\n")
 
@@ -251,6 +259,40 @@ def plot_load(results: Results, path: Path) -> None:
             }
             panels.append(draw_panel(f"{series} {field}", "load", lines, is_logarithmic=True))
     write_svg(panels, path)
+
+
+def draw_bars(title: str, bars: dict[str, list[float]]) -> str:
+    """Draws each median as a bar, with a line to its maximum."""
+    left, width, spacing = 120, PANEL_WIDTH - 190, (BAR_PANEL_HEIGHT - 30) // len(bars)
+    scale = width / max(map(max, bars.values()))
+    parts = [draw_text(left, 18, title, "start")]
+    for index, (name, values) in enumerate(bars.items()):
+        median, y = statistics.median(values), 45 + index * spacing
+        end = round(left + scale * max(values), 1)
+        parts += [
+            draw_text(left - 5, y + 4, name, "end"),
+            f'<path d="M{left} {y}H{end}" stroke="black"/>',
+            f'<path d="M{left} {y}h{scale * median:.1f}" stroke="{COLORS[index]}"'
+            ' stroke-width="18"/>',
+            draw_text(end + 5, y + 4, format_tick(median), "start"),
+        ]
+    return "\n".join(parts)
+
+
+def plot_queries(results: Results, path: Path) -> None:
+    runs = results[max(results)]
+    panels = [
+        draw_bars(
+            f"Query {percentile} in ms: median run, and a line to the worst",
+            {
+                label: [run["latencies"]["query"][f"{percentile}_ms"] for run in runs[system]]
+                for system, label in SYSTEMS.items()
+                if runs[system]
+            },
+        )
+        for percentile in ("p99", "p50")
+    ]
+    write_svg(panels, path, BAR_PANEL_HEIGHT)
 
 
 def plot_series(csv_path: Path, path: Path, patterns: list[str]) -> None:
@@ -279,6 +321,7 @@ def main() -> None:
         ("runs", "print a CSV with one line per run"),
         ("held-load", "print the highest load that the peer held"),
         ("plot-load", "plot latency against load"),
+        ("plot-queries", "plot each system's query latency at the highest load"),
         ("plot-series", "plot a time series, with one panel per pattern of series names"),
     ):
         command = commands.add_parser(name, help=description)
@@ -295,6 +338,8 @@ def main() -> None:
         parser.error(f"{arguments.input} has no results")
     if arguments.command == "plot-load":
         plot_load(results, arguments.svg)
+    elif arguments.command == "plot-queries":
+        plot_queries(results, arguments.svg)
     elif arguments.command == "runs":
         print(format_runs(results), end="")
     elif arguments.command == "held-load":
