@@ -79,3 +79,21 @@ Thirty held, and [a hundred held ten times the load](ten-times-rehearsal.md#with
 1. Does `dashboards` start without a failure, now that overload adds no carrier threads?
 2. What is the p99 of `fleet`, also with a tenth of the nodes frozen or killed?
 3. With eight large nodes added, does ten times the load survive a kill of the sequencer and of the catalog's leader? A thousand machines are borrowed only if it does.
+
+One run each at `c57525a3`, in this order on the same processes, with the other machines of [the run at ten times the load](ten-times-rehearsal.md#setup). Round trips took 2.1 to 4.8 / 38 ms while the nodes warmed up.
+All 1.6 million answers and the three audits were right. Ranges cover the three generators.
+
+| Load | Query, ms | Commit | Failed |
+|---|--:|--:|--:|
+| `dashboards`, the first 10 s | 150 to 3,400 / 5,700 to 31,000 | 150 / 320 | 0 |
+| The measured 60 s, after 60 s | 10.5 to 11.4 / 46 to 55 | 128 / 325 | 0 |
+| `fleet`, the median 10 s of 110 s | About 7.8 / 36 | 105 / 225 | 0 |
+| Thirty nodes frozen: the first 10 s; the next | p99 19,000; 41 to 71 | | 0 |
+| Thirty killed; started again | p99 55; 132 at worst | | 0 |
+| 10x with eight large nodes: the first 10 s | 21 to 141 / 3,500 to timeout | 560 / 2,500 | 1,561 |
+| The median 10 s without a fault | About 10 / 43 | 280 / 680 | 0 |
+| The sequencer killed | p99 66 to 96 | Gap of 1.1 s | 0 |
+| The catalog's leader killed | p99 148 to 158 | Gap of 3.5 s | 0 |
+
+- The p99 with frozen nodes is probably that of requests which a frozen entry node already held, and which the generator retries after 20 s. Each of three generators finds each such node by itself, which makes over 1% of an interval.
+- The catalog had a new leader after 1.8 s. The sequencer had ended its term on the unknown outcome, and began the next 1.5 s later. Queries were slower until the third witness was back.

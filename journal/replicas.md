@@ -52,9 +52,12 @@ shape, and shapes ignore the digits in table names. `9c40f843` samples by tables
 and so also got other datasets. Larger nodes were found only through growth, which took 20 s and 10,000 failed queries.
 
 **Rule.** The sequencer already estimates each dataset's compaction from the files that it admits, at 0.1 ms each. Following costs about 0.15 ms a file, so the same figure now counts toward every replica's utilization.
-It asks for no further replicas, since each would repeat it. If it exceeds 2% of the smallest node, which is about ten commits a second of `fleet` on one core, the dataset moves to the largest nodes
+It asks for no further replicas, since each would repeat it. If it exceeds 1% of the smallest node, which is about five commits a second of `fleet` on one core, the dataset moves to the largest nodes
 in the next round, with all its replicas at once. Thirty one-core nodes held 15 commits a second, and none held 100.
 
 The large nodes take the busiest datasets until a quarter of their cores is planned. Without that bound, three large nodes among 900 would receive everything.
+
+The first version waited for 2%, and for a round every 2 s. On 332 machines the hottest dataset then moved after 3 to 4 s, and 1,561 queries exceeded a generator's limit of 4,000 in flight.
+A dataset that passes the threshold now starts a round within 0.5 s.
 
 *Found by reading:* a dataset on busy large nodes moved one replica to a small node in one round, and dropped it in the next round of growth. A move now keeps the node size.

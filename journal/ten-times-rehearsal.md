@@ -99,3 +99,8 @@ The number of nodes changed too, so the planner's own gain is not isolated.
   and 88% of its forwards failed. The same state was reproduced on a pinned core: `CarrierWatchdog` took a long run queue for a deadlock, and added 64 carriers.
   Measuring silence by the event loop's progress was considered, and not built, because it would only hide that.
 - **The sequencer** allocated 1.5 MB per commit, and paused for about 100 ms every 1.1 s. The host withheld 17% of its cores.
+
+## Nine hundred machines
+
+[332 machines](one-core-machines.md#three-hundred-machines) held ten times the load through both failovers. The earlier 903 collapsed although 46 had held, and only that size has the feed's full fan-out and 800,000 links.
+Does a cold start on 920 machines hold, also through both failovers, and does the earlier rebalance remove the failures of the first seconds? That is the smallest size of the target, with spares for broken machines.

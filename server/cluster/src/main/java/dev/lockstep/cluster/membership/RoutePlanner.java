@@ -39,7 +39,7 @@ final class RoutePlanner {
   private static final double TOLERANCE = 1.5;
 
   /** A node is too small for a dataset whose commits take more than this share of its cores. */
-  private static final double MAX_WRITE_UTILIZATION = 0.02;
+  static final double MAX_WRITE_UTILIZATION = 0.01;
 
   /** Loads omit messages and garbage collection, so a node is full well below 1. */
   private static final double MAX_LARGE_NODE_UTILIZATION = 0.25;

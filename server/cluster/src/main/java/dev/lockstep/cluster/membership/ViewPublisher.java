@@ -1,5 +1,6 @@
 package dev.lockstep.cluster.membership;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.lockstep.catalog.Catalog;
@@ -28,6 +29,9 @@ final class ViewPublisher implements AutoCloseable {
   private static final Duration PUBLISH_INTERVAL_PER_MEMBER = Duration.ofMillis(2);
   private static final Duration REBALANCE_INTERVAL = Duration.ofSeconds(2);
 
+  /** Applies once a dataset's commits would occupy a small node, where its queries then pile up. */
+  private static final Duration EARLY_REBALANCE_INTERVAL = Duration.ofMillis(500);
+
   /**
    * A new owner's first queries are slow, so its load would otherwise ask for still more owners.
    */
@@ -53,6 +57,7 @@ final class ViewPublisher implements AutoCloseable {
 
   private List<Member> members = List.of();
   private Set<Member> standbyMembers = Set.of();
+  private Set<String> oftenWrittenDatasets = Set.of();
   private long lastPublishNanos;
   private long lastGrowthNanos;
 
@@ -79,11 +84,12 @@ final class ViewPublisher implements AutoCloseable {
     Duration interval =
         haveMembersChanged.get()
             ? PUBLISH_INTERVAL_PER_MEMBER.multipliedBy(members.size())
-            : REBALANCE_INTERVAL;
+            : getRebalanceInterval();
     if (!clock.hasElapsed(lastPublishNanos, interval)) {
       return;
     }
     lastPublishNanos = clock.getNanos();
+    oftenWrittenDatasets = listOftenWrittenDatasets();
     if (haveMembersChanged.getAndSet(false)) {
       try {
         List<MemberMessage> messages = listMembers(catalog);
@@ -115,6 +121,19 @@ final class ViewPublisher implements AutoCloseable {
   @Override
   public void close() {
     subscription.close();
+  }
+
+  private Duration getRebalanceInterval() {
+    return oftenWrittenDatasets.containsAll(listOftenWrittenDatasets())
+        ? REBALANCE_INTERVAL
+        : EARLY_REBALANCE_INTERVAL;
+  }
+
+  private Set<String> listOftenWrittenDatasets() {
+    return Set.copyOf(
+        Maps.filterValues(
+                compactors.getWriteLoads(), load -> load > RoutePlanner.MAX_WRITE_UTILIZATION)
+            .keySet());
   }
 
   /** Joins and routes only save time, so they give way to the members: the least used first. */

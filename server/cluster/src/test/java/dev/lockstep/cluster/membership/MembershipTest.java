@@ -140,6 +140,35 @@ class MembershipTest {
   }
 
   @Test
+  void rebalancesEarlyOnlyWhenADatasetBecomesOftenWritten() {
+    addNodes(4);
+    nodes.forEach(node -> node.runTick(false));
+    LoadEstimator loads = new LoadEstimator(nowNanos::get);
+    CompactorPlanner compactors = new CompactorPlanner(nowNanos::get);
+    AtomicInteger viewCount = new AtomicInteger();
+
+    try (var publisher =
+        new ViewPublisher(catalog, "coordinator", loads, compactors, nowNanos::get)) {
+      nowNanos.addAndGet(Duration.ofMinutes(1).toNanos());
+      publisher.publishIfDue();
+      catalog.watch(Membership.VIEW_PATH, viewCount::incrementAndGet);
+      loads.addBusyTime("sales", Duration.ofMillis(10));
+      nowNanos.addAndGet(Duration.ofMillis(600).toNanos());
+      publisher.publishIfDue();
+      assertThat(viewCount).hasValue(0);
+
+      compactors.addEntries("sales", 2_000);
+      publisher.publishIfDue();
+      assertThat(viewCount).hasValue(1);
+
+      loads.addBusyTime("products", Duration.ofMillis(10));
+      nowNanos.addAndGet(Duration.ofMillis(600).toNanos());
+      publisher.publishIfDue();
+      assertThat(viewCount).hasValue(1);
+    }
+  }
+
+  @Test
   void registersAgainAfterItsSessionExpires() {
     addNodes(2);
     runTicks(3, Duration.ofSeconds(1));
