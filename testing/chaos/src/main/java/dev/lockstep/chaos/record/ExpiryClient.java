@@ -52,6 +52,7 @@ final class ExpiryClient {
     long batch = nextBatch.incrementAndGet();
     session.submitCommit(
         random,
+        Audit.ROW_EXPIRY,
         Requests.encodeSqlCommit(
             "INSERT INTO %1$s.readings VALUES (%2$d, 0, now() - INTERVAL 1 YEAR), (%2$d, 1, now()), (%2$d, 2, NULL)"
                 .formatted(dataset, batch)),

@@ -20,6 +20,7 @@ import dev.lockstep.chaos.model.Operation.ReplaceTable;
 import dev.lockstep.client.ClientConfig;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -71,7 +72,7 @@ public final class Recorder implements AutoCloseable {
 
   public Recorder(RecorderConfig config, HistoryWriter history) throws IOException {
     this.config = config;
-    this.session = new Session(config, history);
+    this.session = new Session(config, history, MonotonicClock.SYSTEM);
     this.workload = new Workload(config.runName());
     this.httpWriter = new HttpWriter(session, workload);
     this.javaClient = new JavaClient(session, httpWriter);

@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.chaos.history.Call;
 import dev.lockstep.chaos.history.Event;
 import dev.lockstep.chaos.history.Event.Abandonment;
+import dev.lockstep.chaos.history.Event.Audit;
 import dev.lockstep.chaos.history.Event.Exchange;
 import dev.lockstep.chaos.history.Event.Submission;
 import dev.lockstep.chaos.history.HistoryWriter;
@@ -43,6 +44,7 @@ final class Session implements AutoCloseable {
 
   private final RecorderConfig config;
   private final HistoryWriter history;
+  private final MonotonicClock retryClock;
   private final ApiClient api;
   private final AtomicLong nameCounter = new AtomicLong();
   private final Set<String> keys = ConcurrentHashMap.newKeySet();
@@ -53,9 +55,10 @@ final class Session implements AutoCloseable {
 
   private volatile List<URI> nodeUrls;
 
-  Session(RecorderConfig config, HistoryWriter history) {
+  Session(RecorderConfig config, HistoryWriter history, MonotonicClock retryClock) {
     this.config = config;
     this.history = history;
+    this.retryClock = retryClock;
     this.nodeUrls = config.client().urls();
     this.api = new ApiClient(config.client().token(), history);
   }
@@ -170,16 +173,26 @@ final class Session implements AutoCloseable {
   }
 
   /**
-   * As {@link #commitWithRetries}, but if the retries time out, {@code listener} gets the outcome
-   * from {@link #resolveCommits}.
+   * As {@link #commitWithRetries}. A commit without an outcome after {@link #RETRY_TIMEOUT} fails
+   * the audit {@code auditName}. It may have taken effect, so {@code listener} then gets its
+   * outcome from {@link #resolveCommits}, and later reads can still be judged.
    */
   void submitCommit(
-      RandomGenerator random, JsonNode body, BiConsumer<Response, RandomGenerator> listener) {
+      RandomGenerator random,
+      String auditName,
+      JsonNode body,
+      BiConsumer<Response, RandomGenerator> listener) {
     String key = generateName();
     Function<RandomGenerator, Response> sender =
         source -> sendWithRetries(source, "POST", "/v1/commits", key, body);
     Response response = sender.apply(random);
     if (response.call().isRetryable()) {
+      recordEvent(
+          new Audit(
+              auditName,
+              false,
+              "key=%s has no outcome after RETRY_TIMEOUT=%s: %s"
+                  .formatted(key, RETRY_TIMEOUT, response.call())));
       unresolvedCommits.add(source -> listener.accept(sender.apply(source), source));
     } else {
       listener.accept(response, random);
@@ -194,10 +207,10 @@ final class Session implements AutoCloseable {
   /** Repeats {@code action} with backoff until its result is final, and returns the last result. */
   @CanIgnoreReturnValue
   <T> T retryUntil(RandomGenerator random, Supplier<T> action, Predicate<T> isFinal) {
-    long startNanos = MonotonicClock.SYSTEM.getNanos();
+    long startNanos = retryClock.getNanos();
     for (int retryIndex = 0; ; retryIndex++) {
       T result = action.get();
-      if (isFinal.test(result) || MonotonicClock.SYSTEM.hasElapsed(startNanos, RETRY_TIMEOUT)) {
+      if (isFinal.test(result) || retryClock.hasElapsed(startNanos, RETRY_TIMEOUT)) {
         return result;
       }
       Uninterruptibles.sleepUninterruptibly(BACKOFF.getDelay(retryIndex, random));

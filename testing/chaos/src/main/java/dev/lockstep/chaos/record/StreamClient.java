@@ -63,7 +63,10 @@ final class StreamClient {
             "DELETE FROM %s.records WHERE id = %d".formatted(dataset, position - WINDOW_SIZE));
     addAdvance(body).put("expected", position).put("next", position + 1);
     session.submitCommit(
-        random, body, (response, source) -> recordAdvance(position, response, source));
+        random,
+        Audit.STREAM_POSITION,
+        body,
+        (response, source) -> recordAdvance(position, response, source));
     readTables(random);
   }
 
@@ -90,7 +93,10 @@ final class StreamClient {
         "CREATE OR REPLACE TABLE %1$s.cloned CLONE %1$s.records AT VERSION %2$d"
             .formatted(dataset, version);
     session.submitCommit(
-        random, Requests.encodeSqlCommit(sql), (response, _) -> recordClone(version, response));
+        random,
+        Audit.CLONE_CONTENTS,
+        Requests.encodeSqlCommit(sql),
+        (response, _) -> recordClone(version, response));
   }
 
   private void recordClone(long version, Response response) {
