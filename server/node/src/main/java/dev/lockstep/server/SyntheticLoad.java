@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -87,10 +88,12 @@ final class SyntheticLoad {
 
   private final List<URI> urls;
   private final String token;
+  private final BooleanSupplier isCancelled;
   private final AtomicInteger commitCount = new AtomicInteger();
 
   /** Commits go to the first of {@code urls}, and queries to all of them. */
-  SyntheticLoad(List<URI> urls, String token) {
+  SyntheticLoad(List<URI> urls, String token, BooleanSupplier isCancelled) {
+    this.isCancelled = isCancelled;
     this.urls = urls;
     this.token = token;
   }
@@ -143,6 +146,9 @@ final class SyntheticLoad {
   void sendQueries(SyntheticClient client) {
     RandomGenerator random = ThreadLocalRandom.current();
     for (String sql : QUERIES) {
+      if (isCancelled.getAsBoolean()) {
+        return;
+      }
       // Some windows are empty, since the compiler omits the branches that it has not seen.
       int startMinute = commitCount.get() - random.nextInt(-WINDOW_MINUTES / 4, WINDOW_MINUTES * 2);
       client.sendQuery(

@@ -24,6 +24,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -197,17 +199,22 @@ final class WarmUp implements AutoCloseable {
             Node.start(
                 createSyntheticConfig("warm-up-replica", queryDuty, directory, secret), backends);
         SyntheticStoreLoad storeLoad = new SyntheticStoreLoad()) {
-      SyntheticLoad load = new SyntheticLoad(List.of(entry.getUrl(), replica.getUrl()), secret);
+      AtomicLong pageCount = new AtomicLong();
+      // On saturated cores, one round can take a minute.
+      BooleanSupplier hasQueryLoad =
+          () -> warmer.getClientPageCount() - pageCount.get() > getMaxRealRequestCount();
+      SyntheticLoad load =
+          new SyntheticLoad(List.of(entry.getUrl(), replica.getUrl()), secret, hasQueryLoad);
       load.createTables();
       SyntheticClient otherClient = otherClients.apply(replica.getServices());
-      long pageCount = warmer.getClientPageCount();
+      pageCount.set(warmer.getClientPageCount());
       while (roundCount < MAX_SYNTHETIC_ROUNDS
           && !isFinished.test(roundCount)
           && !(clock.hasElapsed(startNanos, MAX_SYNTHETIC_TIME)
               && services.membership().getView().hasRoutes())
           && stopSignal.getCount() > 0
-          && warmer.getClientPageCount() - pageCount <= getMaxRealRequestCount()) {
-        pageCount = warmer.getClientPageCount();
+          && !hasQueryLoad.getAsBoolean()) {
+        pageCount.set(warmer.getClientPageCount());
         boolean hasCommitLoad = pollCommitLoad();
         if (hasCommitLoad && getClientCount() == 1) {
           break;

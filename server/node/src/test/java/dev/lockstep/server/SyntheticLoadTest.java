@@ -15,7 +15,8 @@ class SyntheticLoadTest {
   void commitsAndQueriesThroughTheApi(@TempDir Path directory) {
     try (TestCluster cluster = new TestCluster(directory)) {
       TestClient client = cluster.startNode();
-      SyntheticLoad load = new SyntheticLoad(List.of(client.url()), TestCluster.ADMIN_TOKEN);
+      SyntheticLoad load =
+          new SyntheticLoad(List.of(client.url()), TestCluster.ADMIN_TOKEN, () -> false);
 
       load.createTables();
       load.sendCommit();

@@ -134,6 +134,30 @@ class WarmUpTest {
   }
 
   @Test
+  void endsSyntheticRoundOnceClientsSendQueries(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      TestClient client = cluster.startNode();
+      client.commitSql("CREATE SCHEMA d", "CREATE TABLE d.t (id BIGINT)").expectOk();
+      AtomicInteger syntheticQueryCount = new AtomicInteger();
+      SyntheticClient syntheticClient =
+          (_, _) -> {
+            syntheticQueryCount.incrementAndGet();
+            IntStream.range(0, 40).forEach(_ -> client.query("FROM d.t").expectOk());
+          };
+      WarmUp warmUp =
+          new WarmUp(
+              TestCluster.createConfig("node-0", directory, Set.of(Duty.QUERY), null),
+              cluster.getNode(0).getServices(),
+              _ -> syntheticClient,
+              () -> 0);
+
+      var _ = warmUp.runSyntheticLoad(_ -> false);
+
+      assertThat(syntheticQueryCount).hasValue(1);
+    }
+  }
+
+  @Test
   void aNewReplicaLoadsWhatItsPeerHasRecentlyRead(@TempDir Path directory) {
     try (TestCluster cluster = new TestCluster(directory)) {
       TestClient first = cluster.startNode();

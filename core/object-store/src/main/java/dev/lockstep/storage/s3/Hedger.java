@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LazyTimeouts;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.common.UrgentTasks;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -60,18 +61,18 @@ final class Hedger {
     long startNanos = clock.getNanos();
     budget.recordRequest();
     stallBudget.recordRequest();
-    Thread.startVirtualThread(
+    UrgentTasks.startSubtask(
         () -> {
           copy.run();
           latencies.recordLatency(clock.getNanos() - startNanos);
         });
     Duration delay = Comparators.max(MIN_DELAY, Duration.ofNanos(latencies.getQuantileNanos()));
     if (isEager || (!awaitFinish(result, delay) && budget.tryAcquire())) {
-      Thread.startVirtualThread(copy);
+      UrgentTasks.startSubtask(copy);
     }
     Duration stallDelay = Comparators.max(MIN_STALL_DELAY, delay.multipliedBy(STALL_DELAY_FACTOR));
     if (!awaitFinish(result, stallDelay) && stallBudget.tryAcquire()) {
-      Thread.startVirtualThread(copy);
+      UrgentTasks.startSubtask(copy);
     }
     return Futures.await(result);
   }

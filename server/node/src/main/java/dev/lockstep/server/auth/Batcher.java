@@ -1,6 +1,6 @@
 package dev.lockstep.server.auth;
 
-import dev.lockstep.common.Futures;
+import dev.lockstep.common.UrgentTasks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,9 +26,7 @@ final class Batcher<T> {
     requests.add(request);
     if (requests.size() == 1) {
       lastBatch =
-          lastBatch
-              .handleAsync((_, _) -> takeRequests(), Futures.VIRTUAL_THREADS)
-              .thenAccept(handler);
+          lastBatch.handleAsync((_, _) -> takeRequests(), UrgentTasks.EXECUTOR).thenAccept(handler);
     }
     return lastBatch;
   }

@@ -25,6 +25,7 @@ import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -42,12 +43,14 @@ class AccessLogTest {
   private final InMemoryObjectStore objects = new InMemoryObjectStore(/* pageSize= */ 50);
   private final AtomicBoolean losesPutResponse = new AtomicBoolean();
   private final AtomicBoolean failsGets = new AtomicBoolean();
+  private final List<Thread> putThreads = new CopyOnWriteArrayList<>();
   private final AtomicLong nanos = new AtomicLong();
   private final CountingObjectStore store =
       new CountingObjectStore(
           new ForwardingObjectStore(objects) {
             @Override
             public void putIfAbsent(String key, byte[] content) {
+              putThreads.add(Thread.currentThread());
               super.putIfAbsent(key, content);
               failIf(key.startsWith("access/log/") && losesPutResponse.getAndSet(false));
             }
@@ -58,6 +61,14 @@ class AccessLogTest {
               return super.getObject(key);
             }
           });
+
+  @Test
+  void writesChangesOutsideTheRunQueueOfVirtualThreads() {
+    TokenStore node = startNode();
+    node.revokeToken(ADMIN, createToken(node).info().id());
+
+    assertThat(putThreads).isNotEmpty().noneMatch(Thread::isVirtual);
+  }
 
   @Test
   void ignoresACatalogFromBeforeTheLastChanges() {
