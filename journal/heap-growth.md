@@ -72,6 +72,37 @@ Recovery was measured only on 8 cores that other work shared, once per cell:
 | 60 s at six times `--scale 0.8`, of which 30 to 60% was served | Normal within 10 s; no failure | Within 5 s; no failure |
 | Kill and restart among three nodes at `--scale 0.7` | **Not shown.** Commits took 4 s before the kill, and 6 s at the end; three requests failed | The worst 5 s had a query p99 of 88; one request failed |
 
+## A second attempt
+
+**Nothing was adopted, and [the bug](bugs/cold-start-at-five-times-load.md) stays open.** Two changes were built on `c57525a3`, and measured only together:
+
+- **Slots.** A commit loses its slot at its first wait, so a backlog parses and encodes in the JVM's run queue, ahead of queries. It took a slot again in each read of its body and after its attempt had opened, before any new commit.
+- **Locks.** A thread dump at seven times the load had 157 commits blocked on the monitor of the sequencer's `Admission`: another [convoy](bugs/lock-convoys.md). That and nine more locks of the commit path became `BargingLock` or atomic.
+
+One run per row, in this order on two new machines, with the command above and intervals of 5 s. Scales 6 and 7 had `--request-timeout 15s`. All but the seventh row ran beside a profiler, thread dumps or scheduler statistics. No answer was wrong.
+
+| Machine; scale | Build | Failed in the warm-up; after it | Query | Commit | Node cores | Stolen cores |
+|---|---|--:|--:|--:|--:|--:|
+| A; 5 | `50c29588`; **void**, see below | 16,708; 13,140 | 101 / timeout | 368 / 3,787 | 15.3 | 1 to 3 |
+| A; 7 | The same; **void** | 19,168; 67,705 | Timeout | 1,871 / 18,711 | 16.6 | 0 |
+| A; 7 | The same, with G1 and compact headers | 28,044; 2,450 | 162 / timeout | 824 / 4,133 | 18.8 | 0 |
+| A; 5 | `50c29588` | 0; 0 | 1.3 / 15 | 102 / 201 | 15.6 | 0 |
+| B; 5 | Slots and locks | 5,639; 0 | 16 / 2,187 | 339 / 3,744 | 18.9 | 0 to 2 |
+| B; 6 | The same | 17,912; 19,887 | 1,116 / timeout | 6,078 / 16,531 | 17.6 | 2 to 6 |
+| B; 6 | The same, with compact headers and a spike tolerance of 1 | 10,456; 4,601 | 202 / timeout | 6,148 / 15,655 | 18.7 | 0 to 3 |
+| B; 6 | Slots and locks, with compact headers and 8 GiB of headroom | 17,081; 15,731 | 936 / timeout | 5,120 / 16,589 | 17.2 | 2 to 4 |
+
+The changes did not prevent the collapse, and no two rows isolate a gain or a loss. The fourth row was normal after 15 s; the fifth still had a query p99 of 34 ms from 35 to 40 s.
+
+- In the void runs one node apparently died during `jcmd Thread.dump_to_file`: its dump was cut off, the nodes' resident memory fell by 7 and 14 GiB, and pushes were dropped. Both used ZGC. No crash log was read.
+- At six times the load, one node's heap reached 12 to 14 GiB, its young collections took 2 to 4 s, and it logged up to 817 allocation stalls. In the sixth row that was the sequencer's node; the other stayed near 5 GiB. A major collection then left 4 GiB.
+- In the seventh row the sequencer lost its epoch without an injected fault.
+- With the new locks, threads of both nodes waited about 8 s in all at monitors during 20 s, counting waits above 5 ms. So monitors are not what sustains the backlog.
+- G1 paused for 46 to 52 ms at the median at seven times the load, and took as many cores as ZGC.
+- *Wrong guess:* that the idle cores of the first interval show a blocking start. That sample includes the generator's start delay of about 2 s.
+
+Eight times the load, recovery from an overload, and a restart under load were not run on 32 cores.
+
 ## Remaining
 
 - Five times the load needs about 23 cores when healthy. Even in a collapse this kernel leaves 2 to 7 idle, so a few stolen ones make it a plain overload.
@@ -79,3 +110,4 @@ Recovery was measured only on 8 cores that other work shared, once per cell:
 - The sequencer's PUTs run on virtual threads, behind its node's queries. On saturated cores the serial section was idle for 80% of the time while commits took seconds.
 - Concurrent misses of one metadata node are fetched separately.
 - Outside the collector the profile is flat: no method of ours has more than 2%.
+- The next step is a profile of the objects that the sequencer's node promotes under a backlog. Two nodes allocate about 4 GB/s at five times the load, and no site has more than 6% of it.
