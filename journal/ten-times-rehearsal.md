@@ -104,3 +104,6 @@ The number of nodes changed too, so the planner's own gain is not isolated.
 
 [332 machines](one-core-machines.md#three-hundred-machines) held ten times the load through both failovers. The earlier 903 collapsed although 46 had held, and only that size has the feed's full fan-out and 800,000 links.
 Does a cold start on 920 machines hold, also through both failovers, and does the earlier rebalance remove the failures of the first seconds? That is the smallest size of the target, with spares for broken machines.
+
+**That run was not made:** at most 500 machines were available. Those would not answer the first question either, so it stays open.
+The second needs only the 332 machines on which the failures occurred, this time with new processes.
