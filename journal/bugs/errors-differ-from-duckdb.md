@@ -1,12 +1,12 @@
-# Two statements fail differently than in DuckDB
+# Statements that fail differently than in DuckDB
 
-**Symptom.** Thirty minutes of `testing/scripts/test-differential` at `cbec5692` compared 32,977 results without a differing row, but found two differences in errors that remain.
+Two runs of `bin/test-differential`, 30 minutes each, found these differences in errors. None gives a wrong row.
 
-| Seed | Statement | Lockstep | DuckDB |
+| Seed | Statement | Lockstep | Status |
 |--:|---|---|---|
-| 9100024 | An unused CTE, named like a table that the query reads, selects from a broken view | `TABLE_NOT_FOUND` | Succeeds |
-| 9100109 | `UPDATE` compares a `DECIMAL(18,2)` column with a text parameter outside that range | Succeeds | A conversion error |
+| 9100024 | An unused CTE reads a view of a missing table | `TABLE_NOT_FOUND` | Fixed: `ResolvedStatement` now knows inside a view that its CTE is unused. See `UnusedCteTest`. |
+| 9100109 | `UPDATE` compares a `DECIMAL(18,2)` column with text outside that range | Succeeds | No defect: other conditions exclude every row, and a row that needs the constant gives the error. The checker allows this only for queries. |
+| 9100066 | A `RIGHT JOIN` on a correlated `ALL` subquery over a view with a JSON column | `INVALID_SQL` | Open: the check of JSON comparisons gets no serialized plan, and refuses. |
+| 9300010 | A filter casts the text key of a `LEFT JOIN` to a number | A conversion error for an unmatched right row | Open: probably DuckDB copies the filter across the join. |
 
-**Cause.** Not examined.
-
-**Fix and test.** None yet; the seeds reproduce both.
+Seed 9100147 passes.

@@ -124,14 +124,23 @@ public final class FilterDeriver {
     PlanNode keys = new PlanNode.Project(new PlanNode.Sort(top, List.of(order)), List.of(key));
     try (PlanExecution execution =
         new PlanExecution(keys, tables, parameters, context, /* rewritesPlan= */ false)) {
-      if (execution.evaluateRowCount(top.count()) > MAX_TOP_ROW_COUNT) {
+      long limit = execution.evaluateRowCount(top.count());
+      if (limit > MAX_TOP_ROW_COUNT) {
         return Optional.empty();
       }
       Object threshold = null;
+      long precedingRowCount = 0;
       for (Batch batch = execution.readBatch(); batch != null; batch = execution.readBatch()) {
         for (int row = 0; row < batch.rowCount(); row++) {
-          threshold = batch.getVector(0).isNull(row) ? threshold : batch.getVector(0).getValue(row);
+          boolean isNull = batch.getVector(0).isNull(row);
+          threshold = isNull ? threshold : batch.getVector(0).getValue(row);
+          precedingRowCount += !isNull || order.nullsFirst() ? 1 : 0;
         }
+      }
+      // A scan may return rows beyond the threshold, whose join partners were filtered out. They
+      // are harmless only if the rows up to the threshold fill the limit.
+      if (precedingRowCount < limit) {
+        return Optional.empty();
       }
       return Optional.of(
           execution.bindExpression(
