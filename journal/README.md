@@ -173,3 +173,5 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [single-machine-runs](single-machine-runs.md): Past results on one machine
 - [cluster-runs](cluster-runs.md): Past results on up to 903 machines, and the soak
 - [volume-runs](volume-runs.md): Past results on a large history, and heavy ingest
+
+[Final checks of 0.3.0](final-checks.md) has the soak and the last fault runs.

@@ -107,3 +107,4 @@ Does a cold start on 920 machines hold, also through both failovers, and does th
 
 **That run was not made:** at most 500 machines were available. Those would not answer the first question either, so it stays open.
 The second needs only the 332 machines on which the failures occurred, this time with new processes.
+That run was not made either, so the earlier rebalance has only a unit test.
