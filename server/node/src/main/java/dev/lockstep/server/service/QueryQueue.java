@@ -1,11 +1,14 @@
 package dev.lockstep.server.service;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.common.TenantShare;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,11 +17,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import jdk.management.VirtualThreadSchedulerMXBean;
 
 /**
  * Where the queries of all protocols wait while the node is busy: unparsed, and without a thread. A
@@ -33,6 +39,9 @@ import java.util.function.Supplier;
 public final class QueryQueue implements AutoCloseable {
   private static final int MIN_PERMIT_COUNT = 16;
   private static final int PERMITS_PER_CORE = 8;
+
+  /** See {@link #isSaturated}. Tenants other than the heaviest get twice as many. */
+  static final int MAX_STARTED_QUERIES_PER_PERMIT = 2;
 
   /** A page is offered to two replicas, and its client expects a refusal within 5 s. */
   static final Duration START_TIMEOUT = Duration.ofSeconds(2);
@@ -71,6 +80,7 @@ public final class QueryQueue implements AutoCloseable {
   private final Executor threads;
   private final EventLoop eventLoop;
   private final Supplier<SlotBacklog> slotBacklog;
+  private final BooleanSupplier areCarriersBusy;
   private final MonotonicClock clock;
   private final int coreCount;
   private final int permitCount;
@@ -81,6 +91,7 @@ public final class QueryQueue implements AutoCloseable {
   private final RunPermits permits;
   private final Lock lock = new ReentrantLock();
   private final WaitQueue<Query> queries;
+  private final AtomicInteger startedCount = new AtomicInteger();
   private final LongAdder refusalCount = new LongAdder();
   private final AtomicBoolean isDispatchScheduled = new AtomicBoolean();
   private final AtomicBoolean isPollScheduled = new AtomicBoolean();
@@ -93,10 +104,12 @@ public final class QueryQueue implements AutoCloseable {
       Executor threads,
       EventLoop eventLoop,
       Supplier<SlotBacklog> slotBacklog,
+      BooleanSupplier areCarriersBusy,
       MonotonicClock clock) {
     this.threads = threads;
     this.eventLoop = eventLoop;
     this.slotBacklog = slotBacklog;
+    this.areCarriersBusy = areCarriersBusy;
     this.clock = clock;
     this.coreCount = coreCount;
     this.permitCount = permitCount;
@@ -111,6 +124,8 @@ public final class QueryQueue implements AutoCloseable {
    */
   public static QueryQueue start(
       SlotScheduler scheduler, Executor threads, ScheduledExecutorService eventLoops) {
+    VirtualThreadSchedulerMXBean carriers =
+        requireNonNull(ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class));
     QueryQueue queue =
         new QueryQueue(
             Math.max(MIN_PERMIT_COUNT, PERMITS_PER_CORE * scheduler.getCoreCount()),
@@ -120,6 +135,7 @@ public final class QueryQueue implements AutoCloseable {
               var _ = eventLoops.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
             },
             scheduler::getBacklog,
+            () -> carriers.getMountedVirtualThreadCount() >= carriers.getParallelism(),
             MonotonicClock.SYSTEM);
     scheduler.setReleaseListener(queue::refillIfDue);
     queue.expireUnstartedQueries();
@@ -144,6 +160,7 @@ public final class QueryQueue implements AutoCloseable {
     CompletableFuture<RunPermits.Permit> turn = new CompletableFuture<>();
     admitQuery(tenant, new Query(turn::complete, turn::completeExceptionally));
     RunPermits.Permit permit = Futures.await(turn);
+    startedCount.incrementAndGet();
     try {
       if (!permit.tryClaim()) {
         throw createRefusal();
@@ -163,7 +180,9 @@ public final class QueryQueue implements AutoCloseable {
   }
 
   private void admitQuery(Supplier<TenantShare> tenant, Query query) {
-    if (queuedCount == 0 && slotBacklog.get().isEmpty()) {
+    if (queuedCount == 0
+        && slotBacklog.get().isEmpty()
+        && !isSaturated(/* isHeaviestTenant= */ true)) {
       if (permits.getHeldCount() == permitCount) {
         permits.revokePermits();
       }
@@ -182,6 +201,7 @@ public final class QueryQueue implements AutoCloseable {
   }
 
   private void runHandler(RunPermits.Permit permit, Runnable handler) {
+    startedCount.incrementAndGet();
     try {
       if (permit.tryClaim()) {
         handler.run();
@@ -192,6 +212,7 @@ public final class QueryQueue implements AutoCloseable {
   }
 
   private void releasePermit(RunPermits.Permit permit) {
+    startedCount.decrementAndGet();
     permit.release();
     refillIfDue();
   }
@@ -274,10 +295,21 @@ public final class QueryQueue implements AutoCloseable {
     SlotBacklog backlog = slotBacklog.get();
     return !backlog.isGeneral()
         && !backlog.tenants().contains(query.tenant)
+        && !isSaturated(queries.isHeaviest(query.tenant))
         && !query.tenant.mustYieldToDuckDb(coreCount, clock.getNanos())
         && (permits.getHeldCount() < permitCount / 2
             || !queries.isHeaviest(query.tenant)
             || !query.tenant.hasOtherActiveTenant());
+  }
+
+  /**
+   * A query that waits for a fetch has no permit, but other threads work for it. While those fill
+   * the carriers, more queries would only fill the heap. See journal/following.md.
+   */
+  private boolean isSaturated(boolean isHeaviestTenant) {
+    return startedCount.get()
+            >= (isHeaviestTenant ? 1 : 2) * MAX_STARTED_QUERIES_PER_PERMIT * permitCount
+        && areCarriersBusy.getAsBoolean();
   }
 
   private void refuseQuery(Query query) {

@@ -27,6 +27,7 @@ class QueryQueueTest {
   private final List<Duration> answerDelays = new ArrayList<>();
   private final List<Duration> refusalDelays = new ArrayList<>();
   private long nanos;
+  private boolean areCarriersBusy;
   private SlotBacklog backlog = SlotBacklog.NONE;
   private final TenantShares shares = new TenantShares(() -> nanos);
   private final TenantShare tenant = shares.getShare("tenant");
@@ -37,6 +38,7 @@ class QueryQueueTest {
           startedThreads::add,
           (task, _) -> eventLoopTasks.add(task),
           () -> backlog,
+          () -> areCarriersBusy,
           () -> nanos);
 
   @Test
@@ -93,6 +95,35 @@ class QueryQueueTest {
     runEventLoopRound();
 
     assertThat(startedThreads).hasSize(PERMIT_COUNT);
+    storeResponse.complete(true);
+  }
+
+  @Test
+  void boundsParkedQueriesOnlyWhileCarriersAreBusy() {
+    areCarriersBusy = true;
+    int limit = QueryQueue.MAX_STARTED_QUERIES_PER_PERMIT * PERMIT_COUNT;
+    CompletableFuture<Boolean> storeResponse = new CompletableFuture<>();
+    for (int index = 0; index < limit + 3; index++) {
+      queue.submitQuery(() -> tenant, storeResponse::join, _ -> {});
+    }
+    while (!startedThreads.isEmpty()) {
+      while (!startedThreads.isEmpty()) {
+        Thread thread = Thread.startVirtualThread(startedThreads.remove());
+        TestCluster.waitUntil(() -> thread.getState() == Thread.State.WAITING);
+      }
+      runEventLoopRound();
+    }
+    assertThat(queue.getQueuedCount()).isEqualTo(3);
+
+    queue.submitQuery(() -> shares.getShare("light"), () -> {}, _ -> {});
+    runEventLoopRound();
+    assertThat(startedThreads).as("the query of another tenant").hasSize(1);
+    startedThreads.remove().run();
+
+    areCarriersBusy = false;
+    runEventLoopRound();
+    runThreads();
+    assertThat(answerDelays).hasSize(3);
     storeResponse.complete(true);
   }
 
