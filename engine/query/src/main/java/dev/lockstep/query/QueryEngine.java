@@ -1,5 +1,6 @@
 package dev.lockstep.query;
 
+import com.google.protobuf.ByteString;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Snapshot;
@@ -101,7 +102,7 @@ public interface QueryEngine extends AutoCloseable {
    * not match the checksum of {@code location} is ignored. The caller must not modify it
    * afterwards.
    */
-  void offerFile(FileLocation location, byte[] content);
+  void offerFile(FileLocation location, ByteString content);
 
   /** Returns whether {@code table} was scanned recently. */
   boolean isFollowed(TableName table);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
@@ -165,7 +166,8 @@ class ScanCacheTest extends ScanTestBase {
     createFile(1);
     history.smallFiles.forEach(scanner::offerFile);
     history.smallFiles.forEach(
-        (location, content) -> scanner.offerFile(location, new byte[content.length]));
+        (location, content) ->
+            scanner.offerFile(location, ByteString.copyFrom(new byte[content.size()])));
     assertThat(scanRows(Filter.all(), 1)).containsExactly(List.of(0L));
     assertThat(store.getRequestCount()).isZero();
   }

@@ -44,7 +44,7 @@ final class TableHistory {
   static final TableName NAME = new TableName("fleet", "events");
 
   final InMemoryObjectStore objects = new InMemoryObjectStore();
-  final Map<FileLocation, byte[]> smallFiles = new HashMap<>();
+  final Map<FileLocation, ByteString> smallFiles = new HashMap<>();
   private final NodeCache nodes = new NodeCache(objects::getRange, 256 << 20);
   private DataPack pack = new DataPack("data/0" + StagingPrefix.PACK_SUFFIX);
   private SealedPack head = HeadEditor.createWarehouse(1, Instant.EPOCH);
@@ -115,7 +115,7 @@ final class TableHistory {
   private FileLocation storeContent(byte[] content) {
     if (packsSmallFiles && content.length <= ParquetTail.MAX_WHOLE_FILE_BYTES) {
       FileLocation location = pack.addFile(content);
-      smallFiles.put(location, content);
+      smallFiles.put(location, ByteString.copyFrom(content));
       return location;
     }
     try {

@@ -55,7 +55,7 @@ public final class Node {
 
   /** Verifies {@code bytes} against the checksum in {@code ref}. */
   public static Node parse(NodeRef ref, ByteString bytes) {
-    Checksums.verify(bytes.asReadOnlyByteBuffer(), ref.checksum(), ref);
+    Checksums.verify(bytes, ref.checksum(), ref);
     return new Node(bytes, null);
   }
 

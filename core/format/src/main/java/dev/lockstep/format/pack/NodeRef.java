@@ -32,7 +32,7 @@ public record NodeRef(
   private static final int NUMBERS_PER_REF = 8;
 
   static NodeRef create(PackId pack, int offset, ByteString bytes, List<NodeRef> children) {
-    int checksum = Checksums.compute(bytes.asReadOnlyByteBuffer());
+    int checksum = Checksums.compute(bytes);
     NodeRef leaf = createLeaf(pack, offset, bytes.size(), checksum);
     long oldestPack = leaf.oldestPack;
     long oldestCheckpoint = leaf.oldestCheckpoint;

@@ -13,7 +13,6 @@ import static dev.lockstep.format.proto.TableProtos.TableManifest.SCHEMA_CHANGED
 import static dev.lockstep.format.proto.TableProtos.TableManifest.TABLE_ID_FIELD_NUMBER;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.MapMaker;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.KeyHashes;
@@ -28,7 +27,6 @@ import dev.lockstep.format.tree.TreeType;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,20 +63,13 @@ public record TableManifest(
 
   private static final int TYPICAL_PAYLOAD_BYTES = 160;
 
-  /** A larger key of {@link #DECODED_ENTRIES} would be heap that no cache accounts for. */
-  private static final int MAX_SHARED_ENTRY_BYTES = 4 << 10;
-
-  /** An entry is stored in its own node, and again in each rewrite of its index leaf. */
-  private static final Map<ByteString, FileEntry> DECODED_ENTRIES =
-      new MapMaker().concurrencyLevel(64).weakValues().makeMap();
-
   static final NodeCodec<TableSchema> SCHEMA_CODEC =
       NodeCodec.ofLeaf(
           schema -> schema.toProto().toByteString(),
           bytes -> TableSchema.fromProto(Messages.parse(SchemaProtos.TableSchema.parser(), bytes)));
 
   public static final NodeCodec<FileEntry> ENTRY_CODEC =
-      NodeCodec.ofLeaf(entry -> entry.toProto().toByteString(), TableManifest::decodeEntry);
+      NodeCodec.ofLeaf(entry -> entry.toProto().toByteString(), RecentEntries::decodeEntry);
 
   static final NodeCodec<KeyHashes> KEY_HASHES_CODEC =
       NodeCodec.ofLeaf(KeyHashes::toBytes, KeyHashes::fromBytes);
@@ -135,18 +126,6 @@ public record TableManifest(
                   proto.getParentContentVersion()));
         }
       };
-
-  private static FileEntry decodeEntry(ByteString bytes) {
-    boolean isShared = bytes.size() <= MAX_SHARED_ENTRY_BYTES;
-    FileEntry entry = isShared ? DECODED_ENTRIES.get(bytes) : null;
-    if (entry == null) {
-      entry = FileEntry.fromProto(Messages.parse(TableProtos.FileEntry.parser(), bytes));
-      if (isShared) {
-        DECODED_ENTRIES.put(bytes, entry);
-      }
-    }
-    return entry;
-  }
 
   private static List<NodeRef> toList(@Nullable NodeRef ref) {
     return ref == null ? List.of() : List.of(ref);

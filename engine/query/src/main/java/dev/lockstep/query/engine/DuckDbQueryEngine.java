@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.CharMatcher;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.duckdb.Execution;
@@ -312,7 +313,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
   }
 
   @Override
-  public void offerFile(FileLocation location, byte[] content) {
+  public void offerFile(FileLocation location, ByteString content) {
     components.scanner().offerFile(location, content);
   }
 

@@ -2,6 +2,8 @@ package dev.lockstep.scan.file;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.format.Checksums;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
@@ -120,9 +122,9 @@ public final class FileStore {
   }
 
   /** Keeps a small file in memory, unless {@code content} does not match its checksum. */
-  public void offerFile(FileLocation location, byte[] content) {
+  public void offerFile(FileLocation location, ByteString content) {
     if (location.tail() == null
-        && content.length == location.length()
+        && content.size() == location.length()
         && Checksums.compute(content) == location.checksum()) {
       smallFiles.addFile(location, content);
     }
@@ -144,7 +146,7 @@ public final class FileStore {
 
   private void cacheContent(FileRange range, byte[] content, FetchMode mode) {
     if (range.isWholeFile()) {
-      smallFiles.addFile(range.location(), content);
+      smallFiles.addFile(range.location(), UnsafeByteOperations.unsafeWrap(content));
     }
     if (mode.writesToDisk()) {
       disk.write(
@@ -257,7 +259,7 @@ public final class FileStore {
     if (content == null) {
       content = disk.read(range.computeCacheName(), range.getLength());
       if (content != null && range.isWholeFile()) {
-        smallFiles.addFile(range.location(), content);
+        smallFiles.addFile(range.location(), UnsafeByteOperations.unsafeWrap(content));
       }
     }
     return Optional.ofNullable(content);

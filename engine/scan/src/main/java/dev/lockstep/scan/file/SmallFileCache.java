@@ -2,6 +2,7 @@ package dev.lockstep.scan.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import dev.lockstep.format.table.FileLocation;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
@@ -86,15 +87,15 @@ public final class SmallFileCache {
   }
 
   /** Adds {@code content}, which has been verified against {@code location}. */
-  void addFile(FileLocation location, byte[] content) {
+  void addFile(FileLocation location, ByteString content) {
     byte[] header = encodeHeader(location);
-    if (content.length <= chunkBytes - header.length && !containsFile(location)) {
+    if (content.size() <= chunkBytes - header.length && !containsFile(location)) {
       appendRecord(getFirstSlot(location), header, content);
     }
   }
 
-  private synchronized void appendRecord(int firstSlot, byte[] header, byte[] content) {
-    int recordBytes = header.length + content.length;
+  private synchronized void appendRecord(int firstSlot, byte[] header, ByteString content) {
+    int recordBytes = header.length + content.size();
     int freeBytes = chunkBytes - getChunkOffset(endPosition);
     long position = recordBytes <= freeBytes ? endPosition : endPosition + freeBytes;
     if (chunks[getChunkIndex(position)] == null) {
@@ -103,7 +104,7 @@ public final class SmallFileCache {
     endPosition = position + recordBytes;
     evictRecordsBefore(endPosition - capacityBytes);
     int offset = getChunkOffset(position);
-    getChunk(position).put(offset, header).put(offset + header.length, content);
+    content.copyTo(getChunk(position).slice(offset, recordBytes).put(header));
 
     int oldestSlot = firstSlot;
     for (int slot = firstSlot; slot < firstSlot + PROBE_COUNT; slot++) {

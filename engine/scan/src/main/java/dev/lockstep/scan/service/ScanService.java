@@ -3,6 +3,7 @@ package dev.lockstep.scan.service;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import com.google.protobuf.ByteString;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
@@ -241,7 +242,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
   }
 
   /** Keeps a small file in memory, unless {@code content} does not match its checksum. */
-  public void offerFile(FileLocation location, byte[] content) {
+  public void offerFile(FileLocation location, ByteString content) {
     store.offerFile(location, content);
   }
 

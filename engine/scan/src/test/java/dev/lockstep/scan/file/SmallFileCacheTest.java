@@ -2,6 +2,7 @@ package dev.lockstep.scan.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.lockstep.format.table.FileLocation;
 import java.util.Arrays;
 import java.util.List;
@@ -33,7 +34,7 @@ class SmallFileCacheTest {
     SmallFileCache cache = new SmallFileCache(capacityBytes);
     int fileCount = 700;
     for (int index = 0; index < fileCount; index++) {
-      cache.addFile(createLocation(index), createContent(index));
+      cache.addFile(createLocation(index), ByteString.copyFrom(createContent(index)));
     }
 
     for (int index = 0; index < fileCount; index++) {
@@ -52,9 +53,9 @@ class SmallFileCacheTest {
   @Test
   void erasesOnlyFilesOfEarlierSweeps() {
     SmallFileCache cache = new SmallFileCache(1 << 20);
-    cache.addFile(createLocation(0), createContent(0));
+    cache.addFile(createLocation(0), ByteString.copyFrom(createContent(0)));
     cache.eraseOldFiles(2);
-    cache.addFile(createLocation(1), createContent(1));
+    cache.addFile(createLocation(1), ByteString.copyFrom(createContent(1)));
     assertThat(cache.containsFile(createLocation(0))).isTrue();
 
     cache.eraseOldFiles(2);
@@ -73,7 +74,7 @@ class SmallFileCacheTest {
         CompletableFuture.runAsync(
             () -> {
               for (int index = 0; isReading.get(); index = (index + 1) % contents.size()) {
-                cache.addFile(createLocation(index), contents.get(index));
+                cache.addFile(createLocation(index), ByteString.copyFrom(contents.get(index)));
               }
             });
 

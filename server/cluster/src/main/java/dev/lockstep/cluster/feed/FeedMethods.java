@@ -15,7 +15,7 @@ import dev.lockstep.cluster.rpc.RpcMethod.Codec;
 final class FeedMethods {
   /** From the sequencer to owners, while a pack is being stored. It may never be published. */
   static final RpcMethod<HeadMessage, Empty> PUSH_NODES =
-      new RpcMethod<>("PushNodes", Codec.forMessage(HeadMessage.parser()), Codec.EMPTY);
+      new RpcMethod<>("PushNodes", Codec.forBulkMessage(HeadMessage.parser()), Codec.EMPTY);
 
   /** From the sequencer to owners, after each publication that changes their datasets. */
   static final RpcMethod<HeadMessage, Empty> PUSH_HEAD =

@@ -2,6 +2,7 @@ package dev.lockstep.cluster.feed;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.lockstep.cluster.proto.PushFilesRequest;
 import dev.lockstep.cluster.proto.PushFilesResponse;
@@ -24,13 +25,29 @@ public final class FileReceiver {
    */
   static final Duration ACCEPTANCE_PERIOD = Duration.ofMinutes(5);
 
+  /**
+   * The period ends early after this many files that arrived beside those of a used table. By then
+   * compaction has replaced most of them, so a first query would need the store anyway.
+   */
+  static final int MAX_UNUSED_FILE_COUNT = 1024;
+
   /** A preload mostly waits for the store. */
   static final int MAX_CONCURRENT_PRELOADS = 8 * Runtime.getRuntime().availableProcessors();
 
-  private final BiConsumer<FileLocation, byte[]> cache;
+  /** Confined to the thread that receives files. */
+  private static final class Acceptance {
+    final long startNanos;
+    long fileCount;
+
+    Acceptance(long startNanos) {
+      this.startNanos = startNanos;
+    }
+  }
+
+  private final BiConsumer<FileLocation, ByteString> cache;
   private final Predicate<TableName> isUsed;
   private final MonotonicClock clock;
-  private final Cache<TableName, Long> acceptedAtNanos =
+  private final Cache<TableName, Acceptance> acceptances =
       Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(ACCEPTANCE_PERIOD).build();
 
   /**
@@ -40,7 +57,9 @@ public final class FileReceiver {
    * @param isUsed accepts the tables that this node queries or compacts
    */
   public FileReceiver(
-      BiConsumer<FileLocation, byte[]> cache, Predicate<TableName> isUsed, MonotonicClock clock) {
+      BiConsumer<FileLocation, ByteString> cache,
+      Predicate<TableName> isUsed,
+      MonotonicClock clock) {
     this.cache = cache;
     this.isUsed = isUsed;
     this.clock = clock;
@@ -67,28 +86,38 @@ public final class FileReceiver {
 
   private PushFilesResponse receiveFiles(PushFilesRequest request) {
     PushFilesResponse.Builder response = PushFilesResponse.newBuilder();
-    for (PushedFile file : request.getFilesList()) {
-      if (isDeclined(new TableName(request.getDataset(), file.getTable()))) {
+    List<TableName> tables =
+        request.getFilesList().stream()
+            .map(file -> new TableName(request.getDataset(), file.getTable()))
+            .toList();
+    boolean hasUsedTable = tables.stream().anyMatch(isUsed);
+    for (int index = 0; index < tables.size(); index++) {
+      PushedFile file = request.getFiles(index);
+      if (!acceptFile(tables.get(index), hasUsedTable)) {
         response.addDeclinedTables(file.getTable());
       } else {
-        byte[] content = file.getContent().toByteArray();
+        ByteString content = file.getContent();
         cache.accept(
             new FileLocation(
-                file.getObjectKey(), file.getOffset(), content.length, file.getChecksum(), null),
+                file.getObjectKey(), file.getOffset(), content.size(), file.getChecksum(), null),
             content);
       }
     }
     return response.build();
   }
 
-  private boolean isDeclined(TableName table) {
-    if (!clock.hasElapsed(acceptedAtNanos.get(table, _ -> clock.getNanos()), ACCEPTANCE_PERIOD)) {
-      return false;
+  /** Counts a file of {@code table}, and returns whether it should be cached. */
+  private boolean acceptFile(TableName table, boolean isBesideUsedTable) {
+    Acceptance acceptance = acceptances.get(table, _ -> new Acceptance(clock.getNanos()));
+    acceptance.fileCount += isBesideUsedTable ? 1 : 0;
+    if (acceptance.fileCount <= MAX_UNUSED_FILE_COUNT
+        && !clock.hasElapsed(acceptance.startNanos, ACCEPTANCE_PERIOD)) {
+      return true;
     }
     if (isUsed.test(table)) {
-      acceptedAtNanos.put(table, clock.getNanos());
-      return false;
+      acceptances.put(table, new Acceptance(clock.getNanos()));
+      return true;
     }
-    return true;
+    return false;
   }
 }

@@ -101,6 +101,21 @@ class FilePushTest {
   }
 
   @Test
+  void declinesHotTableEarlyOnlyWhileAnotherTableIsUsed() {
+    handlersMayFinish.complete(true);
+    for (int index = 0; index < 2 * FileReceiver.MAX_UNUSED_FILE_COUNT; index++) {
+      if (index == FileReceiver.MAX_UNUSED_FILE_COUNT) {
+        usedTables.add(TOTALS);
+      }
+      assertThat(pushAndCountFiles()).isEqualTo(2);
+      assertThat(receivedNames).containsExactly("totals", "raw");
+    }
+
+    assertThat(pushAndCountFiles()).as("before the decline").isEqualTo(2);
+    assertThat(receivedNames).containsExactly("totals");
+  }
+
+  @Test
   void dropsPushesThatAreLateOrWouldWaitBehindLateOne() {
     pushFiles();
     waitUntil(() -> !receivedNames.isEmpty());
