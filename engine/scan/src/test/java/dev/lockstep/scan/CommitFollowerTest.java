@@ -190,6 +190,48 @@ class CommitFollowerTest extends ScanTestBase {
   }
 
   @Test
+  void neitherFetchesNorDecodesManyCommitsAfterOneSelectiveScan() {
+    writeSingleRows(100, 4);
+    assertThat(scanRows(selectIds(1, 2), 2)).hasSize(2);
+    writeSingleRows(104, 1);
+    followCommits();
+    long decodedCount = scanner.getTotals().get(Counter.DECODED_VALUES);
+    store.resetCounts();
+
+    writeSingleRows(60_000, 20);
+    followCommits();
+
+    assertThat(store.getRequestCount()).isZero();
+    assertThat(scanner.getTotals().get(Counter.DECODED_VALUES)).isEqualTo(decodedCount);
+    writeSingleRows(60_020, 1);
+    followCommits();
+    assertThat(store.getRequestCount()).as("a single missed push").isOne();
+    assertThat(scanRows(Filter.all(), 2)).hasSize(60_021);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void followsBoundedNumberOfEntriesPerScan(int scanCount, boolean expectedIsFollowed) {
+    for (int index = 0; index < scanCount; index++) {
+      assertThat(scanRows(selectIds(1, 2), 2)).hasSize(2);
+    }
+    writeSingleRows(60_000, 1_100);
+    followCommits();
+    writeSingleRows(61_100, 1);
+    followCommits();
+
+    assertThat(scanner.isFollowed(TableHistory.NAME)).isEqualTo(expectedIsFollowed);
+    assertThat(scanRows(Filter.all(), 2)).hasSize(61_101);
+    assertThat(scanner.isFollowed(TableHistory.NAME)).isTrue();
+  }
+
+  private void writeSingleRows(long firstId, int commitCount) {
+    for (int index = 0; index < commitCount; index++) {
+      history.writeEntries(history.stageRows(createRows(firstId + index, 1), 1));
+    }
+  }
+
+  @Test
   void leavesCommitsOfOtherKeysUndecodedWhileScansAreSelective() {
     assertThat(scanRows(Filter.all(), 2)).hasSize(60_000);
     for (int id = 0; id < 8; id++) {

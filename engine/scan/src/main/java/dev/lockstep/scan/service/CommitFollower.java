@@ -43,6 +43,12 @@ final class CommitFollower {
   /** A table with more new rows is prepared on its own thread, so that it delays no other. */
   private static final long MAX_INLINE_ROWS = 20_000;
 
+  /**
+   * If one round finds more of a table's deferred files missing, the node is too busy for their
+   * pushes. A GET costs many times as much, and scans need few of those files.
+   */
+  private static final int MAX_FETCHED_DEFERRED_FILES = 2;
+
   /** Statements that started before a compaction still read its inputs. */
   private static final Executor DELAYED_EVICTION =
       CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Futures.VIRTUAL_THREADS);
@@ -69,7 +75,12 @@ final class CommitFollower {
   private long nextRoundNanos;
 
   private record Update(
-      TableName name, TableWatch watch, TableView view, long version, List<ScanEntry> newEntries) {}
+      TableName name,
+      TableWatch watch,
+      TableView view,
+      long version,
+      List<ScanEntry> newEntries,
+      TablePreparer.Plan plan) {}
 
   private record SlowUpdate(Update update, List<FileRange> packedRanges) {}
 
@@ -130,7 +141,8 @@ final class CommitFollower {
       changedTables.clear();
     }
     try {
-      applyUpdates(snapshot, listUpdates(snapshot, names));
+      ScanContext context = contexts.get();
+      applyUpdates(context, snapshot, listUpdates(context, snapshot, names));
     } catch (RuntimeException e) {
       LOG.debug("Following {} at version {} failed", names, snapshot.getVersion(), e);
     }
@@ -143,7 +155,7 @@ final class CommitFollower {
     }
   }
 
-  private List<Update> listUpdates(Snapshot snapshot, List<TableName> names) {
+  private List<Update> listUpdates(ScanContext context, Snapshot snapshot, List<TableName> names) {
     snapshot.prefetchTables(names);
     List<Update> updates = new ArrayList<>();
     for (TableName name : names) {
@@ -155,35 +167,39 @@ final class CommitFollower {
           || table.getId() != watch.getTableId()) {
         continue;
       }
+      if (watch.isIdle()) {
+        watches.remove(name, watch);
+        continue;
+      }
       TableWatch.Prepared base = watch.getPrepared();
       if (table.getManifestRef().pack().sequence() > base.view().getPackSequence()
           || table.getContentVersion() > base.view().getTable().getContentVersion()) {
         TableView view = watch.openView(index, table);
-        updates.add(
-            new Update(
-                name,
-                watch,
-                view,
-                snapshot.getVersion(),
-                view.listEntriesAfter(base.view(), base.version())));
+        List<ScanEntry> newEntries = view.listEntriesAfter(base.view(), base.version());
+        watch.recordNewEntries(newEntries.size());
+        TablePreparer.Plan plan =
+            new TablePreparer(context, store, watch, view).planEntries(newEntries);
+        updates.add(new Update(name, watch, view, snapshot.getVersion(), newEntries, plan));
       }
     }
     return updates;
   }
 
-  private void applyUpdates(Snapshot snapshot, List<Update> updates) {
-    ScanContext context = contexts.get();
+  private void applyUpdates(ScanContext context, Snapshot snapshot, List<Update> updates) {
     List<FileRange> packedRanges = new ArrayList<>();
     List<SlowUpdate> slowUpdates = new ArrayList<>();
     for (Update update : updates) {
-      List<FileRange> ranges = new ArrayList<>();
-      long rowCount = 0;
-      for (ScanEntry entry : Iterables.filter(update.newEntries(), ScanEntry::hasFile)) {
-        if (!store.containsWholeFile(entry.getFile().location())) {
-          ranges.addAll(store.selectRemoteRanges(context, entry.getHandle().listRequiredRanges()));
+      List<FileRange> ranges = listRemoteRanges(context, update.plan().required());
+      if (!update.plan().deferred().isEmpty()) {
+        List<FileRange> deferredRanges =
+            listRemoteRanges(
+                context,
+                Iterables.filter(update.newEntries(), entry -> entry.getEntry().isBacklog()));
+        if (deferredRanges.size() <= MAX_FETCHED_DEFERRED_FILES) {
+          ranges.addAll(deferredRanges);
         }
-        rowCount += entry.getRowCount();
       }
+      long rowCount = update.plan().required().stream().mapToLong(ScanEntry::getRowCount).sum();
       if (ranges.isEmpty() && rowCount <= MAX_INLINE_ROWS) {
         applyUpdate(context, update, List.of());
       } else {
@@ -207,16 +223,23 @@ final class CommitFollower {
     }
   }
 
+  private List<FileRange> listRemoteRanges(ScanContext context, Iterable<ScanEntry> entries) {
+    List<FileRange> ranges = new ArrayList<>();
+    for (ScanEntry entry : entries) {
+      if (entry.hasFile() && !store.containsWholeFile(entry.getFile().location())) {
+        ranges.addAll(store.selectRemoteRanges(context, entry.getHandle().listRequiredRanges()));
+      }
+    }
+    return ranges;
+  }
+
   /** After a failure, the next scan does the work itself. */
   private void applyUpdate(ScanContext context, Update update, List<FileRange> packedRanges) {
     TableView view = update.view();
-    List<ScanEntry> deferred = List.of();
     try {
       // Joins the shared requests, because the preparer waits only for the files that it decodes.
       store.loadRanges(context, packedRanges);
-      deferred =
-          new TablePreparer(context, store, update.watch(), view)
-              .prepareOrDeferEntries(update.newEntries());
+      new TablePreparer(context, store, update.watch(), view).runPlan(update.plan());
       TableView base = update.watch().getPrepared().view();
       TableManifest oldManifest = base.getTable().getManifest();
       TableManifest newManifest = view.getTable().getManifest();
@@ -229,7 +252,9 @@ final class CommitFollower {
     } catch (RuntimeException e) {
       LOG.debug("Preparing {} at version {} failed", update.name(), update.version(), e);
     }
-    update.watch().setPrepared(new TableWatch.Prepared(view, update.version(), deferred));
+    update
+        .watch()
+        .setPrepared(new TableWatch.Prepared(view, update.version(), update.plan().deferred()));
     if (update.watch().hasNewColumns.getAndSet(false)) {
       executor.execute(() -> prepareOlderFiles(update));
     }

@@ -42,6 +42,13 @@ final class TablePreparer {
   private static final int MAX_EXPECTED_SCAN_COST = 6_000;
   private static final double MAX_DEFERRED_SELECTIVITY = 0.25;
 
+  /**
+   * The entries to decode now, and all that are left to the scans that need them.
+   *
+   * @param extendsDeletionVectors true only if no entry is deferred
+   */
+  record Plan(List<ScanEntry> required, List<ScanEntry> deferred, boolean extendsDeletionVectors) {}
+
   private final ScanContext context;
   private final FileStore store;
   private final TableWatch watch;
@@ -55,11 +62,10 @@ final class TablePreparer {
   }
 
   /**
-   * Prepares {@code newEntries}, except those of small commits while scans are unlikely to need
-   * them: most are compacted before their tenants' next query. Returns all entries that are now
-   * deferred.
+   * Requires {@code newEntries}, except those of small commits while scans are unlikely to need
+   * them: most are compacted before their tenants' next query.
    */
-  List<ScanEntry> prepareOrDeferEntries(List<ScanEntry> newEntries) {
+  Plan planEntries(List<ScanEntry> newEntries) {
     List<ScanEntry> deferred = new ArrayList<>(watch.getPrepared().deferredEntries());
     List<ScanEntry> required = new ArrayList<>();
     newEntries.forEach(entry -> (entry.getEntry().isBacklog() ? deferred : required).add(entry));
@@ -69,12 +75,18 @@ final class TablePreparer {
       deferred.removeIf(entry -> !liveIds.contains(entry.getEntry().id()));
     }
     if (canDefer(deferred)) {
-      decodeEntries(required);
-      return deferred;
+      return new Plan(required, deferred, /* extendsDeletionVectors= */ false);
     }
     required.addAll(deferred);
-    prepareEntries(required);
-    return List.of();
+    return new Plan(required, List.of(), /* extendsDeletionVectors= */ true);
+  }
+
+  void runPlan(Plan plan) {
+    if (plan.extendsDeletionVectors()) {
+      prepareEntries(plan.required());
+    } else {
+      decodeEntries(plan.required());
+    }
   }
 
   private boolean canDefer(List<ScanEntry> entries) {
@@ -85,7 +97,7 @@ final class TablePreparer {
     double selectivity = watch.getSelectivity();
     return selectivity <= MAX_DEFERRED_SELECTIVITY
         && cost <= MAX_DEFERRED_COST
-        && cost * selectivity <= MAX_EXPECTED_SCAN_COST;
+        && (cost * selectivity <= MAX_EXPECTED_SCAN_COST || watch.isWriteHeavy());
   }
 
   /** Decodes the data files among {@code entries}, and extends all cached deletion vectors. */

@@ -19,11 +19,20 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** What a node remembers about a recently queried table. Thread-safe. */
 final class TableWatch {
   static final Duration MAX_IDLE_TIME = Duration.ofMinutes(5);
+
+  /**
+   * Following ends after this many new entries per scan. Otherwise one ad hoc query of a hot table
+   * would have its compactions decoded for all of {@link #MAX_IDLE_TIME}.
+   */
+  private static final int MAX_ENTRIES_PER_SCAN = 1024;
+
+  private static final int WRITE_HEAVY_ENTRIES_PER_SCAN = 16;
 
   /** {@link #getSelectivity} averages over about this many sampled files. */
   private static final int MAX_SAMPLE_COUNT = 256;
@@ -56,6 +65,8 @@ final class TableWatch {
   private final Map<Long, RollupUse> rollupUses = new ConcurrentHashMap<>();
   private volatile long lastUseNanos;
   private final AtomicInteger sampleCount = new AtomicInteger(2);
+  private final LongAdder scanCount = new LongAdder();
+  private final LongAdder newEntryCount = new LongAdder();
   private volatile double selectivity = 0.5;
   private volatile TableView latest;
   private volatile Prepared prepared;
@@ -72,12 +83,14 @@ final class TableWatch {
   }
 
   boolean isIdle() {
-    return clock.hasElapsed(lastUseNanos, MAX_IDLE_TIME);
+    return clock.hasElapsed(lastUseNanos, MAX_IDLE_TIME)
+        || newEntryCount.sum() > MAX_ENTRIES_PER_SCAN * scanCount.sum();
   }
 
   void recordScan(ScanRequest request) {
     long now = clock.getNanos();
     lastUseNanos = now;
+    scanCount.increment();
     int columnCount = columnUses.size();
     request.columns().forEach(column -> getUse(column.id()).lastUseNanos = now);
     recordFilter(request.filter(), now);
@@ -90,6 +103,15 @@ final class TableWatch {
       estimate += ((request.filter().mayMatch(file.bounds()) ? 1 : 0) - estimate) / count;
     }
     selectivity = estimate;
+  }
+
+  void recordNewEntries(int entryCount) {
+    newEntryCount.add(entryCount);
+  }
+
+  /** Returns whether preparing every entry would cost far more than the scans themselves. */
+  boolean isWriteHeavy() {
+    return newEntryCount.sum() > WRITE_HEAVY_ENTRIES_PER_SCAN * scanCount.sum();
   }
 
   void recordRollup(RollupRequest rollup) {
