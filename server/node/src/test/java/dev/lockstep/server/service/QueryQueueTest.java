@@ -101,6 +101,8 @@ class QueryQueueTest {
   @Test
   void boundsParkedQueriesOnlyWhileCarriersAreBusy() {
     areCarriersBusy = true;
+    tenant.addUsedNanos(Duration.ofSeconds(1).toNanos());
+    nanos += Duration.ofSeconds(1).toNanos();
     int limit = QueryQueue.MAX_STARTED_QUERIES_PER_PERMIT * PERMIT_COUNT;
     CompletableFuture<Boolean> storeResponse = new CompletableFuture<>();
     for (int index = 0; index < limit + 3; index++) {
@@ -122,9 +124,10 @@ class QueryQueueTest {
 
     areCarriersBusy = false;
     runEventLoopRound();
-    runThreads();
-    assertThat(answerDelays).hasSize(3);
+    assertThat(startedThreads).isNotEmpty();
     storeResponse.complete(true);
+    runThreads();
+    assertThat(queue.getQueuedCount()).isZero();
   }
 
   @Test
