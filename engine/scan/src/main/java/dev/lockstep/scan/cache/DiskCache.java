@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +35,8 @@ public final class DiskCache implements AutoCloseable {
   private final CacheBudget budget;
   private final SlotMap<String, Path> files;
   private final AtomicBoolean isFailing = new AtomicBoolean();
-  private volatile boolean isClosed;
+  private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+  private boolean isClosed;
 
   public DiskCache(Path directory, long capacityBytes) {
     this.directory = directory;
@@ -90,9 +93,17 @@ public final class DiskCache implements AutoCloseable {
 
   /** Stores {@code content}. If {@code isReadAhead}, its first read does not count as a reuse. */
   public void write(String name, byte[] content, boolean isReadAhead) {
-    if (isClosed) {
-      return;
+    closeLock.readLock().lock();
+    try {
+      if (!isClosed) {
+        writeFile(name, content, isReadAhead);
+      }
+    } finally {
+      closeLock.readLock().unlock();
     }
+  }
+
+  private void writeFile(String name, byte[] content, boolean isReadAhead) {
     Path path = directory.resolve(name);
     try {
       if (!Files.isDirectory(directory)) {
@@ -119,10 +130,15 @@ public final class DiskCache implements AutoCloseable {
     }
   }
 
-  /** Stops the writes of requests that are still running. The files stay. */
+  /** Waits for the writes in progress, and skips later ones. The files stay. */
   @Override
   public void close() {
-    isClosed = true;
+    closeLock.writeLock().lock();
+    try {
+      isClosed = true;
+    } finally {
+      closeLock.writeLock().unlock();
+    }
   }
 
   private static int computeChecksum(String name, byte[] content) {
