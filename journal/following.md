@@ -121,3 +121,30 @@ One core with G1 at 100 commits and 100 queries a second used 0.39 cores, or 0.4
 | The compilers | 0.02 |
 
 The node allocates 1.3 MB per commit. With ZGC and 20 queries a second, it used 0.29 cores, and the query p99 was still 45 ms. So pauses are not its only cause.
+
+## Fourth round: a starved core
+
+One query node with ZGC and 1 GiB had 100 commits and 40 queries a second, beside a busy loop that left it a quarter of its core. It answered six queries in 100 s.
+Without [the 64 added carriers](bugs/overload-adds-carriers.md), it still collapsed. A query that waits for a fetch holds no permit, so hundreds were in progress, and the heap was full.
+
+| Change | Reason |
+|---|---|
+| `QueryQueue` starts no query while twice its permits are in progress and all carriers are busy | A fixed limit would let a frozen store block warm queries. |
+| Decoded entries are in a direct-mapped cache, not a weak map | Only major collections of ZGC clear weak references. |
+| A follower fetches at most two deferred files of a table per round | Each dropped push became a GET. |
+| Above 16 new entries per scan, selective scans always defer small files; above 1,024, following ends | One scan had a hot table decoded for five minutes. |
+| An unused table is declined after 1,024 files beside a used one | Fifteen of 33 tables had no dashboard. |
+| Pushed files and nodes are copied once less | The copy of files was 9% of the allocation. |
+
+Each build ran once on a whole core, under the profiler, on a busy machine. The second had 40 s more of warm-up, and the changes were not measured apart.
+
+| Cores | `50c29588` | After |
+|---|--:|--:|
+| The node | 0.43 | 0.32 |
+| Young collections | 0.039 | 0.021 |
+| The compilers | 0.069 | 0.053 |
+
+**The target of 0.12 cores is missed, and the starved case is not shown to hold.** Its one run after the changes, with 0.35 cores, was void because the ingest node was starved too.
+The query node then ran 12 statements a second, refused the rest, and sent 5 GETs a second.
+
+*Failed:* no eager decoding with rounds of up to 1 s collapsed as well. So did carriers at nice 8, in a run in which other work also starved the ingest node.
