@@ -1,6 +1,6 @@
 # Commits take 10 s on a busy node, because the serial section gets no core
 
-- Status: fixed
+- Status: fix withdrawn, because it caused [a worse bug](nodes-lower-their-own-priority.md)
 
 ## Symptom
 
@@ -15,9 +15,6 @@ runnable, and each had the same share. Writers commit in order, so the backlog o
 
 ## Fix
 
-A node with the sequencer duty raises the niceness of all other threads by 10 (`CriticalThreads`). The serial section then waited for 12 to 15% of the time on saturated cores.
-[Less compilation](../cold-start-capacity.md) shortens the saturation itself.
-
-## Test
-
-`NodePriorityTest` reads the priorities of a real node's threads.
+A node with the sequencer duty raised the niceness of all other threads by 10 (`CriticalThreads`). The serial section then waited for 12 to 15% of the time on saturated cores.
+That starved the node beside any other busy program, so all threads have one priority again. [Less compilation](../cold-start-capacity.md) shortens the saturation itself,
+and a node with only the sequencer duty has few threads that compete with the serial section.

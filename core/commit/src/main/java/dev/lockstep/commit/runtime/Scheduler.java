@@ -47,7 +47,9 @@ public interface Scheduler extends MonotonicClock, Executor {
     execute(task);
   }
 
-  /** Like {@link #executeDedicated}, for a task that every commit waits for. */
+  /**
+   * Like {@link #executeDedicated}, with a thread name that marks a task every commit waits for.
+   */
   default void executeCritical(Runnable task) {
     executeDedicated(task);
   }

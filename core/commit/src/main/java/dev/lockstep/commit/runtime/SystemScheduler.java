@@ -3,7 +3,6 @@ package dev.lockstep.commit.runtime;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
-import dev.lockstep.common.CriticalThreads;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LazyTimeouts;
@@ -82,7 +81,7 @@ public final class SystemScheduler implements Scheduler {
 
   @Override
   public void executeCritical(Runnable task) {
-    CriticalThreads.startThread(task);
+    Thread.ofPlatform().name("critical").daemon().start(task);
   }
 
   @Override

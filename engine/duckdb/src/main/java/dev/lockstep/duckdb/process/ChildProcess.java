@@ -107,7 +107,6 @@ public final class ChildProcess {
 
   private static List<String> createCommand(Workload workload, Path directory) {
     return ImmutableList.<String>builder()
-        .add("nice", "-n", Integer.toString(workload.getNiceness()))
         .add(System.getProperty("java.home") + "/bin/java")
         .addAll(JVM_OPTIONS)
         .add("-Djava.io.tmpdir=" + directory, "-XX:ErrorFile=" + directory.resolve("crash.log"))

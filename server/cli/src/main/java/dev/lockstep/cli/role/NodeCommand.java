@@ -14,7 +14,6 @@ import dev.lockstep.cli.option.TlsOptions;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
 import dev.lockstep.commit.warehouse.VersionMarker;
-import dev.lockstep.common.CriticalThreads;
 import dev.lockstep.common.TlsFiles;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.iceberg.IcebergApi;
@@ -160,10 +159,6 @@ public final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     NodeConfig nodeConfig = createNodeConfig();
-
-    if (duties.contains(Duty.SEQUENCER)) {
-      CriticalThreads.deprioritizeOtherThreads();
-    }
     TlsFiles tlsFiles = nodeConfig.network().security().tls();
     S3Config storeConfig = backends.createStoreConfig();
     ObjectStore store =

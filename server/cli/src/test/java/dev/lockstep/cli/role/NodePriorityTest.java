@@ -7,6 +7,9 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.lockstep.cli.cluster.ClusterOptions;
 import dev.lockstep.cli.cluster.LocalCluster;
+import dev.lockstep.client.HttpConfig;
+import dev.lockstep.client.LockstepHttpClient;
+import dev.lockstep.client.Query;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -25,9 +28,12 @@ final class NodePriorityTest {
   /** Among the fields of proc_pid_stat(5) that follow the name. */
   private static final int NICENESS_INDEX = 16;
 
+  /** Nothing waits for this thread, so it alone yields to the others. */
+  private static final String COMPILER_THREAD_NAME = "C2 CompilerThre";
+
   @Test
   @Timeout(120)
-  void runsOnlyTheSequencersThreadsAtTheHighestPriority(@TempDir Path directory) throws Exception {
+  void runsNodeAndDuckDbAtTheInheritedNiceness(@TempDir Path directory) throws Exception {
     LocalCluster cluster =
         LocalCluster.start(
             directory,
@@ -36,27 +42,35 @@ final class NodePriorityTest {
                 .withNodeOptions(Map.of("disable", "warm_up"))
                 .withJvmOptions(List.of("-Xmx512m")));
     try {
-      long processId =
+      ProcessHandle node =
           cluster.readClusterFile().processes().stream()
               .filter(process -> process.name().equals("node-0"))
-              .mapToLong(process -> process.pid())
               .findFirst()
+              .flatMap(process -> ProcessHandle.of(process.pid()))
               .orElseThrow();
-      List<String> names = listHighestPriorityThreads(processId);
-      // A carrier that a critical thread has created keeps its priority until the next sweep.
-      while (names.size() < 5 || names.stream().distinct().count() > 1) {
-        Thread.sleep(100);
-        names = listHighestPriorityThreads(processId);
+      try (LockstepHttpClient client =
+          LockstepHttpClient.create(
+              HttpConfig.of(
+                  cluster.readClusterFile().getNodeUrls(), cluster.getSettings().token()))) {
+        // Only DuckDB has lists, so this starts its process for queries.
+        client.query(Query.of("SELECT len([range]) FROM range(1)"));
       }
+      int expectedNiceness =
+          Collections.min(listThreadsByNiceness(ProcessHandle.current().pid()).keySet());
+      List<ProcessHandle> duckDbProcesses = node.children().toList();
 
-      // The starter, the heartbeat, the serial section, the publisher and the recovery scan.
-      assertThat(names).containsOnly("critical");
+      assertThat(listThreadsByNiceness(node.pid()).keySet()).containsExactly(expectedNiceness);
+      assertThat(duckDbProcesses).isNotEmpty();
+      for (ProcessHandle process : duckDbProcesses) {
+        assertThat(listThreadsByNiceness(process.pid()).keySet()).containsExactly(expectedNiceness);
+      }
     } finally {
       cluster.stopAll();
     }
   }
 
-  private static List<String> listHighestPriorityThreads(long processId) throws IOException {
+  private static ListMultimap<Integer, String> listThreadsByNiceness(long processId)
+      throws IOException {
     ListMultimap<Integer, String> namesByNiceness = ArrayListMultimap.create();
     try (DirectoryStream<Path> tasks =
         Files.newDirectoryStream(Path.of("/proc/" + processId + "/task"))) {
@@ -73,6 +87,7 @@ final class NodePriorityTest {
         }
       }
     }
-    return namesByNiceness.get(Collections.min(namesByNiceness.keySet()));
+    namesByNiceness.values().removeIf(COMPILER_THREAD_NAME::equals);
+    return namesByNiceness;
   }
 }
