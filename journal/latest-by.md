@@ -27,6 +27,7 @@ A writer's file is conditional. A scan finds its rejected rows by walking older 
 Rows that arrive in order need no search: the bounds of the column prove it.
 
 Compaction plans on `Table.truncateAfter`. A minor merge takes all conditional files of its prefix, and a major step sees only the versions before the first one. Outputs get the prefix's last sequence, so the table is always a plain keyed table followed by a log.
+An output keeps the dropped columns that a delete after the prefix [still compares](bugs/prefix-rewrite-drops-compared-column.md).
 A file or commit that is too large for a minor merge is resolved in place, and is not rewritten if it has no late row.
 
 The search keeps its own stack, because each file of a backlog can depend on its predecessor.

@@ -56,7 +56,7 @@ public interface InternalSession extends AutoCloseable {
   String bindLiveRows(Table table, List<Column> columns, Collection<FileEntry> entries);
 
   /** Opens the rows of {@link #bindLiveRows} without SQL. The caller closes the source. */
-  BatchSource openLiveRows(Table table, Collection<FileEntry> entries);
+  BatchSource openLiveRows(Table table, List<Column> columns, Collection<FileEntry> entries);
 
   /**
    * Returns {@code columns} and {@link #SEQUENCE_COLUMN} for every row in the files of {@code

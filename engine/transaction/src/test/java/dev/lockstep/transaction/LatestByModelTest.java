@@ -42,6 +42,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Applies random histories to a LATEST BY table and to a map, and compares every version. Values
  * and keys have small ranges, so that ties, late rows and deletes of winning rows are frequent.
+ * Deletes also compare a status column, which is then renamed, widened, or dropped and added again.
  */
 final class LatestByModelTest {
   private static final int STEP_COUNT = Integer.getInteger("latest.stepCount", 120);
@@ -49,14 +50,27 @@ final class LatestByModelTest {
   private static final int HOT_KEY_COUNT = 12;
   private static final int KEY_COUNT = 1_500;
   private static final TableName TABLE = TableName.parse("d.positions");
+  private static final String SELECT_ROWS = "SELECT id, t, tenant, seq FROM d.positions";
   private static final String VIEW_QUERY =
       "SELECT tenant, count(*) AS n, sum(seq) AS total FROM d.positions GROUP BY tenant";
 
-  private record Row(int id, int t, int tenant, int seq) {
+  /** The narrow and the wide types of the status column. */
+  private static final List<List<String>> STATUS_TYPES =
+      List.of(
+          List.of("SMALLINT", "BIGINT"),
+          List.of("FLOAT", "DOUBLE"),
+          List.of("DECIMAL(4,1)", "DECIMAL(38,1)"),
+          List.of("VARCHAR", "VARCHAR"));
+
+  private static final int NO_STATUS = -1;
+
+  private record Row(int id, int t, int tenant, int seq, int status) {
     String formatValues() {
       return "%d|%d|%d|%d".formatted(id, t, tenant, seq);
     }
   }
+
+  private record StatusColumn(String name, List<String> types) {}
 
   private record Condition(String sql, Predicate<Row> test) {}
 
@@ -65,6 +79,9 @@ final class LatestByModelTest {
   private final Map<Integer, Row> model = new TreeMap<>();
   private final NavigableMap<Long, List<Row>> rowsByVersion = new TreeMap<>();
   private final Random random = new Random(0);
+  private final NavigableMap<Long, StatusColumn> statusColumnsByVersion = new TreeMap<>();
+  private StatusColumn statusColumn = new StatusColumn("status", STATUS_TYPES.getFirst());
+  private boolean changesColumns;
   private int nextSequence;
   private int rejectedRowCount;
 
@@ -85,16 +102,31 @@ final class LatestByModelTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void equalsTheModelAtEveryVersion(long seed) {
+    runHistory(seed);
+    checkDiffs();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void equalsTheModelWhileColumnsChange(long seed) {
+    changesColumns = true;
+    runHistory(seed);
+  }
+
+  private void runHistory(long seed) {
     random.setSeed(seed);
     warehouse.execute(
         "CREATE SCHEMA d",
-        "CREATE TABLE d.positions (id INT PRIMARY KEY, t INT NOT NULL, tenant INT, seq INT) LATEST BY (t)",
+        "CREATE TABLE d.positions (id INT PRIMARY KEY, t INT NOT NULL, tenant INT, seq INT, status SMALLINT) LATEST BY (t)",
         "CREATE MATERIALIZED VIEW d.totals AS " + VIEW_QUERY,
         "CREATE POLICY own ON d.positions USING (tenant = lockstep_claim('tenant'))");
     for (int step = 0; step < STEP_COUNT; step++) {
       rowsByVersion.put(warehouse.getLatestVersion(), List.copyOf(model.values()));
 
-      switch (random.nextInt(24)) {
+      statusColumnsByVersion.put(warehouse.getLatestVersion(), statusColumn);
+      switch (random.nextInt(changesColumns ? 32 : 24)) {
+        case 24, 25, 26, 27, 28 -> changeStatusColumn();
+        case 29, 30, 31 -> compactTable();
         case 0, 1, 2, 3, 4, 5, 6 -> compactTable();
         case 7 -> restoreTable();
         case 8, 9, 10 -> runTransaction();
@@ -111,7 +143,7 @@ final class LatestByModelTest {
             warehouse.getEngine(), createContext(warehouse.getLatestVersion()), model.values());
         assertThat(
                 formatRows(
-                    warehouse.queryAsTenant(Map.of("tenant", "1"), "FROM d.positions ORDER BY id")))
+                    warehouse.queryAsTenant(Map.of("tenant", "1"), SELECT_ROWS + " ORDER BY id")))
             .isEqualTo(selectRows(model.values(), row -> row.tenant == 1));
       }
     }
@@ -120,11 +152,39 @@ final class LatestByModelTest {
 
     checkAllVersions(warehouse.createQueryConfig("java").withRowsPerWorker(64));
     checkAllVersions(warehouse.createQueryConfig("duckdb").withExecutorMemoryBytes(0));
-    checkDiffs();
     assertThat(rejectedRowCount).isGreaterThan(STEP_COUNT);
     assertThat(compactor.listFailingTableIds()).isEmpty();
     assertThat(Verifier.verifyWarehouse(warehouse.createMaintenanceContext(), _ -> {}).problems())
         .isEmpty();
+  }
+
+  /** Commits writes, a delete by status, and a change of that column. */
+  private void changeStatusColumn() {
+    List<Operation> operations = new ArrayList<>();
+    Stream.generate(this::generateWrite).limit(random.nextInt(3)).forEach(operations::add);
+    int status = random.nextInt(NO_STATUS, 4);
+    model.values().removeIf(row -> row.status == status);
+    String name = statusColumn.name;
+    operations.add(
+        new Operation.Delete(
+            TABLE, name + (status == NO_STATUS ? " IS NULL" : " = '" + status + "'")));
+    String alteration =
+        switch (random.nextInt(4)) {
+          case 0 -> {
+            statusColumn = new StatusColumn("status_" + nextSequence++, statusColumn.types);
+            yield "RENAME %s TO %s".formatted(name, statusColumn.name);
+          }
+          case 1 -> "ALTER %s TYPE %s".formatted(name, statusColumn.types.getLast());
+          default -> {
+            statusColumn =
+                new StatusColumn(name, STATUS_TYPES.get(random.nextInt(STATUS_TYPES.size())));
+            model.replaceAll((id, row) -> new Row(id, row.t, row.tenant, row.seq, NO_STATUS));
+            yield "DROP COLUMN %1$s, ADD COLUMN %1$s %2$s"
+                .formatted(name, statusColumn.types.getFirst());
+          }
+        };
+    operations.add(Operation.Sql.of("ALTER TABLE d.positions " + alteration));
+    warehouse.commit(BaseVersion.LATEST, operations.toArray(Operation[]::new));
   }
 
   /** Returns a write, which it has applied to the model. */
@@ -143,7 +203,9 @@ final class LatestByModelTest {
         int increment = random.nextInt(3);
         model.replaceAll(
             (id, row) ->
-                condition.test.test(row) ? new Row(id, row.t + increment, 2, row.seq) : row);
+                condition.test.test(row)
+                    ? new Row(id, row.t + increment, 2, row.seq, row.status)
+                    : row);
         yield Operation.Sql.of(
             "UPDATE d.positions SET t = t + %d, tenant = 2 WHERE %s"
                 .formatted(increment, condition.sql));
@@ -162,7 +224,8 @@ final class LatestByModelTest {
               random.nextInt(keyCount),
               minTime + random.nextInt(5),
               random.nextInt(4),
-              nextSequence++);
+              nextSequence++,
+              nextSequence % 5 + NO_STATUS);
       Row live = model.get(row.id);
       if (live != null && live.t > row.t) {
         rejectedRowCount++;
@@ -170,7 +233,14 @@ final class LatestByModelTest {
         model.put(row.id, row);
       }
       json.add(
-          "{'id':%d,'t':%d,'tenant':%d,'seq':%d}".formatted(row.id, row.t, row.tenant, row.seq));
+          "{'id':%d,'t':%d,'tenant':%d,'seq':%d,'%s':%s}"
+              .formatted(
+                  row.id,
+                  row.t,
+                  row.tenant,
+                  row.seq,
+                  statusColumn.name,
+                  row.status == NO_STATUS ? "null" : "'" + row.status + "'"));
     }
     return TestWarehouse.createUpsert(TABLE.toString(), json.toString());
   }
@@ -206,6 +276,7 @@ final class LatestByModelTest {
   private void restoreTable() {
     long version = pickVersion();
     warehouse.commit(BaseVersion.LATEST, new Operation.Restore(List.of(TABLE), version));
+    statusColumn = statusColumnsByVersion.floorEntry(version).getValue();
     model.clear();
     getRows(version).forEach(row -> model.put(row.id, row));
   }
@@ -251,13 +322,13 @@ final class LatestByModelTest {
         .forEach(
             (tenant, group) -> totals.add(tenant + "|" + group.getCount() + "|" + group.getSum()));
     ImmutableMap.of(
-            "FROM d.positions WHERE %s ORDER BY id".formatted(condition.sql),
+            "%s WHERE %s ORDER BY id".formatted(SELECT_ROWS, condition.sql),
             selectRows(rows, condition.test),
             "SELECT count(id) FROM d.positions",
             List.of(Integer.toString(rows.size())),
             "FROM d.totals ORDER BY tenant",
             totals,
-            "FROM d.positions ORDER BY id",
+            SELECT_ROWS + " ORDER BY id",
             selectRows(rows, _ -> true))
         .forEach(
             (sql, expected) ->

@@ -150,6 +150,20 @@ public record TableSchema(
         newProperties);
   }
 
+  /** Returns the layout of a file that has {@code hiddenColumns} too. The id stays the same. */
+  public TableSchema appendHiddenColumns(List<Column> hiddenColumns) {
+    return new TableSchema(
+        id,
+        minCompatibleId,
+        Math.max(lastColumnId, findLastColumnId(hiddenColumns)),
+        ImmutableList.<Column>builder().addAll(columns).addAll(hiddenColumns).build(),
+        primaryKey,
+        clustering,
+        minClusteredId,
+        rollups,
+        properties);
+  }
+
   private static int findLastColumnId(List<Column> columns) {
     return columns.stream().mapToInt(Column::id).max().orElse(0);
   }

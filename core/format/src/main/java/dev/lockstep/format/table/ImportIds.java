@@ -44,18 +44,6 @@ public final class ImportIds {
 
   /** Returns {@code schema}, with {@link #COLUMN} if {@code entries} may have an imported row. */
   public static TableSchema extendSchema(TableSchema schema, Collection<FileEntry> entries) {
-    if (listIds(entries).isEmpty()) {
-      return schema;
-    }
-    return new TableSchema(
-        schema.id(),
-        schema.minCompatibleId(),
-        COLUMN.id(),
-        Stream.concat(schema.columns().stream(), Stream.of(COLUMN)).toList(),
-        schema.primaryKey(),
-        schema.clustering(),
-        schema.minClusteredId(),
-        schema.rollups(),
-        schema.properties());
+    return listIds(entries).isEmpty() ? schema : schema.appendHiddenColumns(List.of(COLUMN));
   }
 }

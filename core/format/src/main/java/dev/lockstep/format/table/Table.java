@@ -3,8 +3,11 @@ package dev.lockstep.format.table;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import java.util.ArrayList;
@@ -12,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -42,7 +46,8 @@ public final class Table {
 
   /**
    * Returns a table whose listings and scans omit the entries after {@code sequence}. It has the
-   * rows as of that sequence, provided that no compaction output has a higher one.
+   * rows as of that sequence, provided that no compaction output has a higher one. Its schema is
+   * still the latest, so a rewrite must store the columns of {@link #getRewriteSchema}.
    */
   public Table truncateAfter(long sequence) {
     return new Table(this, Math.min(maxSequence, sequence));
@@ -110,6 +115,34 @@ public final class Table {
 
   public TableSchema getSchema() {
     return reader.read(manifest.schema(), TableManifest.SCHEMA_CODEC);
+  }
+
+  /**
+   * Returns the columns that a rewrite of this table's rows must store: those of the schema, and
+   * the dropped ones that a delete after {@link #getMaxSequence} compares. Such a delete still
+   * applies to the output, and would read a missing column as NULL.
+   */
+  public TableSchema getRewriteSchema() {
+    TableSchema schema = getSchema();
+    if (maxSequence == Long.MAX_VALUE || schema.columns().size() == schema.lastColumnId()) {
+      return schema;
+    }
+    // Only keyed tables are truncated, and their equality deletes compare the key alone.
+    Map<Integer, ColumnType> typesById = new TreeMap<>();
+    for (FileEntry delete :
+        new Table(this, Long.MAX_VALUE)
+            .listEntries(
+                summary -> summary.deleteCount() > 0,
+                entry -> entry.isDelete() && entry.sequence() > maxSequence,
+                Integer.MAX_VALUE)) {
+      // The last delete has the widest type.
+      delete.content().findPredicate().map(RowPredicate::columnTypes).ifPresent(typesById::putAll);
+    }
+    schema.getColumnIds().forEach(typesById::remove);
+    List<Column> droppedColumns = new ArrayList<>();
+    typesById.forEach(
+        (id, type) -> droppedColumns.add(new Column(id, "lockstep\0dropped_" + id, type, true)));
+    return schema.appendHiddenColumns(droppedColumns);
   }
 
   /**

@@ -220,7 +220,7 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
     boolean mayKeep =
         inputs.size() == 1
             && summary.layout().uncompactedCount() == 0
-            && !LayoutSummary.createOutdatedFilter(table.getSchema()).test(summary);
+            && !LayoutSummary.createOutdatedFilter(table.getRewriteSchema()).test(summary);
     return Optional.of(
         new CompactionPlan(
             table, inputs, mayKeep ? Output.INPUT_IF_LIVE : Output.STANDALONE, level));
@@ -254,7 +254,7 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
   // Small files are included unless they are packed, which minor compaction ends by itself.
   private List<FileEntry> listOutdatedFiles() {
     return listFiles(
-        LayoutSummary.createOutdatedFilter(table.getSchema()),
+        LayoutSummary.createOutdatedFilter(table.getRewriteSchema()),
         file -> !FileWeights.getFile(file).location().isPacked() && isAvailable.test(file));
   }
 

@@ -65,7 +65,7 @@ final class TableRewriter {
     this.session = session;
     this.stager = stager;
     this.table = plan.table();
-    this.schema = ImportIds.extendSchema(table.getSchema(), merge.inputs());
+    this.schema = ImportIds.extendSchema(table.getRewriteSchema(), merge.inputs());
     this.columnIds = schema.getColumnIds();
     this.sortColumns = sortColumns;
     this.inputRowCount = FileWeights.sumRowCounts(merge.inputs());
@@ -215,7 +215,7 @@ final class TableRewriter {
     long maxRowCount = inputDecodedBytes / DataFile.BYTES_PER_VALUE / schema.columns().size();
     BatchEncoder batches =
         new BatchEncoder(schema.columns(), Math.toIntExact(Math.min(inputRowCount, maxRowCount)));
-    try (BatchSource liveRows = session.openLiveRows(table, merge.inputs())) {
+    try (BatchSource liveRows = session.openLiveRows(table, schema.columns(), merge.inputs())) {
       batches.addBatches(liveRows);
     }
 

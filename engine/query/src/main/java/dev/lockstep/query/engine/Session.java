@@ -15,7 +15,6 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
-import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.parquet.RowGroupLimits;
 import dev.lockstep.query.AccessPolicy;
@@ -82,10 +81,9 @@ final class Session implements InternalSession {
   }
 
   @Override
-  public BatchSource openLiveRows(Table table, Collection<FileEntry> entries) {
-    return sources.openScan(
-        createRequest(
-            table, ImportIds.extendSchema(table.getSchema(), entries).columns(), entries));
+  public BatchSource openLiveRows(
+      Table table, List<Column> columns, Collection<FileEntry> entries) {
+    return sources.openScan(createRequest(table, columns, entries));
   }
 
   private static ScanRequest createRequest(
