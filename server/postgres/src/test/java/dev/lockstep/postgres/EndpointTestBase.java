@@ -3,8 +3,15 @@ package dev.lockstep.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Joiner;
+import dev.lockstep.commit.retention.SnapshotLease;
+import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.query.AccessPolicy;
+import dev.lockstep.query.QueryContext;
+import dev.lockstep.server.NodeServices;
 import dev.lockstep.transaction.BaseVersion;
 import dev.lockstep.transaction.CommitRequest;
+import dev.lockstep.transaction.CommitResult;
 import dev.lockstep.transaction.Operation;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import java.nio.file.Path;
@@ -77,22 +84,45 @@ abstract class EndpointTestBase {
 
   /** Commits {@code sql} as the HTTP API does, without the checks of the PostgreSQL dialect. */
   void executeInEngine(String sql) {
-    Operation operation =
-        new Operation.Sql(sql, List.of(), new Operation.SqlOptions(dataset, true, null));
     var _ =
-        endpoint
-            .node()
-            .getServices()
-            .transactions()
-            .commit(
-                new CommitRequest(
-                    UUID.randomUUID().toString(),
-                    BaseVersion.LATEST,
-                    "",
-                    List.of(operation),
-                    List.of(),
-                    DatasetRights.ALL,
-                    null));
+        commitOperation(
+            new Operation.Sql(sql, List.of(), new Operation.SqlOptions(dataset, true, null)));
+  }
+
+  void executeOnPort(boolean isTranslated, String sql) throws SQLException {
+    if (isTranslated) {
+      execute(sql);
+    } else {
+      executeInEngine(sql);
+    }
+  }
+
+  /** Like {@link #query}, but runs {@code sql} as the HTTP API does. */
+  List<String> queryInEngine(String sql) {
+    NodeServices services = endpoint.node().getServices();
+    try (SnapshotLease lease = services.resolver().openSnapshot(new VersionSelector.Latest())) {
+      QueryContext context =
+          QueryContext.of(lease.getSnapshot(), AccessPolicy.ALLOW_ALL).withDefaultDataset(dataset);
+      return services.engine().execute(context, sql, List.of()).readAllRows().stream()
+          .map(row -> Joiner.on('|').useForNull("null").join(row))
+          .toList();
+    }
+  }
+
+  CommitResult commitOperation(Operation operation) {
+    return endpoint
+        .node()
+        .getServices()
+        .transactions()
+        .commit(
+            new CommitRequest(
+                UUID.randomUUID().toString(),
+                BaseVersion.LATEST,
+                "",
+                List.of(operation),
+                List.of(),
+                DatasetRights.ALL,
+                null));
   }
 
   List<String> query(String sql, Object... parameters) throws SQLException {

@@ -20,22 +20,25 @@ record BindingProbes(Execution execution, ExposedRelations exposedRelations) {
         body -> {
           // At a parameter without a value, DuckDB would stop binding and report no error.
           String sql =
-              body.render(
-                  arguments,
-                  index -> relations.get(index).render(BoundScan::renderEmpty),
-                  variable ->
-                      variable.render(arguments).startsWith("$")
-                          ? "NULL"
-                          : variable.render(arguments));
+              HoistedViews.toStatement(
+                      subqueries ->
+                          body.render(
+                              arguments,
+                              index -> relations.get(index).render(subqueries),
+                              variable ->
+                                  variable.render(arguments).startsWith("$")
+                                      ? "NULL"
+                                      : variable.render(arguments)))
+                  .render(BoundScan::renderEmpty);
           List<LockstepException> errors = new ArrayList<>();
           var _ = describeParameters(sql, errors::add);
           return errors.isEmpty();
         });
   }
 
-  boolean canPlan(BoundStatement.Renderer renderer) {
+  boolean canPlan(String sql) {
     try {
-      var _ = describeParameters(renderer.render(BoundScan::renderEmpty), _ -> {});
+      var _ = describeParameters(sql, _ -> {});
       return true;
     } catch (LockstepException e) {
       execution.checkActive();

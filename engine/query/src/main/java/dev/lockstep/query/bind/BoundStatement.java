@@ -45,6 +45,11 @@ public record BoundStatement(
     default Optional<String> renderView(BoundView view) {
       return Optional.empty();
     }
+
+    /** Returns what substitutes for the {@code subquery} of a view; see {@link HoistedViews}. */
+    default String hoistView(String subquery) {
+      return subquery;
+    }
   }
 
   public List<TableScan> listTableScans() {

@@ -31,6 +31,7 @@ final class ResolvedStatement {
   /** The statement or one of its views. {@code views} has null for each scan of a table. */
   private record Query(
       Template template,
+      boolean isHoisted,
       Arguments arguments,
       int firstValueIndex,
       List<@Nullable Query> views,
@@ -84,7 +85,13 @@ final class ResolvedStatement {
             parsed.literals(), parameters, now, defaultDataset, context.snapshot()::getBaseVersion);
     arguments.checkParameterCount(template.parameterCount());
     Query query =
-        new Query(template, arguments, values.size(), new ArrayList<>(), new ArrayList<>());
+        new Query(
+            template,
+            depth > 0 && HoistedViews.needsHoisting(parsed.sql()),
+            arguments,
+            values.size(),
+            new ArrayList<>(),
+            new ArrayList<>());
     shapeKey.add(template.slots());
     hasAliasedSeries |= template.hasAliasedSeries();
     for (SlotAnalysis.Use use : template.slots().getUses()) {
@@ -150,11 +157,14 @@ final class ResolvedStatement {
 
   /** Returns SQL, given the text for each index of {@link #values} and of {@link #tables}. */
   String render(IntFunction<String> valueTexts, IntFunction<String> subqueries) {
-    return renderQuery(root, valueTexts, subqueries);
+    return HoistedViews.renderQuery(hoisted -> renderQuery(root, valueTexts, subqueries, hoisted));
   }
 
   private static String renderQuery(
-      Query query, IntFunction<String> valueTexts, IntFunction<String> subqueries) {
+      Query query,
+      IntFunction<String> valueTexts,
+      IntFunction<String> subqueries,
+      HoistedViews hoisted) {
     Map<Variable, Integer> valueIndexes = new HashMap<>();
     query
         .template
@@ -169,9 +179,11 @@ final class ResolvedStatement {
             query.arguments,
             scanIndex -> {
               Query view = query.views.get(scanIndex);
-              return view == null
-                  ? subqueries.apply(query.tableIndexes.get(scanIndex))
-                  : "(" + renderQuery(view, valueTexts, subqueries) + ")";
+              if (view == null) {
+                return subqueries.apply(query.tableIndexes.get(scanIndex));
+              }
+              String text = "(" + renderQuery(view, valueTexts, subqueries, hoisted) + ")";
+              return view.isHoisted ? hoisted.hoistView(text) : text;
             },
             variable -> valueTexts.apply(requireNonNull(valueIndexes.get(variable))));
   }

@@ -140,7 +140,7 @@ public final class StatementBinder {
     BoundStatement.Renderer renderer =
         bindTemplate(
             parsed, parameters, context.defaultDataset(), FilterBinder.Restriction.NONE, findings);
-    return findings.toStatement(renderer);
+    return findings.toStatement(HoistedViews.toStatement(renderer));
   }
 
   public List<ResultColumn> describeView(TableName name) {
@@ -176,13 +176,12 @@ public final class StatementBinder {
             probe -> {
               var _ =
                   probes.describeParameters(
-                      createRenderer(ShortName.copyMeanings(resolved, probe), escaped, relations)
-                          .render(BoundScan::renderEmpty),
+                      renderProbe(ShortName.copyMeanings(resolved, probe), escaped, relations),
                       RepeatedTotals::checkProbeError);
             });
     boolean rewritesCounts =
         template.hasCountBesideSubquery()
-            && !probes.canPlan(createRenderer(template.body(), escaped, relations));
+            && !probes.canPlan(renderProbe(template.body(), escaped, relations));
     hasRewrittenCounts |= rewritesCounts;
     Fragment body = ValueRewriter.rewriteBody(execution, template, escaped, rewritesCounts);
     if (!body.equals(template.body())) {
@@ -206,6 +205,12 @@ public final class StatementBinder {
     return subqueries -> body.render(arguments, index -> relations.get(index).render(subqueries));
   }
 
+  private static String renderProbe(
+      Fragment body, Arguments arguments, List<BoundStatement.Renderer> relations) {
+    return HoistedViews.toStatement(createRenderer(body, arguments, relations))
+        .render(BoundScan::renderEmpty);
+  }
+
   /** Respells the values whose meaning depends on the type that their context gives them. */
   private Arguments adaptLiterals(Template template, Arguments arguments, Findings findings) {
     Function<Arguments, String> renderer =
@@ -213,8 +218,7 @@ public final class StatementBinder {
           List<BoundStatement.Renderer> relations =
               bindScans(
                   template, placeholders, FilterBinder.Restriction.NONE, findings.createProbe());
-          return createRenderer(template.body(), placeholders, relations)
-              .render(BoundScan::renderEmpty);
+          return renderProbe(template.body(), placeholders, relations);
         };
     // Some syntax takes a string but no parameter.
     Function<String, List<String>> typeInferrer = sql -> probes.describeParameters(sql, _ -> {});
@@ -348,7 +352,12 @@ public final class StatementBinder {
       int scanCount = findings.scans.size();
       BoundStatement.Renderer query =
           bindTemplate(parse(sql), List.of(), name.dataset(), restriction, findings);
-      BoundStatement.Renderer subquery = subqueries -> "(" + query.render(subqueries) + ")";
+      boolean isHoisted = HoistedViews.needsHoisting(sql);
+      BoundStatement.Renderer subquery =
+          subqueries -> {
+            String text = "(" + query.render(subqueries) + ")";
+            return isHoisted ? subqueries.hoistView(text) : text;
+          };
       // Inside a statement, a column that the view's table has lost could bind to another table.
       List<ResultColumn> columns = describeSubquery(subquery);
       if (findings.scans.size() != scanCount + 1
@@ -381,6 +390,9 @@ public final class StatementBinder {
   }
 
   private List<ResultColumn> describeSubquery(BoundStatement.Renderer subquery) {
-    return compiler.describeView(execution, subquery.render(BoundScan::renderEmpty));
+    String query =
+        HoistedViews.toStatement(subqueries -> "FROM " + subquery.render(subqueries))
+            .render(BoundScan::renderEmpty);
+    return compiler.describeView(execution, "(" + query + ")");
   }
 }

@@ -47,6 +47,7 @@ final class TemplateCompiler {
       SessionValue.find(node)
           .ifPresent(value -> Ast.replaceWithColumn(node, slots.addIdentifier(value.toVariable())));
     }
+    ExpandedViews.hoistAll(query);
     TableReferences references = new TableReferences(query, slots);
     QualifiedJoinKeys.addKeys(
         query,

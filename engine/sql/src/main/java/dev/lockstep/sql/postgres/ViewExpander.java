@@ -124,10 +124,11 @@ final class ViewExpander {
       checkColumn(scaleIndex >= 0, path, name);
       items.add(aliases.get(names.size() + scaleIndex));
     }
-    return "SELECT %s FROM (%s) AS lockstep_view%s"
+    return "SELECT %s FROM (%s) AS %s%s"
         .formatted(
             String.join(", ", items),
             template.map(needed -> renderTemplate(path, needed)).orElse(body.sql()),
+            ViewTemplate.EXPANSION_ALIAS,
             Cursor.quoteNames(aliases));
   }
 

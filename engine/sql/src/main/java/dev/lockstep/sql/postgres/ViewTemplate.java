@@ -12,6 +12,9 @@ import java.util.List;
  * @param creationZone empty if the query does not depend on the zone
  */
 public record ViewTemplate(Body query, String anyZoneSql, String creationZone) {
+  /** The alias of a template in a statement, by which the engine recognizes it as a view. */
+  public static final String EXPANSION_ALIAS = "lockstep_view";
+
   /**
    * A query whose columns are followed by one scale for each of {@code scaledIndexes}.
    *

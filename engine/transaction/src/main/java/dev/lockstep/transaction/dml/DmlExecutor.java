@@ -224,6 +224,7 @@ public final class DmlExecutor {
                 token -> Ascii.equalsIgnoreCase(token.getUnquotedText(), target.getVisibleName()));
   }
 
+  /** The target comes last, because DuckDB lets a FROM item see the columns to its left. */
   private static String addTables(
       ChangeQuery query,
       String change,
@@ -231,8 +232,7 @@ public final class DmlExecutor {
       @Nullable SqlFragment where) {
     return query.addWithClause(
         ("SELECT " + change)
-            + (" FROM " + query.renderTarget())
-            + (otherTables == null ? "" : ", " + otherTables)
+            + (" FROM " + (otherTables == null ? "" : otherTables + ", ") + query.renderTarget())
             + (where == null ? "" : " WHERE (" + where + ")"));
   }
 
