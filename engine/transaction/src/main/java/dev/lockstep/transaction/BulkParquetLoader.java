@@ -89,11 +89,7 @@ final class BulkParquetLoader {
                 SqlLiterals.quote(file.toString()),
                 start,
                 start + TableSession.MAX_FILE_ROW_COUNT);
-    String winningRow =
-        schema
-            .findLatestByColumn()
-            .map(column -> "max({v: %s, n: file_row_number}).n".formatted(column.getPhysicalName()))
-            .orElse("max(file_row_number)");
+    String winningRow = SqlText.renderWinningIndex(schema, "file_row_number");
     return """
     (FROM %1$s WHERE file_row_number IN (SELECT %3$s FROM %1$s GROUP BY %2$s))\
     """

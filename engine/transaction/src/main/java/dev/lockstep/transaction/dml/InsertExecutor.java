@@ -238,15 +238,19 @@ final class InsertExecutor {
         "(SELECT struct_pack(%s) AS %s FROM %s)".formatted(fields, rowName, rows));
   }
 
-  /** Of several input rows with one key, DO NOTHING keeps the first and OR REPLACE the last. */
+  /**
+   * Of several input rows with one key, DO NOTHING keeps the first, and OR REPLACE is an upsert.
+   */
   private String renderDeduplication(OnConflict onConflict) {
     if (onConflict.action() instanceof UpdateRow && outcomeListener == null) {
       return "";
     }
     // QUALIFY row_number() = 1 would do, but DuckDB then returns 0.0 for -0.0 in other columns.
-    return "WHERE rowid IN (SELECT %s(rowid) FROM %s GROUP BY %s)"
+    return "WHERE rowid IN (SELECT %s FROM %s GROUP BY %s)"
         .formatted(
-            onConflict.action() instanceof CopySourceRow && outcomeListener == null ? "max" : "min",
+            onConflict.action() instanceof CopySourceRow && outcomeListener == null
+                ? SqlText.renderWinningIndex(schema, "rowid")
+                : "min(rowid)",
             INPUT,
             SqlText.listPhysicalNames(schema.getKeyColumns()));
   }

@@ -3,6 +3,7 @@ package dev.lockstep.transaction.sql;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.sql.SqlLiterals;
 import java.util.List;
 import java.util.function.Function;
@@ -45,6 +46,17 @@ public final class SqlText {
                             SqlLiterals.quote(column.name() + "="),
                             column.getPhysicalName(),
                             MAX_DESCRIBED_VALUE_LENGTH)));
+  }
+
+  /**
+   * Renders the aggregate that chooses among the rows of one key: the highest {@code rowIndex} of
+   * those with the greatest LATEST BY value.
+   */
+  public static String renderWinningIndex(TableSchema schema, String rowIndex) {
+    return schema
+        .findLatestByColumn()
+        .map(column -> "max({v: %s, n: %s}).n".formatted(column.getPhysicalName(), rowIndex))
+        .orElse("max(%s)".formatted(rowIndex));
   }
 
   /** Renders the null-safe equality of {@code columns} in two relations with physical names. */
