@@ -1,5 +1,6 @@
 package dev.lockstep.format.change;
 
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.lockstep.format.Messages;
@@ -15,24 +16,30 @@ import dev.lockstep.format.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
  * A definition that a commit depends on. It is validated by value, so the check reads no history.
  *
- * @param digest the digest of the definition's value at the base version
+ * @param digest the digest of the definition's value at the base version, as nodes up to 0.3.0
+ *     compute it. It misses all of a view but its SQL, and changes with a table's rollups.
+ * @param exactDigest the digest without those faults; empty in a commit from such a node
  */
-public record DefinitionRead(Definition definition, long digest) {
+public record DefinitionRead(Definition definition, long digest, OptionalLong exactDigest) {
   private static final long ABSENT_DIGEST = computeDigest(Stream.empty());
 
   public static DefinitionRead of(Definition definition, Snapshot snapshot) {
-    return new DefinitionRead(definition, computeDigest(readValue(definition, snapshot)));
+    return new DefinitionRead(
+        definition,
+        computeDigest(readValue(definition, snapshot, /* isExact= */ false)),
+        OptionalLong.of(computeDigest(readValue(definition, snapshot, /* isExact= */ true))));
   }
 
   /** Returns how the definition differs in {@code snapshot}, if it does. */
   public Optional<String> findChange(Snapshot snapshot) {
-    long currentDigest = of(definition, snapshot).digest;
-    if (currentDigest == digest) {
+    long currentDigest = computeDigest(readValue(definition, snapshot, exactDigest.isPresent()));
+    if (currentDigest == exactDigest.orElse(digest)) {
       return Optional.empty();
     }
     boolean isName =
@@ -66,7 +73,8 @@ public record DefinitionRead(Definition definition, long digest) {
     };
   }
 
-  private static Stream<String> readValue(Definition definition, Snapshot snapshot) {
+  private static Stream<String> readValue(
+      Definition definition, Snapshot snapshot, boolean isExact) {
     return switch (definition) {
       case Definition.DatasetList _ -> snapshot.listDatasets().stream().map(Dataset::name);
       case Definition.DatasetName(String dataset) ->
@@ -78,27 +86,38 @@ public record DefinitionRead(Definition definition, long digest) {
                       Stream.concat(
                           snapshot.listRelations(found).stream(),
                           snapshot.listPolicies(found).stream()))
-              .flatMap(DefinitionRead::listFields);
+              .flatMap(relation -> listFields(relation, isExact));
       case Definition.TablePolicies(String dataset, long tableId) ->
           Stream.of(tableId, Relation.Policies.ALL_TABLES)
-              .flatMap(id -> listFields(snapshot.getPolicies(dataset, id)));
+              .flatMap(id -> listFields(snapshot.getPolicies(dataset, id), isExact));
       case Definition.RelationName(TableName name) ->
-          snapshot.findRelation(name).stream().flatMap(DefinitionRead::listFields);
+          snapshot.findRelation(name).stream().flatMap(relation -> listFields(relation, isExact));
       case Definition.ViewSearch(List<String> words) ->
           snapshot.searchViews(words).entrySet().stream()
               .flatMap(view -> Stream.of(view.getKey().toString(), view.getValue().sql()));
       case Definition.RelationSearch search ->
           snapshot.searchRelations(search).entrySet().stream()
-              .flatMap(entry -> listFields(entry.getKey(), entry.getValue(), snapshot));
+              .flatMap(entry -> listFields(entry.getKey(), entry.getValue(), snapshot, isExact));
       case Definition.Schema(TableName name) ->
           snapshot.findTable(name).stream()
-              .map(table -> table.getId() + "/" + table.getSchema().id());
+              .map(
+                  table ->
+                      table.getId()
+                          + "/"
+                          + (isExact ? hashSchema(table.getSchema()) : table.getSchema().id()));
     };
   }
 
+  /** Omits the rollups, which change no result, and the id, which changes with them. */
+  private static HashCode hashSchema(TableSchema schema) {
+    return Hashing.sha256()
+        .hashBytes(schema.toProto().toBuilder().clearId().clearRollups().build().toByteArray());
+  }
+
   /** Has no id of a table or schema, which two uncommitted transactions can both assign. */
-  private static Stream<String> listFields(TableName name, Relation relation, Snapshot snapshot) {
-    List<String> fields = new ArrayList<>(listFields(relation).toList());
+  private static Stream<String> listFields(
+      TableName name, Relation relation, Snapshot snapshot, boolean isExact) {
+    List<String> fields = new ArrayList<>(listFields(relation, isExact).toList());
     if (relation instanceof Relation.TableLink) {
       TableSchema schema = snapshot.withObserver(_ -> {}).getTable(name).getSchema();
       for (Column column : schema.columns()) {
@@ -116,10 +135,16 @@ public record DefinitionRead(Definition definition, long digest) {
         Stream.of(name.dataset(), Integer.toString(fields.size())), fields.stream());
   }
 
-  private static Stream<String> listFields(Relation relation) {
+  private static Stream<String> listFields(Relation relation, boolean isExact) {
     if (relation instanceof Relation.Policies(long tableId, var conditionsByName, _)) {
       return conditionsByName.entrySet().stream()
           .flatMap(policy -> Stream.of(Long.toString(tableId), policy.getKey(), policy.getValue()));
+    }
+    if (isExact
+        && relation
+            instanceof
+            Relation.View(var name, var sql, var maxLengths, var postgresTemplate, var baseTable)) {
+      return Stream.of(name, sql, maxLengths.toString(), postgresTemplate, baseTable);
     }
     return Stream.of(relation.name(), relation instanceof Relation.View view ? view.sql() : "");
   }
@@ -132,6 +157,7 @@ public record DefinitionRead(Definition definition, long digest) {
 
   ChangeProtos.DefinitionRead toProto() {
     var proto = ChangeProtos.DefinitionRead.newBuilder().setDigest(digest);
+    exactDigest.ifPresent(proto::setExactDigest);
     switch (definition) {
       case Definition.DatasetList _ -> proto.setDatasetList(true);
       case Definition.DatasetName(String dataset) -> proto.setDatasetName(dataset);
@@ -177,6 +203,9 @@ public record DefinitionRead(Definition definition, long digest) {
           case SCHEMA -> new Definition.Schema(TableName.fromProto(proto.getSchema()));
           case KIND_NOT_SET -> throw Messages.createUnknownKindError("DefinitionRead");
         };
-    return new DefinitionRead(definition, proto.getDigest());
+    return new DefinitionRead(
+        definition,
+        proto.getDigest(),
+        proto.hasExactDigest() ? OptionalLong.of(proto.getExactDigest()) : OptionalLong.empty());
   }
 }

@@ -37,7 +37,7 @@ public sealed interface Definition {
     }
   }
 
-  /** Whether a name is unused, a table or a view, and the SQL of the view. */
+  /** Whether a name is unused, a table or a view, and the definition of the view. */
   record RelationName(TableName name) implements Definition {
     @Override
     public String toString() {
@@ -68,7 +68,7 @@ public sealed interface Definition {
     }
   }
 
-  /** The identity and exact schema of a table. */
+  /** The identity and schema of a table, apart from its rollups. */
   record Schema(TableName name) implements Definition {
     @Override
     public String toString() {
