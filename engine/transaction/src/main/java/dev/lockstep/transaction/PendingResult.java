@@ -3,6 +3,7 @@ package dev.lockstep.transaction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Streams;
 import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.change.Change;
@@ -17,12 +18,15 @@ import java.util.Iterator;
 import java.util.List;
 
 /**
- * The changes of one pending operation, the reads so far, and the value of {@code now()}.
+ * The changes of one pending operation, the reads and clone sources so far, and the value of {@code
+ * now()}.
  *
  * <p>It is encoded as a change set, which omits each {@link TransientSql}. Without these, rows that
- * were not read would conflict, so the message holds them in base64, in order, after the time.
+ * were not read would conflict, so the message holds them in base64, in order, after the time. The
+ * ids of the clone sources come last.
  */
-record PendingResult(List<Change> changes, ReadSet readSet, Instant now) {
+record PendingResult(
+    List<Change> changes, ReadSet readSet, List<Long> cloneSourceIds, Instant now) {
   ByteString toBytes() {
     StringBuilder message = new StringBuilder(now.toString());
     for (TableRead read : readSet.reads()) {
@@ -32,6 +36,7 @@ record PendingResult(List<Change> changes, ReadSet readSet, Instant now) {
         }
       }
     }
+    cloneSourceIds.forEach(id -> message.append(' ').append(id));
     return new ChangeSet(changes, readSet, message.toString()).toBytes();
   }
 
@@ -54,6 +59,7 @@ record PendingResult(List<Change> changes, ReadSet readSet, Instant now) {
     return new PendingResult(
         stored.changes(),
         new ReadSet(stored.readSet().baseVersion(), reads, stored.readSet().definitions()),
+        Streams.stream(fields).map(Long::valueOf).toList(),
         now);
   }
 

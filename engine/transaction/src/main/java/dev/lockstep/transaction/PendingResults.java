@@ -102,7 +102,13 @@ final class PendingResults {
   private void storeResult(String key, int firstChangeIndex) {
     ChangeSet all = workspace.toChangeSet(/* message= */ "");
     List<Change> changes = all.changes().subList(firstChangeIndex, all.changes().size());
-    ByteString result = new PendingResult(changes, all.readSet(), workspace.getNow()).toBytes();
+    ByteString result =
+        new PendingResult(
+                changes,
+                all.readSet(),
+                workspace.getReads().listCloneSourceIds(),
+                workspace.getNow())
+            .toBytes();
     ByteString signature = ByteString.copyFrom(computeSignature(key, result));
     try {
       store.putIfAbsent(key, new DataPack(key).finish(signature.concat(result)));
@@ -149,6 +155,7 @@ final class PendingResults {
       workspace.addDefinitionChange(change);
     }
     workspace.getReads().recordReadSet(result.readSet());
+    result.cloneSourceIds().forEach(workspace.getReads()::recordCloneSource);
     workspace.setNow(result.now());
   }
 

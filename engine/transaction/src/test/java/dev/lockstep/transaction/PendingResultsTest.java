@@ -48,7 +48,8 @@ class PendingResultsTest extends WarehouseTestBase {
         new Change.WriteRows(
             TableTarget.of(snapshot.getTable(TableName.parse("other.t"))), unreadableFiles, null);
     PendingResult forged =
-        new PendingResult(List.of(change), new ReadSet(baseVersion, List.of()), Instant.EPOCH);
+        new PendingResult(
+            List.of(change), new ReadSet(baseVersion, List.of()), List.of(), Instant.EPOCH);
     String key = getResultKey(attempt);
     replaceObject(key, new DataPack(key).finish(forged.toBytes()));
 

@@ -102,7 +102,7 @@ public final class TableRestorer {
             ErrorCode.INVALID_SQL,
             "this transaction has changed the source of the clone; clone first, or commit the change first");
       }
-      sources.forEach(source -> workspace.recordCloneSource(BoundTable.of(source)));
+      sources.forEach(source -> workspace.getReads().recordCloneSource(source.getId()));
     }
     sources.forEach(
         source ->

@@ -25,6 +25,8 @@ import java.util.function.Supplier;
  *
  * <p>A statement's own reads always count. A <em>client read</em> is one that a blind write
  * implies: whoever overwrites rows against a numeric base is taken to have read them there.
+ *
+ * <p>A pending result must store each field of this class that affects conflicts.
  */
 public final class ReadTracker {
   private static final class Reads {
@@ -40,6 +42,7 @@ public final class ReadTracker {
   private final boolean hasNumericBase;
   private final Map<Long, Reads> readsByTableId = new LinkedHashMap<>();
   private final Set<Definition> definitions = new LinkedHashSet<>();
+  private final Set<Long> cloneSourceIds = new LinkedHashSet<>();
 
   ReadTracker(boolean hasNumericBase) {
     this.hasNumericBase = hasNumericBase;
@@ -65,12 +68,33 @@ public final class ReadTracker {
   /** Records what an earlier execution on the same base version has read. */
   public void recordReadSet(ReadSet readSet) {
     for (TableRead read : readSet.reads()) {
-      Reads reads =
-          readsByTableId.computeIfAbsent(read.target().tableId(), _ -> new Reads(read.target()));
+      Reads reads = getReads(read.target());
       reads.predicates.addAll(read.predicates());
       reads.coversWrittenKeys |= read.readsWrittenKeys();
     }
     readSet.definitions().forEach(read -> recordDefinition(read.definition()));
+  }
+
+  /**
+   * Counts the rows and schema of a table as read only if the commit also changes it. A clone then
+   * succeeds under ingest, but cloning and truncating a table loses no concurrent row.
+   */
+  public void recordCloneSource(long tableId) {
+    cloneSourceIds.add(tableId);
+  }
+
+  public List<Long> listCloneSourceIds() {
+    return List.copyOf(cloneSourceIds);
+  }
+
+  void recordChangedCloneSources(List<Change> changes) {
+    for (Change change : changes) {
+      if (change instanceof Change.OnTable onTable
+          && cloneSourceIds.contains(onTable.target().tableId())) {
+        getReads(onTable.target()).predicates.add(RowPredicate.ALL_ROWS);
+        recordSchema(onTable.target().name());
+      }
+    }
   }
 
   public void recordDefinition(Definition definition) {
@@ -213,6 +237,10 @@ public final class ReadTracker {
   }
 
   private Reads getReads(BoundTable table) {
-    return readsByTableId.computeIfAbsent(table.id(), _ -> new Reads(table.toTarget()));
+    return getReads(table.toTarget());
+  }
+
+  private Reads getReads(TableTarget target) {
+    return readsByTableId.computeIfAbsent(target.tableId(), _ -> new Reads(target));
   }
 }

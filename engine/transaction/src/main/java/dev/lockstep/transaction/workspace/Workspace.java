@@ -61,7 +61,6 @@ public final class Workspace {
   private final Map<Long, TableName> namesByTableId = new HashMap<>();
   private final List<Change> changes = new ArrayList<>();
   private final SequencedSet<Long> volatileTableIds = new LinkedHashSet<>();
-  private final List<BoundTable> cloneSources = new ArrayList<>();
   private final List<CatalogRead> catalogReads = new ArrayList<>();
   private final ReadTracker reads;
   private final Overlay overlay;
@@ -279,14 +278,6 @@ public final class Workspace {
     changes.add(move);
   }
 
-  /**
-   * Counts the rows of {@code table} as read only if the commit also changes it. A clone then
-   * succeeds under ingest, but cloning and truncating a table loses no concurrent row.
-   */
-  public void recordCloneSource(BoundTable table) {
-    cloneSources.add(table);
-  }
-
   public void addRows(TableTarget target, List<StagedFile> files) {
     addFiles(target, files, EntryContent.Rows::new);
   }
@@ -402,15 +393,7 @@ public final class Workspace {
   }
 
   public ChangeSet toChangeSet(String message) {
-    for (BoundTable source : cloneSources) {
-      if (changes.stream()
-          .anyMatch(
-              change ->
-                  change instanceof Change.OnTable onTable
-                      && onTable.target().tableId() == source.id())) {
-        reads.recordRead(source, RowPredicate.ALL_ROWS);
-      }
-    }
+    reads.recordChangedCloneSources(changes);
     List<TableRead> tableReads = reads.listReads(changes);
     List<DefinitionRead> definitionReads =
         Stream.concat(
