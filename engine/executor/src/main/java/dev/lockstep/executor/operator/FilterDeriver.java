@@ -53,6 +53,16 @@ public final class FilterDeriver {
         .toList();
   }
 
+  /**
+   * Narrows the scans below {@code node} without changing its rows. Each case has a precondition:
+   *
+   * <ul>
+   *   <li>A threshold needs one partition, and an input whose rows DuckDB computes identically. It
+   *       reaches a scan only through operators for which it selects whole groups of input rows.
+   *   <li>A minimum or maximum is the first row of a sort only if no other call reads that input.
+   *   <li>Any other deterministic fragment is narrowed by its own joins alone.
+   * </ul>
+   */
   private void visitNode(PlanNode node) {
     if (node instanceof PlanNode.TopRows top
         && top.partitionKeys().isEmpty()

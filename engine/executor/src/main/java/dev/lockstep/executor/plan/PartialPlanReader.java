@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.ExpressionReader;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
 import java.time.DateTimeException;
@@ -16,7 +17,8 @@ import java.util.function.Supplier;
 
 /**
  * Finds the largest supported subtrees of a serialized plan. A row that cannot affect any of the
- * subtrees that scan its table cannot affect the statement.
+ * subtrees that scan its table cannot affect the statement. That requires each subtree to return
+ * every column that DuckDB's operators above it can read.
  */
 record PartialPlanReader(List<Planner.StubTable> tables, Consumer<AggregateCall> callChecker) {
   List<PlanNode> readSubtrees(JsonNode root) {
@@ -38,7 +40,7 @@ record PartialPlanReader(List<Planner.StubTable> tables, Consumer<AggregateCall>
             () ->
                 switch (node.path("type").asText()) {
                   case "LOGICAL_FILTER" -> tryReadNode(removeUnsupportedConjuncts(node));
-                  case "LOGICAL_LIMIT" -> reduceToSortKey(node).flatMap(this::tryReadNode);
+                  case "LOGICAL_LIMIT" -> reduceToSortKey(node);
                   default -> Optional.empty();
                 })
         .ifPresentOrElse(
@@ -58,6 +60,7 @@ record PartialPlanReader(List<Planner.StubTable> tables, Consumer<AggregateCall>
     }
   }
 
+  /** The weaker filter keeps its columns and passes more rows, and DuckDB applies the whole one. */
   private static JsonNode removeUnsupportedConjuncts(JsonNode filter) {
     return replaceArray(
         filter,
@@ -69,8 +72,13 @@ record PartialPlanReader(List<Planner.StubTable> tables, Consumer<AggregateCall>
             .toList());
   }
 
-  /** Removes all but the first sort key from {@code SELECT ... ORDER BY ... LIMIT}. */
-  private static Optional<JsonNode> reduceToSortKey(JsonNode limit) {
+  /**
+   * Reads {@code SELECT ... ORDER BY ... LIMIT} with only its first sort key. Each expression of a
+   * select list reads one row, so the rows beyond that key's threshold cannot affect those that are
+   * omitted. That does not hold for the operators below, so all their columns remain outputs: if
+   * pruning removed a window or an aggregate, the threshold would filter the rows that it reads.
+   */
+  private Optional<PlanNode> reduceToSortKey(JsonNode limit) {
     JsonNode sort = limit.at("/children/0");
     JsonNode projection = sort.at("/children/0");
     JsonNode order = sort.at("/orders/0").deepCopy();
@@ -81,12 +89,19 @@ record PartialPlanReader(List<Planner.StubTable> tables, Consumer<AggregateCall>
     }
     JsonNode key = projection.path("expressions").path(order.at("/expression/index").asInt());
     order.withObjectProperty("expression").put("index", 0);
-    JsonNode keySort =
-        replaceArray(
-            replaceArray(sort, "orders", List.of(order)),
-            "children",
-            List.of(replaceArray(projection, "expressions", List.of(key))));
-    return Optional.of(replaceArray(limit, "children", List.of(keySort)));
+    return tryRead(
+        () -> {
+          PlanReader reader = new PlanReader(tables, callChecker);
+          PlanNode input = reader.readNode(projection.at("/children/0"));
+          List<Expression> outputs = new ArrayList<>(input.listColumnRefs());
+          outputs.addFirst(new InputScope(input.listTypes()).readExpression(key));
+          PlanNode sorted =
+              reader.readUnaryNode(
+                  "ORDER_BY",
+                  replaceArray(sort, "orders", List.of(order)),
+                  new PlanNode.Project(input, outputs));
+          return reader.readUnaryNode("LIMIT", limit, sorted);
+        });
   }
 
   private static JsonNode replaceArray(JsonNode node, String field, List<JsonNode> elements) {

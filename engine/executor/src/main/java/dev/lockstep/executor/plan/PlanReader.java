@@ -79,7 +79,7 @@ final class PlanReader {
     return readNode(node.path("children").path(index));
   }
 
-  private PlanNode readUnaryNode(String type, JsonNode node, PlanNode input) {
+  PlanNode readUnaryNode(String type, JsonNode node, PlanNode input) {
     checkAbsent(node, "projections");
     InputScope scope = new InputScope(input.listTypes());
     JsonNode expressions = node.path("expressions");
