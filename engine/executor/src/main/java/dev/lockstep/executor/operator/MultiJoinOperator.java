@@ -9,8 +9,6 @@ import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.scan.vector.Batch;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -46,9 +44,16 @@ final class MultiJoinOperator implements Operator {
   /** Assumes that each other input with a filter removes half the rows of the largest one. */
   @Override
   public long estimateRowCount() {
-    JoinRelation largest =
-        Collections.max(inputs, Comparator.comparingLong(JoinRelation::estimateRowCount));
-    long rowCount = largest.estimateRowCount();
+    JoinRelation largest = inputs.getFirst();
+    long rowCount = -1;
+    // An input may be another such join, so a second estimate of it would take exponential time.
+    for (JoinRelation input : inputs) {
+      long inputRowCount = input.estimateRowCount();
+      if (inputRowCount > rowCount) {
+        largest = input;
+        rowCount = inputRowCount;
+      }
+    }
     for (JoinRelation input : inputs) {
       if (!input.equals(largest)
           && input.node instanceof PlanNode.TableScan scan
@@ -61,6 +66,7 @@ final class MultiJoinOperator implements Operator {
 
   @Override
   public void narrowRows(Expression predicate) {
+    execution.getContext().checkActive(); // Equal columns of one input multiply the calls.
     BitSet columns = predicate.listColumns();
     if (columns.cardinality() == 1) {
       for (ColumnRef column :
