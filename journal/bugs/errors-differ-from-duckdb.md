@@ -1,5 +1,10 @@
 # Statements that fail differently than in DuckDB
 
+- Status: open
+- Ids: known-11, K55, K56
+- Rank: 3
+- Found by: the differential test, and an independent tester (a model), testing the known issues
+
 Two runs of `bin/test-differential`, 30 minutes each, found these differences in errors. None gives a wrong row.
 
 | Seed | Statement | Lockstep | Status |
@@ -7,6 +12,8 @@ Two runs of `bin/test-differential`, 30 minutes each, found these differences in
 | 9100024 | An unused CTE reads a view of a missing table | `TABLE_NOT_FOUND` | Fixed: `ResolvedStatement` now knows inside a view that its CTE is unused. See `UnusedCteTest`. |
 | 9100109 | `UPDATE` compares a `DECIMAL(18,2)` column with text outside that range | Succeeds | No defect: other conditions exclude every row, and a row that needs the constant gives the error. The checker allows this only for queries. |
 | 9100066 | A `RIGHT JOIN` on a correlated `ALL` subquery over a view with a JSON column | `INVALID_SQL` | Open: the check of JSON comparisons gets no serialized plan, and refuses. |
-| 9300010 | A filter casts the text key of a `LEFT JOIN` to a number | A conversion error for an unmatched right row | Open: probably DuckDB copies the filter across the join. |
+| 9300010 | A filter casts the text key of an inner or left join to a number | A conversion error for an unmatched right row | Open: probably DuckDB copies the filter across the join. |
 
 Seed 9100147 passes.
+
+Both tests of `ValidJoinTest` are expected to fail. No fix has been tried.
