@@ -21,6 +21,15 @@ public interface Scan extends ScanReader {
   /** Like {@link #estimateRowCount}, but samples the decoded rows, and so may be too low. */
   long estimateMatchCount();
 
+  /** Returns the exact row count, rows already read included, from a separate pass. */
+  long countMatches();
+
+  /**
+   * Makes all passes return their rows in the order of the table's entries, whatever is cached.
+   * Call it before reading, and do not combine it with an order hint or {@link #expectFullRead}.
+   */
+  void keepStoredOrder();
+
   /** Returns bounds that cover a column in all rows. Call it before reading. */
   ColumnBounds computeBounds(int columnId);
 

@@ -12,8 +12,13 @@ public interface ScanContext {
   /** Throws if the statement has ended, timed out or been cancelled. Called once per segment. */
   void checkActive();
 
-  /** Charges the statement for columns that it is about to decode, or throws to refuse them. */
+  /** Charges the statement for memory of its scans, or throws to refuse it. */
   default void reserveBytes(long byteCount) {}
+
+  /** Like {@link #reserveBytes}, for a segment's columns, which hold the rows of all tenants. */
+  default void reserveDecodingBytes(long byteCount) {
+    reserveBytes(byteCount);
+  }
 
   /** Blocks a thread that reads a scan until {@code future} completes or the statement ends. */
   <T> T await(CompletableFuture<T> future);

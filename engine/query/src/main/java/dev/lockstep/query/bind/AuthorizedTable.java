@@ -28,9 +28,14 @@ public final class AuthorizedTable implements AuthorizedRelation {
   /** Opens {@code request}, which must be for this table. Every executor reads through it. */
   public Scan openScan(ScanRequest request, Function<ScanRequest, Scan> scanner) {
     checkArgument(isTableOf(request), "the request is not for table=%s", table.getName());
-    return rowFilter.isAll()
-        ? scanner.apply(request)
-        : new RestrictedScan(scanner.apply(restrictRequest(request)), rowFilter);
+    return isRestricted()
+        ? RestrictedScan.open(restrictRequest(request), rowFilter, scanner)
+        : scanner.apply(request);
+  }
+
+  /** Returns whether a policy may hide rows. */
+  public boolean isRestricted() {
+    return !rowFilter.isAll();
   }
 
   public ScanRequest restrictRequest(ScanRequest request) {

@@ -170,6 +170,18 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
     }
   }
 
+  /**
+   * If they counted toward its own limit, hidden rows could move a tenant's statement to DuckDB.
+   */
+  @Override
+  public void reserveDecodingBytes(long byteCount) {
+    if (sources.stream().anyMatch(AuthorizedTable::isRestricted)) {
+      checkSupported(memory.tryReserveBytes(byteCount), UnsupportedPlanException.MEMORY_LIMIT);
+    } else {
+      reserveBytes(byteCount);
+    }
+  }
+
   /** Leaves only the limits of the node's budget, because DuckDB can no longer take over. */
   synchronized void removeStatementLimit() {
     hasStatementLimit = false;

@@ -45,6 +45,7 @@ public final class SlotAnalysis {
    * @param isCompared whether only casts separate the node from a comparison
    * @param isInOperand whether it is in an operand of a comparison that reads no column
    * @param isInName whether its text is part of a column name
+   * @param isValueInName whether DuckDB builds that name, which then shows each substituted value
    * @param maxLevel the highest level that its clause allows
    */
   private record Position(
@@ -52,6 +53,7 @@ public final class SlotAnalysis {
       boolean isCompared,
       boolean isInOperand,
       boolean isInName,
+      boolean isValueInName,
       SlotLevel maxLevel) {}
 
   private final Map<Variable, SlotLevel> levels = new LinkedHashMap<>();
@@ -66,7 +68,7 @@ public final class SlotAnalysis {
   SlotAnalysis(JsonNode query, Slots slots) {
     hasGroupingSets = Ast.containsNode(query, node -> node.path("group_sets").size() > 1);
     isVolatile = Ast.containsNode(query, Functions::hasVolatileValue);
-    visitNode(query, new Position(false, false, false, false, SlotLevel.EXPRESSION), slots);
+    visitNode(query, new Position(false, false, false, false, false, SlotLevel.EXPRESSION), slots);
     slots.listVariables().forEach(variable -> levels.putIfAbsent(variable, SlotLevel.NEVER));
     uses =
         levels.entrySet().stream().map(entry -> new Use(entry.getKey(), entry.getValue())).toList();
@@ -130,14 +132,15 @@ public final class SlotAnalysis {
           default -> outer.maxLevel;
         };
     for (JsonNode element : child.isArray() ? child : List.of(child)) {
-      boolean isNamed =
-          field.equals("pivots")
-              || field.equals("aggregates")
-              || (field.equals("select_list")
-                  && !hasOwnAlias(element)
-                  && !Ast.hasClass(element, "COLUMN_REF"));
+      boolean isPivotPart = field.equals("pivots") || field.equals("aggregates");
+      boolean isComputedItem = field.equals("select_list") && !Ast.hasClass(element, "COLUMN_REF");
+      boolean isInName = outer.isInName || isPivotPart || (isComputedItem && !hasOwnAlias(element));
+      boolean isValueInName =
+          outer.isValueInName
+              || isPivotPart
+              || (isComputedItem && Ast.getText(element, "alias").isEmpty());
       visitNode(
-          element, new Position(false, false, false, outer.isInName || isNamed, maxLevel), slots);
+          element, new Position(false, false, false, isInName, isValueInName, maxLevel), slots);
     }
   }
 
@@ -173,7 +176,13 @@ public final class SlotAnalysis {
                               Ast.getText(parent.path("type_expr"), "type_name")))));
       visitNode(
           child,
-          new Position(acceptsSlot, isCompared, isInOperand, outer.isInName, outer.maxLevel),
+          new Position(
+              acceptsSlot,
+              isCompared,
+              isInOperand,
+              outer.isInName,
+              outer.isValueInName,
+              outer.maxLevel),
           slots);
     }
   }
@@ -194,6 +203,10 @@ public final class SlotAnalysis {
   }
 
   private static SlotLevel chooseLevel(Variable variable, Position position) {
+    // A cached plan has the column names of the first statement that it served.
+    if (position.isValueInName) {
+      return SlotLevel.NEVER;
+    }
     return switch (variable.source()) {
       case SESSION_VALUE ->
           variable.equals(SessionValue.SCHEMA.toVariable()) ? SlotLevel.NEVER : SlotLevel.ALWAYS;

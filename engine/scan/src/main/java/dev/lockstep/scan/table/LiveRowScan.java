@@ -85,6 +85,7 @@ public final class LiveRowScan implements Scan {
   private boolean isStarted;
   private boolean hasForks;
   private boolean isReadInFull;
+  private boolean keepsStoredOrder;
   private Runnable closeListener = () -> {};
   private BiConsumer<RollupRequest, List<ScanEntry>> rollupListener = (_, _) -> {};
 
@@ -201,6 +202,19 @@ public final class LiveRowScan implements Scan {
               : 0;
     }
     return rowCount;
+  }
+
+  @Override
+  public long countMatches() {
+    try (LiveRowScan pass = openPass(List.of(), request.entries(), _ -> true)) {
+      return pass.countRows();
+    }
+  }
+
+  @Override
+  public void keepStoredOrder() {
+    keepsStoredOrder = true;
+    queue.keepStoredOrder();
   }
 
   @Override
@@ -329,6 +343,9 @@ public final class LiveRowScan implements Scan {
                 !extractedRowGroups.contains(RowGroupKey.of(split))
                     && !readKeys.contains(SegmentKey.of(split)));
     pass.queue.setReadOrder(order);
+    if (keepsStoredOrder) {
+      pass.keepStoredOrder();
+    }
     return pass;
   }
 

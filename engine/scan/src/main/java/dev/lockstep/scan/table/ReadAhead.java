@@ -124,6 +124,13 @@ final class ReadAhead {
     return loads.isEmpty();
   }
 
+  /** Returns whether the newest load is a large file, whose segments are not queued yet. */
+  boolean isLoadingFooter() {
+    return !loads.isEmpty()
+        && loads.getLast().split instanceof ScanEntry entry
+        && isInLargeFile(entry);
+  }
+
   boolean hasFetched() {
     return fetchedBytes > 0;
   }

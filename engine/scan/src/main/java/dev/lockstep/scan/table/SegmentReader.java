@@ -133,7 +133,7 @@ final class SegmentReader implements ScanReader {
   private void reserveDecodingBytes(Segment segment) {
     long byteCount = segment.estimateDecodingBytes(usedColumns);
     if (byteCount > reservedBytes) {
-      context.reserveBytes(byteCount - reservedBytes);
+      context.reserveDecodingBytes(byteCount - reservedBytes);
       reservedBytes = byteCount;
     }
   }

@@ -50,6 +50,10 @@ final class SplitQueue {
   private Demand demand;
   private double share = 1;
   private boolean limitsFetchAhead;
+  private boolean keepsStoredOrder;
+
+  /** If it {@link #keepsStoredOrder}, the segments of a fetched file, which precede all loads. */
+  private final Queue<Split> fetchedSegments = new ArrayDeque<>(0);
 
   /** Null while all splits have been in memory. */
   private @Nullable ReadAhead readAhead;
@@ -134,6 +138,11 @@ final class SplitQueue {
     if (demand == Demand.INCREMENTAL && readAhead == null) {
       demand = Demand.FULL;
     }
+  }
+
+  /** See {@link Scan#keepStoredOrder}. */
+  synchronized void keepStoredOrder() {
+    keepsStoredOrder = true;
   }
 
   synchronized void limitFetchAhead() {
@@ -237,6 +246,14 @@ final class SplitQueue {
   /** Fills the read-ahead window, and returns a split that is on the node. */
   private @Nullable Split pollLocalSplit(boolean mayBlock) {
     while (true) {
+      if (!fetchedSegments.isEmpty()) {
+        Split segment = fetchedSegments.remove();
+        if (isSelected(segment)) {
+          hitCount++;
+          return segment;
+        }
+        continue;
+      }
       if (!pending.isEmpty() && !isWindowFull()) {
         Split split = pending.remove();
         if (!isSelected(split)) {
@@ -269,14 +286,20 @@ final class SplitQueue {
       if (result.isExpansion()) {
         addSplits(result.splits());
       } else if (!result.splits().isEmpty() && filter.mayMatch(result.splits().getFirst())) {
-        return result.splits().getFirst();
+        Split loaded = result.splits().getFirst();
+        if (!keepsStoredOrder || !hasLoads() || !(loaded instanceof ScanEntry entry)) {
+          return loaded;
+        }
+        fetchedSegments.addAll(entry.loadSplits(context, view.getSchema()));
       }
     }
   }
 
   private boolean isWindowFull() {
     return readAhead != null
-        && (readAhead.isFull(filter) || (limitsFetchAhead && readAhead.isAtFetchLimit()));
+        && (readAhead.isFull(filter)
+            || (limitsFetchAhead && readAhead.isAtFetchLimit())
+            || (keepsStoredOrder && readAhead.isLoadingFooter()));
   }
 
   private boolean hasLoads() {
@@ -343,7 +366,9 @@ final class SplitQueue {
                 || (split instanceof SegmentSplit(ScanEntry file, Segment rows)
                     && deletions.needsPreparation(file, rows)));
     if (remote.isEmpty() && !decodesAhead) {
-      if (demand != Demand.ORDERED || !hasLoads()) {
+      boolean followsLoads =
+          demand == Demand.ORDERED || (keepsStoredOrder && split instanceof SegmentSplit);
+      if (!followsLoads || !hasLoads()) {
         return false;
       }
       getReadAhead().addLocalSplit(split);
@@ -384,8 +409,9 @@ final class SplitQueue {
 
   /** Returns whether any split had not been reached. */
   synchronized boolean discardSplits() {
-    boolean hasPendingSplits = !pending.isEmpty() || share < 1;
+    boolean hasPendingSplits = !pending.isEmpty() || !fetchedSegments.isEmpty() || share < 1;
     pending.clear();
+    fetchedSegments.clear();
     if (readAhead != null) {
       readAhead.discardLoads();
     } else if (share == 1) {

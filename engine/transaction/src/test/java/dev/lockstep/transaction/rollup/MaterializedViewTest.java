@@ -21,9 +21,12 @@ import dev.lockstep.transaction.WarehouseTestBase;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.assertj.core.api.AbstractStringAssert;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class MaterializedViewTest extends WarehouseTestBase {
   private static final String CREATE_VIEW =
@@ -142,6 +145,41 @@ final class MaterializedViewTest extends WarehouseTestBase {
         .as("only the second query fetches the raw file")
         .isPositive()
         .isLessThan(maxima.getStats().fetchedBytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "random() < 2"})
+  void givesATenantEqualRowsIfOnlyHiddenGroupsDiffer(String condition) {
+    Map<String, Integer> hiddenKinds = Map.of("low", 5, "high", 50);
+    hiddenKinds.forEach(
+        (name, kind) -> {
+          warehouse.execute(
+              "CREATE TABLE fleet.%s AS SELECT range %% 2 AS tenant, if(tenant = 0, range %% 3, %d + range %% 7) AS kind FROM range(6000)"
+                  .formatted(name, kind),
+              "CREATE MATERIALIZED VIEW fleet.%1$s_sums AS SELECT tenant, kind, count(*) AS n FROM fleet.%1$s GROUP BY 1, 2"
+                  .formatted(name),
+              "CREATE POLICY own ON fleet.%s USING (tenant = lockstep_claim('tenant'))"
+                  .formatted(name));
+          compactTable(TableName.parse("fleet." + name));
+        });
+    String template =
+        """
+        SELECT a.n FROM (SELECT n FROM fleet.%s_sums WHERE kind > 20 UNION ALL VALUES (1), (2), (3)) a
+        JOIN (VALUES (3), (2), (1)%s) b(n) ON a.n = b.n WHERE %s
+        """;
+    Function<String, List<?>> query =
+        sql -> {
+          warehouse.getEngine().clearCaches(); // Without decoded rows, an estimate has only bounds.
+          return warehouse.queryAsTenant(Map.of("tenant", "0"), sql).readAllRows();
+        };
+
+    // The join builds on its smaller input, so one of these sizes would show another estimate.
+    for (int extraRowCount = 0; extraRowCount < 6; extraRowCount++) {
+      String extraRows = ", (0)".repeat(extraRowCount);
+      assertThat(query.apply(template.formatted("low", extraRows, condition)))
+          .hasSize(3)
+          .isEqualTo(query.apply(template.formatted("high", extraRows, condition)));
+    }
   }
 
   @Test
