@@ -11,6 +11,7 @@ import dev.lockstep.commit.witness.WitnessTransport;
 import dev.lockstep.common.TlsFiles;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.maintenance.backup.BackupLocations;
+import dev.lockstep.server.http.RouteGroup;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
@@ -58,6 +59,7 @@ public final class TestCluster implements AutoCloseable {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final List<Node> nodes = new ArrayList<>();
   private final List<CountingObjectStore> storeCounters = new ArrayList<>();
+  private final List<RouteGroup> routeGroups = new ArrayList<>();
   private final Path directory;
   private NodeConfig.Tuning tuning = NodeConfig.Tuning.EMBEDDED;
   private boolean joinsOnStandby;
@@ -130,7 +132,7 @@ public final class TestCluster implements AutoCloseable {
               if (joinsOnStandby) {
                 services.membership().requestStandby();
               }
-              return List.of();
+              return routeGroups;
             });
     nodes.add(node);
     storeCounters.add(counter);
@@ -150,6 +152,11 @@ public final class TestCluster implements AutoCloseable {
   /** Makes the nodes that start from now on stay on standby until the test ends it. */
   void holdNewNodesOnStandby() {
     joinsOnStandby = true;
+  }
+
+  /** Makes the nodes that start from now on serve {@code group}. */
+  void addRoutes(RouteGroup group) {
+    routeGroups.add(group);
   }
 
   /** Sets the tuning of the nodes that start from now on. */

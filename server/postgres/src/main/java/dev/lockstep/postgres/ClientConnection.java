@@ -140,7 +140,8 @@ final class ClientConnection {
     ClientInput input = new ClientInput(transport, () -> isDraining);
     MessageReader reader =
         new MessageReader(input, input::isOpen, services.admission().getMemoryBudget());
-    MessageWriter writer = new MessageWriter(transport.getOutputStream());
+    MessageWriter writer =
+        new MessageWriter(transport.getOutputStream(), services.admission().getMemoryBudget());
     request.negotiateVersion(writer);
     Principal principal =
         request.hasJwt()

@@ -99,6 +99,12 @@ final class RawClient implements AutoCloseable {
     readUntilClosed();
   }
 
+  /** Closes the connection with a TCP reset. */
+  void resetConnection() throws IOException {
+    socket.setSoLinger(true, 0);
+    socket.close();
+  }
+
   void finishSending() throws IOException {
     socket.shutdownOutput();
   }

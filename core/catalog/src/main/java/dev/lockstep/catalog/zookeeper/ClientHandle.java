@@ -75,26 +75,21 @@ final class ClientHandle extends ZooKeeper {
   }
 
   private static ZKClientConfig createClientConfig(ZooKeeperCatalogConfig config) {
-    ZKClientConfig clientConfig = new ZKClientConfig();
+    TlsFiles tls = config.tls();
+    ZKClientConfig clientConfig =
+        tls == null ? new ZKClientConfig() : SslContextSupplier.createClientConfig(tls);
     clientConfig.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
     clientConfig.setProperty(ZKConfig.JUTE_MAXBUFFER, Integer.toString(MAX_RESPONSE_BYTES));
     // Applies to synchronous calls, of which close() is the only one in use.
     clientConfig.setProperty(
         ZKClientConfig.ZOOKEEPER_REQUEST_TIMEOUT,
         Long.toString(Connection.RESPONSE_TIMEOUT.toMillis()));
-    TlsFiles tls = config.tls();
     if (tls != null) {
       clientConfig.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
       // Selects the JDK's check of host names, whatever the process has set for SASL.
       clientConfig.setProperty(X509Util.FIPS_MODE_PROPERTY, "true");
       clientConfig.setProperty(
           ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
-      clientConfig.setProperty(
-          "zookeeper.ssl.trustStore.location", tls.trustedCertificate().toString());
-      clientConfig.setProperty(
-          "zookeeper.ssl.keyStore.location", IdentityFiles.getPath(tls).toString());
-      clientConfig.setProperty("zookeeper.ssl.keyStore.type", "PEM");
-      clientConfig.setProperty("zookeeper.ssl.trustStore.type", "PEM");
     }
     return clientConfig;
   }

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** The responses of a streaming call, on the server. Use it from one thread at a time. */
 public final class ResponseSink<R> {
   /** No response is sent while the caller has this many unconsumed bytes. */
-  static final int WINDOW_BYTES = 2 << 20;
+  public static final int WINDOW_BYTES = 2 << 20;
 
   private final ServerConnection connection;
   private final int callId;

@@ -1,11 +1,14 @@
 package dev.lockstep.cluster.rpc;
 
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import java.time.Duration;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,7 @@ public final class ResponseStream<R> implements AutoCloseable {
   private final Semaphore events;
   private final ClientCall call;
   private final Queue<byte[]> responses = new ConcurrentLinkedQueue<>();
+  private final CompletableFuture<Boolean> lastResponse = new CompletableFuture<>();
   private volatile @Nullable Supplier<LockstepException> failure;
   private int consumedBytes;
   private long requestNanos;
@@ -50,6 +54,17 @@ public final class ResponseStream<R> implements AutoCloseable {
       throw end.get();
     }
     return null;
+  }
+
+  /**
+   * Once the last response has arrived, gives {@code listener} the size of those that are not
+   * consumed yet. It runs on another thread.
+   */
+  public void addEndListener(LongConsumer listener) {
+    var _ =
+        lastResponse.thenRunAsync(
+            () -> listener.accept(responses.stream().mapToLong(bytes -> bytes.length).sum()),
+            Futures.VIRTUAL_THREADS);
   }
 
   /** Pings the peer, and throws if it has answered nothing for {@code silenceTimeout}. */
@@ -88,6 +103,7 @@ public final class ResponseStream<R> implements AutoCloseable {
       responses.add(response);
       if (isLast) {
         failure = ResponseStream::createEndError;
+        lastResponse.complete(true);
       }
       events.release();
     }

@@ -197,7 +197,14 @@ final class Dispatcher {
             .route()
             .handler()
             .handleRequest(
-                new Exchange(request, response, match.pathParameters(), principal, tokens, memory));
+                new Exchange(
+                    request,
+                    response,
+                    match.pathParameters(),
+                    principal,
+                    tokens,
+                    admission.getMemoryBudget(),
+                    memory));
       } catch (IOException | RuntimeException | Error e) {
         if (response.isStreaming()) {
           // The message of a query error can quote a value, which must not reach the log.

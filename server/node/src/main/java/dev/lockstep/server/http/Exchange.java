@@ -37,6 +37,7 @@ public final class Exchange {
   private final Map<String, String> pathParameters;
   private final @Nullable Principal principal;
   private final TokenStore tokens;
+  private final MemoryBudget budget;
   private final MemoryBudget.Lease memory;
 
   Exchange(
@@ -45,6 +46,7 @@ public final class Exchange {
       Map<String, String> pathParameters,
       @Nullable Principal principal,
       TokenStore tokens,
+      MemoryBudget budget,
       MemoryBudget.Lease memory) {
 
     this.request = request;
@@ -57,6 +59,7 @@ public final class Exchange {
     this.pathParameters = pathParameters;
     this.principal = principal;
     this.tokens = tokens;
+    this.budget = budget;
     this.memory = memory;
   }
 
@@ -155,7 +158,7 @@ public final class Exchange {
   }
 
   public void sendBytes(String mediaType, byte[] body) {
-    response.sendContent(mediaType, body);
+    response.sendContent(mediaType, body, budget);
   }
 
   public void sendNoContent() {
@@ -172,6 +175,6 @@ public final class Exchange {
    */
   public OutputStream openStream(
       String mediaType, Duration pauseTimeout, Cancellation cancellation) {
-    return response.openStream(mediaType, pauseTimeout, cancellation);
+    return response.openStream(mediaType, pauseTimeout, cancellation, budget);
   }
 }

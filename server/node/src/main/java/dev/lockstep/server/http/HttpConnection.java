@@ -12,9 +12,11 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.AbstractEventExecutor;
@@ -46,16 +48,25 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
    */
   private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(10);
 
+  /** Only a read reveals that the client has left, so reading continues up to this much. */
+  private static final int MAX_PIPELINED_BYTES = 128 << 10;
+
+  private static final int MESSAGE_OVERHEAD_BYTES = 64;
+
   private final Channel channel;
+
+  /** Looked up once, because Netty empties the pipeline of a closed channel. */
+  private final ChannelHandlerContext encoderContext;
 
   /** Null with TLS. */
   private final @Nullable SocketChannel plainSocket;
 
   private final BiConsumer<Request, Response> dispatcher;
 
-  /** The messages of the requests behind {@link #request}. Reading pauses while there are any. */
+  /** The messages of the requests behind {@link #request}. */
   private final Queue<HttpObject> pipelinedMessages = new ArrayDeque<>(2);
 
+  private int pipelinedBytes;
   private volatile boolean hasPipelinedMessages;
   private @Nullable Request request;
   private boolean isDispatched;
@@ -64,9 +75,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   private long timeoutStartNanos;
   private volatile boolean isInputOpen = true;
 
-  /** {@code dispatcher} runs on the event loop, and must finish each response from any thread. */
+  /**
+   * The pipeline of {@code channel} must have its encoder. {@code dispatcher} runs on the event
+   * loop, and must finish each response from any thread.
+   */
   HttpConnection(Channel channel, BiConsumer<Request, Response> dispatcher) {
     this.channel = channel;
+    this.encoderContext = requireNonNull(channel.pipeline().context(HttpResponseEncoder.class));
     this.plainSocket =
         channel.pipeline().get(SslHandler.class) == null
             ? (SocketChannel) ((AbstractNioChannel) channel).unsafe().ch()
@@ -102,6 +117,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     pipelinedMessages.add((HttpObject) message);
+    pipelinedBytes += estimateBytes((HttpObject) message);
     consumeMessages();
   }
 
@@ -123,6 +139,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     isInputOpen = false;
     pipelinedMessages.forEach(ReferenceCountUtil::release);
     pipelinedMessages.clear();
+    pipelinedBytes = 0;
     dispatchRequest();
   }
 
@@ -132,13 +149,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     closeChannel();
   }
 
-  /** Reads from the socket unless the input so far waits for a handler. */
+  /** Reads from the socket unless too much of the input so far waits for a handler. */
   void updateReading() {
     hasPipelinedMessages = !pipelinedMessages.isEmpty();
     channel
         .config()
         .setAutoRead(
-            !hasPipelinedMessages && (request == null || !request.getBody().isBufferFull()));
+            pipelinedBytes < MAX_PIPELINED_BYTES
+                && (request == null || !request.getBody().isBufferFull()));
   }
 
   /**
@@ -179,12 +197,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
    */
   void finishRequest(Response response, @Nullable Object lastMessage, Runnable listener) {
     requireNonNull(request).getBody().discardRest();
-    startTimeout(Response.WRITE_TIMEOUT);
+    startTimeout(response.getWriteTimeout());
     ChannelFuture write =
         switch (lastMessage) {
           case null -> channel.close();
-          case ByteBuf bytes ->
-              channel.pipeline().context(HttpResponseEncoder.class).writeAndFlush(bytes);
+          case ByteBuf bytes -> encoderContext.writeAndFlush(bytes);
           default -> channel.writeAndFlush(lastMessage);
         };
     var _ =
@@ -224,6 +241,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
       if (message == null) {
         return;
       }
+      pipelinedBytes -= estimateBytes(message);
       if (message instanceof HttpRequest head) {
         request = new Request(head, this);
         isDispatched = false;
@@ -252,6 +270,29 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
       closeChannel();
     }
     updateReading();
+  }
+
+  private static int estimateBytes(HttpObject message) {
+    int byteCount = MESSAGE_OVERHEAD_BYTES;
+    if (message instanceof HttpRequest head) {
+      byteCount += head.uri().length() + estimateBytes(head.headers());
+    }
+    if (message instanceof HttpContent content) {
+      byteCount += content.content().readableBytes();
+    }
+    if (message instanceof LastHttpContent last) {
+      byteCount += estimateBytes(last.trailingHeaders());
+    }
+    return byteCount;
+  }
+
+  private static int estimateBytes(HttpHeaders headers) {
+    int byteCount = 0;
+    for (var entries = headers.iteratorCharSequence(); entries.hasNext(); ) {
+      var header = entries.next();
+      byteCount += MESSAGE_OVERHEAD_BYTES + header.getKey().length() + header.getValue().length();
+    }
+    return byteCount;
   }
 
   private void startTimeout(Duration duration) {

@@ -114,10 +114,8 @@ public final class HttpServer implements AutoCloseable {
             .setMaxChunkSize(MAX_CHUNK_BYTES);
     channel
         .pipeline()
-        .addLast(
-            new HttpRequestDecoder(limits),
-            new HttpResponseEncoder(),
-            new HttpConnection(channel, this::handleRequest));
+        .addLast(new HttpRequestDecoder(limits), new HttpResponseEncoder())
+        .addLast(new HttpConnection(channel, this::handleRequest));
   }
 
   private void handleRequest(Request request, Response response) {

@@ -7,6 +7,7 @@ import static com.google.common.net.HttpHeaders.TRANSFER_ENCODING;
 import com.google.common.primitives.Bytes;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.query.Cancellation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * waits for the client. Not thread-safe.
  */
 final class Response {
-  static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
 
   private static final int EXPECTED_HEAD_LENGTH = 256;
   private static final byte[] NO_CONTENT = {};
@@ -70,14 +71,14 @@ final class Response {
   }
 
   /** Like {@link #setContent}, but waits until the client has read most of a large body. */
-  void sendContent(String mediaType, byte[] body) {
+  void sendContent(String mediaType, byte[] body, MemoryBudget budget) {
     if (body.length <= ResponseOutput.CHUNK_BYTES) {
       setContent(mediaType, body);
       return;
     }
     try {
       headers.setInt(CONTENT_LENGTH, body.length);
-      OutputStream stream = openOutput(mediaType, WRITE_TIMEOUT, new Cancellation());
+      OutputStream stream = openOutput(mediaType, WRITE_TIMEOUT, new Cancellation(), budget);
       stream.write(body);
       stream.close();
     } catch (IOException e) {
@@ -86,19 +87,25 @@ final class Response {
   }
 
   /** See {@link Exchange#openStream}. */
-  OutputStream openStream(String mediaType, Duration pauseTimeout, Cancellation cancellation) {
+  OutputStream openStream(
+      String mediaType, Duration pauseTimeout, Cancellation cancellation, MemoryBudget budget) {
     if (!request.getHead().protocolVersion().equals(HttpVersion.HTTP_1_1)) {
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST,
           "a streamed response requires HTTP/1.1, which can tell its end from a failure");
     }
     headers.set(TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
-    return openOutput(mediaType, pauseTimeout, cancellation);
+    return openOutput(mediaType, pauseTimeout, cancellation, budget);
   }
 
   /** Returns whether the status has been sent. */
   boolean isStreaming() {
     return output != null && output.hasStarted();
+  }
+
+  /** Returns how long the client may take to accept the end of this response. */
+  Duration getWriteTimeout() {
+    return output != null && output.isClosed() ? output.getPauseTimeout() : WRITE_TIMEOUT;
   }
 
   /** Returns whether the headers, once sent, allow another request on the connection. */
@@ -109,9 +116,16 @@ final class Response {
   /**
    * Sends the rest without blocking, or closes the connection if a stream was not closed.
    *
-   * @param endListener runs when the write has succeeded or failed
+   * @param listener runs when the write has succeeded or failed
    */
-  void finishResponse(Runnable endListener) {
+  void finishResponse(Runnable listener) {
+    Runnable endListener =
+        () -> {
+          if (output != null) {
+            output.closeLease();
+          }
+          listener.run();
+        };
     Object lastMessage = createLastMessage();
     if (lastMessage instanceof ByteBuf bytes
         && keepsAlive
@@ -168,10 +182,15 @@ final class Response {
   }
 
   private OutputStream openOutput(
-      String mediaType, Duration pauseTimeout, Cancellation cancellation) {
+      String mediaType, Duration pauseTimeout, Cancellation cancellation, MemoryBudget budget) {
     headers.set(CONTENT_TYPE, mediaType);
     output =
-        new ResponseOutput(connection.getChannel(), this::createHead, pauseTimeout, cancellation);
+        new ResponseOutput(
+            connection.getChannel(),
+            this::createHead,
+            pauseTimeout,
+            cancellation,
+            budget.openBufferLease());
     return output;
   }
 

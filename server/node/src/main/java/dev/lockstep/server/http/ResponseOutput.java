@@ -1,5 +1,6 @@
 package dev.lockstep.server.http;
 
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.service.WriteTimeouts;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class ResponseOutput extends OutputStream {
   static final int CHUNK_BYTES = 256 << 10;
 
+  /** The size of chunks while the memory budget has no room for two of {@link #CHUNK_BYTES}. */
+  private static final int UNRESERVED_CHUNK_BYTES = 16 << 10;
+
   private static final int CANCELLATION_POLL_MILLIS = 250;
   private static final MonotonicClock CLOCK = MonotonicClock.SYSTEM;
 
@@ -30,6 +34,8 @@ final class ResponseOutput extends OutputStream {
   private final Supplier<HttpResponse> head;
   private final Duration pauseTimeout;
   private final Cancellation cancellation;
+  private final MemoryBudget.Lease memory;
+  private int chunkBytes = UNRESERVED_CHUNK_BYTES;
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private @Nullable ChannelFuture lastWrite;
   private boolean isClosed;
@@ -38,7 +44,9 @@ final class ResponseOutput extends OutputStream {
       Channel channel,
       Supplier<HttpResponse> head,
       Duration pauseTimeout,
-      Cancellation cancellation) {
+      Cancellation cancellation,
+      MemoryBudget.Lease memory) {
+    this.memory = memory;
     this.channel = channel;
     this.head = head;
     this.pauseTimeout = pauseTimeout;
@@ -52,9 +60,14 @@ final class ResponseOutput extends OutputStream {
 
   @Override
   public synchronized void write(byte[] bytes, int offset, int length) throws IOException {
+    if (chunkBytes < CHUNK_BYTES
+        && buffer.readableBytes() + length >= chunkBytes
+        && memory.tryRetainBytes(2 * CHUNK_BYTES)) {
+      chunkBytes = CHUNK_BYTES;
+    }
     int position = offset;
     while (position < offset + length) {
-      int byteCount = Math.min(offset + length - position, CHUNK_BYTES - buffer.readableBytes());
+      int byteCount = Math.min(offset + length - position, chunkBytes - buffer.readableBytes());
       if (!buffer.isReadable()) {
         // The first chunk is usually the whole body, which is sent from the heap.
         buffer =
@@ -64,7 +77,7 @@ final class ResponseOutput extends OutputStream {
       }
       buffer.writeBytes(bytes, position, byteCount);
       position += byteCount;
-      if (buffer.readableBytes() == CHUNK_BYTES) {
+      if (buffer.readableBytes() == chunkBytes) {
         flush();
       }
     }
@@ -107,6 +120,15 @@ final class ResponseOutput extends OutputStream {
   synchronized void releaseBuffer() {
     buffer.release();
     buffer = Unpooled.EMPTY_BUFFER;
+  }
+
+  Duration getPauseTimeout() {
+    return pauseTimeout;
+  }
+
+  /** Call it when the last write has succeeded or failed. */
+  void closeLease() {
+    memory.close();
   }
 
   private void awaitWrite(ChannelFuture write) throws IOException {

@@ -10,6 +10,7 @@ import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.proto.ForwardedQuery;
@@ -32,7 +33,11 @@ public final class ForwardedQueryHandler {
           Codec.forMessage(ForwardedQuery.parser()),
           Codec.forBulkMessage(ResultBatch.parser()));
 
-  private static final int MAX_BATCH_BYTES = 256 << 10;
+  static final int MAX_BATCH_BYTES = 256 << 10;
+
+  /** The size of batches while the memory budget has no room for {@link #MAX_BATCH_BYTES}. */
+  static final int UNRESERVED_BATCH_BYTES = 16 << 10;
+
   private static final int BUFFER_BYTES = 1024;
 
   private final LocalExecutor executor;
@@ -85,9 +90,10 @@ public final class ForwardedQueryHandler {
     }
     try (var _ = admission.admitRequest();
         var _ = MDC.putCloseable(Admission.REQUEST_ID_KEY, query.getRequestId());
+        MemoryBudget.Lease memory = admission.getMemoryBudget().openBufferLease();
         PageSource page =
             executor.openPage(caller, request, datasets, query.getIsConfirmedBySender())) {
-      BatchOutput output = new BatchOutput(page, sink);
+      BatchOutput output = new BatchOutput(page, sink, memory);
       if (request.format() == ResultFormat.ROWS) {
         writeRows(page, CodedOutputStream.newInstance(output, BUFFER_BYTES));
       } else {
@@ -113,8 +119,11 @@ public final class ForwardedQueryHandler {
     private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
     private final ResultBatch.Builder batch;
     private final ResponseSink<ResultBatch> sink;
+    private final MemoryBudget.Lease memory;
+    private int batchBytes = UNRESERVED_BATCH_BYTES;
 
-    BatchOutput(PageSource page, ResponseSink<ResultBatch> sink) {
+    BatchOutput(PageSource page, ResponseSink<ResultBatch> sink, MemoryBudget.Lease memory) {
+      this.memory = memory;
       this.batch = ResultBatch.newBuilder().setSnapshotNanos(page.getSnapshotTime().toNanos());
       this.sink = sink;
       page.findUnconfirmedInput()
@@ -131,12 +140,18 @@ public final class ForwardedQueryHandler {
 
     @Override
     public void write(byte[] bytes, int offset, int length) {
+      // The buffer doubles when it grows, and a batch that waits for credit is a copy of it.
+      if (batchBytes < MAX_BATCH_BYTES
+          && buffer.size() + length >= batchBytes
+          && memory.tryRetainBytes(3 * MAX_BATCH_BYTES)) {
+        batchBytes = MAX_BATCH_BYTES;
+      }
       int position = offset;
       while (position < offset + length) {
-        int byteCount = Math.min(offset + length - position, MAX_BATCH_BYTES - buffer.size());
+        int byteCount = Math.min(offset + length - position, batchBytes - buffer.size());
         buffer.write(bytes, position, byteCount);
         position += byteCount;
-        if (buffer.size() == MAX_BATCH_BYTES) {
+        if (buffer.size() == batchBytes) {
           flush();
         }
       }

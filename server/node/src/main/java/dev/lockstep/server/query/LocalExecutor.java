@@ -9,6 +9,7 @@ import dev.lockstep.commit.UnconfirmedSnapshot;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.common.TenantShare;
 import dev.lockstep.common.TenantShares;
@@ -105,6 +106,13 @@ public final class LocalExecutor {
 
   PortableQueries getPortableQueries() {
     return portableQueries;
+  }
+
+  /** Opens a lease in the share of the tenant of {@code caller}. */
+  MemoryBudget.Lease openLease(Caller caller) {
+    MemoryBudget.Lease lease = engine.getMemoryBudget().openLease();
+    lease.setTenant(tenantShares.getShare(caller.principal().tenantId()));
+    return lease;
   }
 
   void recordRefusal(String dataset) {

@@ -456,7 +456,9 @@ public final class QueryService {
       var stream =
           rpcClient.openStream(
               target.rpcAddress(), ForwardedQueryHandler.STREAM_PAGE, query.build(), events);
-      RemotePage call = new RemotePage(target, stream, events, caller.cancellation(), router);
+      RemotePage call =
+          new RemotePage(
+              target, stream, events, caller.cancellation(), router, executor.openLease(caller));
       calls.add(call);
       if (checksVersion && versionCheck == null) {
         versionCheck = snapshots.startVersionCheck(datasets);

@@ -7,8 +7,10 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.CodedInputStream;
 import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.routing.QueryRouter;
+import dev.lockstep.cluster.rpc.ResponseSink;
 import dev.lockstep.cluster.rpc.ResponseStream;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.root.Dataset;
@@ -35,24 +37,33 @@ final class RemotePage implements PageSource {
   /** A result that has begun cannot move to another node, so it outlasts a long pause. */
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
 
+  /** The replica fills the window, and can exceed it by one batch. */
+  private static final int MAX_QUEUED_BYTES =
+      ResponseSink.WINDOW_BYTES + ForwardedQueryHandler.MAX_BATCH_BYTES;
+
   private final Member target;
   private final ResponseStream<ResultBatch> stream;
   private final Semaphore events;
   private final Cancellation cancellation;
   private final QueryRouter router;
+  private final MemoryBudget.Lease memory;
   private final Runnable canceller;
   private final long startNanos = MonotonicClock.SYSTEM.getNanos();
   private ResultBatch batch = ResultBatch.getDefaultInstance();
   private @Nullable CodedInputStream rows;
   private @Nullable Snapshot confirmedSnapshot;
 
-  /** {@code events} is the semaphore that {@code stream} releases. */
+  /**
+   * {@code events} is the semaphore that {@code stream} releases. The page closes {@code memory}.
+   */
   RemotePage(
       Member target,
       ResponseStream<ResultBatch> stream,
       Semaphore events,
       Cancellation cancellation,
-      QueryRouter router) {
+      QueryRouter router,
+      MemoryBudget.Lease memory) {
+    this.memory = memory;
     this.target = target;
     this.stream = stream;
     this.events = events;
@@ -84,6 +95,17 @@ final class RemotePage implements PageSource {
     } catch (LockstepException e) {
       cancellation.checkActive();
       throw e;
+    }
+  }
+
+  /** The batches stay on this node while its client pauses. Call it before any output. */
+  private void reserveBatches() {
+    if (!batch.getIsLast()) {
+      memory.reserveBytes(ForwardedQueryHandler.MAX_BATCH_BYTES + MAX_QUEUED_BYTES);
+      stream.addEndListener(
+          queuedBytes -> memory.releaseBytes(Math.max(0, MAX_QUEUED_BYTES - queuedBytes)));
+    } else if (batch.getContent().size() > ForwardedQueryHandler.UNRESERVED_BATCH_BYTES) {
+      memory.reserveBytes(batch.getContent().size());
     }
   }
 
@@ -131,6 +153,7 @@ final class RemotePage implements PageSource {
 
   @Override
   public void writeResults(OutputStream output) throws IOException {
+    reserveBatches();
     do {
       batch.getContent().writeTo(output);
       if (!batch.getIsLast()) {
@@ -141,6 +164,7 @@ final class RemotePage implements PageSource {
 
   @Override
   public List<ResultColumn> readColumns() throws IOException {
+    reserveBatches();
     rows =
         batch.getIsLast()
             ? batch.getContent().newCodedInput()
@@ -166,6 +190,7 @@ final class RemotePage implements PageSource {
   @Override
   public void close() {
     cancellation.removeListener(canceller);
+    memory.close();
     router.recordRequestEnd(target);
     if (!batch.getIsLast()) {
       stream.close();

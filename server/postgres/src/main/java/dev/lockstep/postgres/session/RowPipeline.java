@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.session;
 
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.postgres.wire.MessageWriter;
 import java.io.ByteArrayOutputStream;
@@ -16,6 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class RowPipeline {
   /** The heap size of the rows that one task encodes. */
   private static final int BATCH_BYTES = 512 << 10;
+
+  /** The rows of a batch, and their encoding. */
+  private static final int RESERVED_BYTES_PER_BATCH = 2 * BATCH_BYTES;
+
+  /** Without room in the memory budget, the session's own thread encodes batches of this size. */
+  private static final int UNRESERVED_BATCH_BYTES = 32 << 10;
 
   /** Encoding costs more than reading, so it runs in parallel; see journal/postgres-protocol.md. */
   private static final int MAX_PENDING_BATCHES = 8;
@@ -43,30 +50,40 @@ final class RowPipeline {
       MessageWriter writer) {
     Deque<CompletableFuture<byte[]>> pendingBatches = new ArrayDeque<>();
     long rowCount = 0;
-    Batch batch;
-    do {
-      batch = readBatch(reader, maxRowCount - rowCount);
-      rowCount += batch.rows().size();
-      Batch current = batch;
-      boolean isParallel = batch.isEncodedInParallel();
-      if (isParallel) {
-        pendingBatches.add(CompletableFuture.supplyAsync(() -> encodeBatch(current, encoder)));
-      }
-      while (pendingBatches.size() > (isParallel ? MAX_PENDING_BATCHES : 0)) {
-        writer.sendEncodedMessages(Futures.await(pendingBatches.remove()));
-      }
-      if (!isParallel) {
-        batch.rows().forEach(row -> encoder.writeRow(row, writer));
-      }
-    } while (!batch.isLast());
+    try (MemoryBudget.Lease memory = writer.openBufferLease()) {
+      Batch batch;
+      do {
+        // A small result needs no reservation.
+        boolean isReserved = rowCount > 0 && memory.tryRetainBytes(RESERVED_BYTES_PER_BATCH);
+        batch =
+            readBatch(
+                reader, maxRowCount - rowCount, isReserved ? BATCH_BYTES : UNRESERVED_BATCH_BYTES);
+        rowCount += batch.rows().size();
+        Batch current = batch;
+        boolean isParallel = isReserved && batch.isEncodedInParallel();
+        if (isParallel) {
+          pendingBatches.add(CompletableFuture.supplyAsync(() -> encodeBatch(current, encoder)));
+        }
+        while (pendingBatches.size() > (isParallel ? MAX_PENDING_BATCHES : 0)) {
+          writer.sendEncodedMessages(Futures.await(pendingBatches.remove()));
+          memory.releaseBytes(RESERVED_BYTES_PER_BATCH);
+        }
+        if (!isParallel) {
+          batch.rows().forEach(row -> encoder.writeRow(row, writer));
+          if (isReserved) {
+            memory.releaseBytes(RESERVED_BYTES_PER_BATCH);
+          }
+        }
+      } while (!batch.isLast());
+    }
     return rowCount;
   }
 
   private static Batch readBatch(
-      Supplier<@Nullable List<@Nullable Object>> reader, long maxRowCount) {
+      Supplier<@Nullable List<@Nullable Object>> reader, long maxRowCount, int batchBytes) {
     List<List<@Nullable Object>> batchRows = new ArrayList<>();
     long byteCount = 0;
-    while (byteCount < BATCH_BYTES) {
+    while (byteCount < batchBytes) {
       List<@Nullable Object> row = batchRows.size() < maxRowCount ? reader.get() : null;
       if (row == null) {
         return new Batch(batchRows, byteCount, true);

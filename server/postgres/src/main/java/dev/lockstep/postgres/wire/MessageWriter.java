@@ -3,6 +3,7 @@ package dev.lockstep.postgres.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Ints;
+import dev.lockstep.common.MemoryBudget;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -22,14 +23,27 @@ public final class MessageWriter {
 
   private static final int FLUSH_THRESHOLD_BYTES = 64 << 10;
   private static final int INITIAL_BUFFER_BYTES = 8 << 10;
+  private static final MemoryBudget EMPTY_BUDGET = new MemoryBudget(0);
 
   private final OutputStream output;
+  private final MemoryBudget budget;
   private Consumer<Runnable> writeGuard = Runnable::run;
   private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_BUFFER_BYTES);
   private int finishedBytes;
 
+  /** Creates a writer for which no encoded rows can queue. */
   public MessageWriter(OutputStream output) {
+    this(output, EMPTY_BUDGET);
+  }
+
+  public MessageWriter(OutputStream output, MemoryBudget budget) {
     this.output = output;
+    this.budget = budget;
+  }
+
+  /** Opens a lease for the rows that wait for this writer. */
+  public MemoryBudget.Lease openBufferLease() {
+    return budget.openBufferLease();
   }
 
   /** Makes {@code guard} run each later write to the socket, so that it can bound its time. */
@@ -72,10 +86,10 @@ public final class MessageWriter {
     markFinished();
   }
 
-  /** Appends complete messages that another writer has produced. */
+  /** Sends complete messages that another writer has produced, without a copy. */
   public void sendEncodedMessages(byte[] messages) {
-    buffer.position(finishedBytes);
-    putBytes(messages).markFinished();
+    flush();
+    writeGuard.accept(() -> writeBytes(messages, messages.length));
   }
 
   private void markFinished() {
@@ -135,18 +149,18 @@ public final class MessageWriter {
 
   /** Sends the finished messages, or throws {@link ConnectionFailure}. */
   public void flush() {
-    writeGuard.accept(this::writeFinishedBytes);
+    writeGuard.accept(() -> writeBytes(buffer.array(), finishedBytes));
     finishedBytes = 0;
     // One large row must not stay allocated for the life of the connection.
     buffer =
-        buffer.capacity() > 8 * FLUSH_THRESHOLD_BYTES
+        buffer.capacity() > 3 * FLUSH_THRESHOLD_BYTES
             ? ByteBuffer.allocate(INITIAL_BUFFER_BYTES)
             : buffer.clear();
   }
 
-  private void writeFinishedBytes() {
+  private void writeBytes(byte[] bytes, int length) {
     try {
-      output.write(buffer.array(), 0, finishedBytes);
+      output.write(bytes, 0, length);
       output.flush();
     } catch (IOException e) {
       throw new ConnectionFailure(e);

@@ -1,0 +1,60 @@
+package dev.lockstep.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.query.Cancellation;
+import dev.lockstep.server.http.Exchange;
+import dev.lockstep.server.http.Route;
+import dev.lockstep.server.http.RouteGroup;
+import dev.lockstep.server.json.Json;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class StreamEndTest {
+  /**
+   * Each response is a single write, so one of them blocks after its handler has returned. The
+   * stream's timeout is shorter than the 60 s of other responses, to keep this test short.
+   */
+  @Test
+  @Timeout(value = 55, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void appliesThePauseTimeoutOfAStreamToItsLastWrite(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory);
+        Socket socket = new Socket()) {
+      cluster.addRoutes(
+          new RouteGroup(
+              "/test/",
+              List.of(new Route("GET", "/test/stream", false, StreamEndTest::sendStream)),
+              _ -> Json.createObject()));
+      TestClient client = cluster.startNode();
+      socket.setReceiveBufferSize(4096);
+      socket.connect(new InetSocketAddress(client.url().getHost(), client.url().getPort()));
+
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  socket
+                      .getOutputStream()
+                      .write("GET /test/stream HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+                  Thread.sleep(5);
+                }
+              })
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  private static void sendStream(Exchange exchange) throws IOException {
+    try (OutputStream output =
+        exchange.openStream("text/plain", Duration.ofSeconds(1), new Cancellation())) {
+      output.write(new byte[200_000]);
+    }
+  }
+}
