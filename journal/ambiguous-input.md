@@ -35,35 +35,24 @@ CPU milliseconds to encode one column of a million rows, in three alternating ru
 
 ## Reruns of a transaction function
 
-The old check excused an omitted write after a read, an empty one after an emptied query, and any omission beside a new write. It ignored deletes and SQL. Consumed input can cause each of these, so now every omitted or emptied operation needs `allowEmptyWrites`.
+A function runs again only if its caller has declared it repeatable. Each earlier design compared the runs, and [lost items](bugs/partly-consumed-iterator-after-read.md) of an outer iterator:
 
-A partly consumed iterator gives other rows instead of none:
-
-| Option | Result |
+| Comparison | Result |
 |---|---|
-| Refuse fewer rows | Misses `next(batches)`, whose batches have one size, and refuses a rollup after a concurrent delete. |
-| Refuse any other rows | Refuses every counter, which is what reruns are for. |
-| Refuse other rows if no read precedes them | The first choice. It [missed an iterator after a query](bugs/partly-consumed-iterator-after-read.md), which we wrongly called invisible to a client. |
-| Also refuse them if the queries' results are equal | Needs no extra run, but misses the usual case: the conflict came from a query whose result changed. |
+| Refuse an omitted or emptied write, or fewer rows | Misses `next(batches)`, whose batches have one size, and refuses a rollup after a concurrent delete. |
+| Refuse other rows if no read precedes them | Misses an iterator after a query. |
+| Also refuse them if the queries' results are equal | Misses the usual case: the conflict came from a query whose result changed. |
 | Run the function twice at the new version | Misses a drained queue, which gives equal rows in both runs. |
-| **Run it once more at the earlier version, and require the earlier writes** | Chosen: it tests the property itself, that the writes are a function of the version. It runs only if a conflict changed a write, and covers SQL text and predicates too. |
-
-The costs: a function that reads the clock, or writes the rows of an unordered query in another order, needs `allowChangedWrites`, as it already fails to replay.
-A counter's rerun has two runs instead of one between its read and its commit.
-
-That comparison covers the runs of one call. A second call may bring corrected rows under the unused key, so it is exempt.
+| Run it once more at the earlier version, and require the earlier writes | Released in 0.3.0. Misses items that recur, and its extra run consumes one more. |
 
 ### Why repeating items cannot be detected
 
 Take a function that always writes the row 1, and one that writes the next item of an outer iterator over 1, 1, 1, and so on. At every version, in any number of runs, both send the client the same calls.
-The guarantee of a rerun after a conflict covers the first, so the client also runs the second again, and that run consumes an item. No comparison of runs avoids this. The designs that do not compare runs:
+A client that runs the first again also runs the second again, and that run consumes an item. No comparison of runs avoids this. The designs that do not compare runs:
 
-| Design | Why not |
+| Design | Result |
 |---|---|
-| Rerun only if the caller declares the function repeatable | The only design without a silent loss. It withdraws the guarantee: every program that follows the manual starts to fail at its first conflict, which its tests rarely have. |
+| **Rerun only if the caller declares the function repeatable** | Chosen: the only design without a silent loss. A program that does not declare it fails at its first conflict, with a message that names the remedy. |
 | Resend the recorded writes, if the function has made no query | Loses updates instead. A function can read through `client.query` or from another system, and relies on the conflict on its written keys to compute them again. Functions with a query keep the loss. |
 | Search the function's closure for iterators | A new guess. It misses a queue, a cursor, an index into a list and any field or global behind a call, and refuses an iterator that only counts the runs. |
 | Take the input as an argument, which the client buffers | Safe for that input, as a list opened before the call already is. It cannot stop a function from capturing other input. |
-| Delete the comparison | It only ever refuses, and names the option that decides. Without it, distinct items are lost too. |
-
-So the clients stay as they are, and [the issue](bugs/partly-consumed-iterator-after-read.md) stays open.

@@ -28,3 +28,5 @@ A function that can find its work done must call `allowEmptyWrites` or `allow_em
 ## Tests
 
 `OneShotInputTest.neverOmitsWritesOfAConsumedIteratorAfterARead`, `refusesRerunThatOmitsAStatement` and `test_refuses_rerun_that_omits_a_write`.
+
+That check of reruns has since been [replaced by a declaration](partly-consumed-iterator-after-read.md).

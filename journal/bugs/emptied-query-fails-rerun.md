@@ -28,3 +28,5 @@ One call in such a function.
 ## Tests
 
 `test_requires_opt_in_for_rerun_that_finds_its_work_done`.
+
+That check of reruns has since been [replaced by a declaration](partly-consumed-iterator-after-read.md).

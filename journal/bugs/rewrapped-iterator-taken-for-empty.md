@@ -32,3 +32,5 @@ A correct rerun that passes an empty batch now needs the call. A client keeps th
 `OneShotInputTest.neverTakesAnIteratorThatEachRunWrapsForEmpty`, `refusesRerunThatOmitsAWriteWithoutHavingRead` and `refusesIteratorWrappedAgainAfterAnUnknownOutcome` failed without the fix, as did `test_never_takes_iterator_that_each_run_wraps_for_empty`, `test_refuses_rerun_that_omits_a_write_without_having_read` and `test_rejects_iterator_wrapped_again_after_unknown_outcome`.
 
 This fix [refused some correct reruns](emptied-query-fails-rerun.md), and [missed functions that read](consumed-iterator-after-read.md). A [stricter rule](../ambiguous-input.md) has replaced it.
+
+That check of reruns has since been [replaced by a declaration](partly-consumed-iterator-after-read.md).

@@ -238,7 +238,7 @@ def test_commits_long_run_only_while_earlier_run_is_refused(
         monkeypatch.setattr(time, "monotonic", lambda: read_clock() + 26 * 3600)
         return [lockstep.Sql("")]
 
-    lockstep.Client(node.url, "t").run_transaction("k", build_operations)
+    lockstep.Client(node.url, "t").run_transaction("k", build_operations, repeatable=True)
 
     commits = [request for request in node.requests if request.path == "/v1/commits"]
     assert [request.headers["Idempotency-Key"] for request in commits] == [expected_key]
@@ -255,7 +255,9 @@ def test_transaction_adopts_commit_of_earlier_process(node: ScriptedNode) -> Non
         (200, {"version": 9, "replayed": True}),
     ]
 
-    result = lockstep.Client(node.url, "t").run_transaction("a/b", lambda _: [lockstep.Sql("")])
+    result = lockstep.Client(node.url, "t").run_transaction(
+        "a/b", lambda _: [lockstep.Sql("")], repeatable=True
+    )
 
     assert result == lockstep.CommitResult(9, replayed=True)
     assert node.requests[3].headers["Idempotency-Key"] == "a/b#1"
@@ -311,7 +313,7 @@ def test_rejects_iterator_wrapped_again_after_unknown_outcome(
 ) -> None:
     table = pa.table({"id": [1, 2]})
     lookup = [(200, {"state": "absent"}), (200, encode_table(table))] * is_transaction
-    node.responses += [*lookup, NO_RESPONSE, *lookup, COMMITTED]
+    node.responses += [*lookup, NO_RESPONSE, *lookup[:1], COMMITTED]
     batches = iter(table.to_batches())
     client = lockstep.Client(node.url, "t", retry_timeout_s=0)
 
@@ -325,7 +327,8 @@ def test_rejects_iterator_wrapped_again_after_unknown_outcome(
 
     with pytest.raises(lockstep.OutcomeUnknownError):
         run_job()
-    with pytest.raises(ValueError, match=r"a write to d\.t has no rows"):
+    message = "has run its function" if is_transaction else r"a write to d\.t has no rows"
+    with pytest.raises(ValueError, match=message):
         run_job()
 
     assert node.responses == [COMMITTED]

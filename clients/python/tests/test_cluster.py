@@ -128,10 +128,10 @@ def test_transaction_reruns_after_conflict_and_replays(client: lockstep.Client) 
         rows = pa.table({"id": [1], "total": [2 * total]})
         return [Overwrite(table, "id = 1", rows), Delete(table, "id = 2")]
 
-    first = client.run_transaction("double", double_total)
+    first = client.run_transaction("double", double_total, repeatable=True)
     after_restart = client.run_transaction("double", double_total)
 
-    assert versions[2:] == [versions[0], first.version - 1]
+    assert versions[1:] == [first.version - 1] * 2
     assert after_restart == lockstep.CommitResult(first.version, replayed=True)
     assert read_rows(client, table) == [(1, 22)]
 
@@ -162,7 +162,7 @@ def test_transaction_runs_again_if_its_query_is_outdated(client: lockstep.Client
         client.commit("concurrent-append", [Append(source, pa.table({"id": [7]}))])
         return [Append(counts, count)]
 
-    client.run_transaction("store-count", store_count)
+    client.run_transaction("store-count", store_count, repeatable=True)
 
     assert read_rows(client, counts) == [(1,)]
 
@@ -175,7 +175,7 @@ def test_transaction_commits_rows_of_reader_after_conflict(client: lockstep.Clie
         client.commit("concurrent-insert", [Sql(f"INSERT INTO {table} VALUES (9)")])
         return [Overwrite(table, "true", reader)]
 
-    client.run_transaction("reload", reload_table)
+    client.run_transaction("reload", reload_table, repeatable=True)
 
     assert client.find_outcome("reload#0").state == "refused"
     assert read_rows(client, table) == [(1,), (2,)]
@@ -186,62 +186,45 @@ def run_with_conflict(client: lockstep.Client, table: str, build_operations: Any
         client.commit(f"insert-{table}", [Sql(f"INSERT INTO {table} VALUES (9)")])
         return build_operations(snapshot)
 
-    client.run_transaction(f"reload-{table}", run_after_insert)
+    client.run_transaction(f"reload-{table}", run_after_insert, repeatable=True)
 
 
 @pytest.mark.parametrize("has_query", [False, True])
-@pytest.mark.parametrize(
-    "wrap", [pa.RecordBatchReader.from_batches, lambda s, b: pa.Table.from_batches(b, s)]
-)
-def test_never_takes_iterator_that_each_run_wraps_for_empty(
-    client: lockstep.Client, wrap: Any, has_query: bool
+@pytest.mark.parametrize("items", [[1, 2, 3], [1, 2, 1], [1, 1, 1]])
+def test_takes_one_item_of_an_outer_iterator_and_raises_the_conflict(
+    client: lockstep.Client, items: list[int], has_query: bool
 ) -> None:
     table = create_table(client, "id BIGINT")
-    rows = pa.table({"id": [1, 2]})
-    batches = iter(rows.to_batches())
+    ids = iter(items)
 
-    def reload_table(snapshot: lockstep.Snapshot) -> list[lockstep.Operation]:
-        if has_query:
-            snapshot.query(f"FROM {table} WHERE id < 0")
-        return [Overwrite(table, "true", wrap(rows.schema, batches))]
-
-    with pytest.raises(ValueError, match=f"a write to {table} has no rows"):
-        run_with_conflict(client, table, reload_table)
-
-    assert read_rows(client, table) == [(9,)]
-
-
-@pytest.mark.parametrize("has_query", [False, True])
-@pytest.mark.parametrize("kind", ["append", "delete", "sql"])
-def test_refuses_rerun_that_omits_a_write(
-    client: lockstep.Client, kind: str, has_query: bool
-) -> None:
-    table = create_table(client, "id BIGINT")
-    writes = {
-        "append": Append(table, pa.table({"id": [1]})),
-        "delete": Delete(table, "id = 1"),
-        "sql": Sql(f"INSERT INTO {table} VALUES (1)"),
-    }
-    iterator = iter([writes[kind]])
-
-    def reload_table(snapshot: lockstep.Snapshot) -> list[object]:
+    def write_next_id(snapshot: lockstep.Snapshot) -> list[lockstep.Operation]:
+        client.commit(f"insert-{table}", [Sql(f"INSERT INTO {table} VALUES (9)")])
         if has_query:
             snapshot.query(f"FROM {table}")
-        return [Delete(table, "true"), *iterator]
+        return [Overwrite(table, "true", pa.table({"id": [next(ids)]}))]
 
-    with pytest.raises(ValueError, match=r"is omitted.*allow_empty_writes"):
-        run_with_conflict(client, table, reload_table)
+    with pytest.raises(lockstep.ConflictError, match="repeatable=True"):
+        client.run_transaction(f"feed-{table}", write_next_id)
+    with pytest.raises(ValueError, match="an earlier call has run its function"):
+        client.run_transaction(f"feed-{table}", write_next_id)
 
+    assert list(ids) == items[1:]
     assert read_rows(client, table) == [(9,)]
 
 
-def test_refuses_rerun_that_replaces_a_write_with_another(client: lockstep.Client) -> None:
-    table, idle_log = create_table(client, "id BIGINT"), create_table(client, "id BIGINT")
-    rows = pa.table({"id": [1]})
-    writes: Any = iter([Overwrite(table, "true", rows)])
+def test_refuses_second_call_after_function_has_failed(client: lockstep.Client) -> None:
+    table = create_table(client, "id BIGINT")
+    divisors = iter([1, 0, 3])
 
-    with pytest.raises(ValueError, match=f"a write to {table} has no rows"):
-        run_with_conflict(client, table, lambda _: list(writes) or [Append(idle_log, rows)])
+    def append_quotients(_: lockstep.Snapshot) -> list[lockstep.Operation]:
+        return [Append(table, pa.table({"id": [6 // divisor for divisor in divisors]}))]
+
+    with pytest.raises(ZeroDivisionError):
+        client.run_transaction(f"feed-{table}", append_quotients)
+    with pytest.raises(ValueError, match="an earlier call has run its function"):
+        client.run_transaction(f"feed-{table}", append_quotients)
+
+    assert read_rows(client, table) == []
 
 
 def test_consumer_resumes_at_the_position_of_a_rival(client: lockstep.Client) -> None:
@@ -257,63 +240,14 @@ def test_consumer_resumes_at_the_position_of_a_rival(client: lockstep.Client) ->
         client.commit(f"rival {table}", load_record(None))
         return load_record(snapshot.list_positions(dataset).get(table))
 
-    client.run_transaction(f"consume {table}", consume_record)
+    client.run_transaction(f"consume {table}", consume_record, repeatable=True)
 
     assert read_rows(client, table) == [(0,), (1,)]
     assert client.list_positions(dataset)[table] == 2
 
 
-def test_refuses_rerun_that_takes_the_next_batch(client: lockstep.Client) -> None:
-    table = create_table(client, "id BIGINT")
-    batches = iter(pa.table({"id": [1, 2, 1]}).to_batches(max_chunksize=1))
-
-    with pytest.raises(ValueError, match=r"has other rows.*allow_changed_writes"):
-        run_with_conflict(client, table, lambda _: [Overwrite(table, "true", next(batches))])
-
-    assert read_rows(client, table) == [(9,)]
-
-
-@pytest.mark.parametrize(("item_count", "uses_sql"), [(2, False), (5, False), (5, True)])
-def test_refuses_rerun_that_takes_the_next_item_after_read(
-    client: lockstep.Client, item_count: int, uses_sql: bool
-) -> None:
-    table = create_table(client, "id BIGINT")
-    ids = iter(range(item_count))
-
-    def write_next_id(snapshot: lockstep.Snapshot) -> list[lockstep.Operation]:
-        snapshot.query(f"FROM {table}")
-        if uses_sql:
-            return [lockstep.Sql(f"INSERT INTO {table} VALUES ({next(ids)})")]
-        return [Overwrite(table, "true", pa.table({"id": [next(ids)]}))]
-
-    with pytest.raises(ValueError, match="allow_changed_writes"):
-        run_with_conflict(client, table, write_next_id)
-
-    assert read_rows(client, table) == [(9,)]
-
-
-@pytest.mark.parametrize("has_query", [False, True])
-def test_commits_other_rows_after_read_or_opt_in(client: lockstep.Client, has_query: bool) -> None:
-    table = create_table(client, "id BIGINT")
-    run_numbers = iter([1, 2])
-
-    def write_run_number(snapshot: lockstep.Snapshot) -> list[lockstep.Operation]:
-        if has_query:
-            run_number = snapshot.query(f"FROM {table}").num_rows + 1
-        else:
-            snapshot.allow_changed_writes()
-            run_number = next(run_numbers)
-        return [Overwrite(table, "true", pa.table({"id": [run_number]}))]
-
-    run_with_conflict(client, table, write_run_number)
-
-    assert read_rows(client, table) == [(2,)]
-
-
 @pytest.mark.parametrize("style", ["query result", "converted", "omitted"])
-def test_requires_opt_in_for_rerun_that_finds_its_work_done(
-    client: lockstep.Client, style: str
-) -> None:
+def test_commits_rerun_that_finds_its_work_done(client: lockstep.Client, style: str) -> None:
     table = create_table(client, "id BIGINT")
 
     def add_missing_row(snapshot: lockstep.Snapshot) -> list[lockstep.Operation]:
@@ -323,13 +257,7 @@ def test_requires_opt_in_for_rerun_that_finds_its_work_done(
         writes = [] if style == "omitted" and missing.num_rows == 0 else [Append(table, missing)]
         return [*writes, Sql(f"INSERT INTO {table} VALUES (1)")]
 
-    def add_with_opt_in(snapshot: lockstep.Snapshot) -> list[lockstep.Operation]:
-        snapshot.allow_empty_writes()
-        return add_missing_row(snapshot)
-
-    with pytest.raises(ValueError, match="allow_empty_writes"):
-        run_with_conflict(client, table, add_missing_row)
-    run_with_conflict(client, table, add_with_opt_in)
+    run_with_conflict(client, table, add_missing_row)
 
     assert client.find_outcome(f"reload-{table}#0").state == "refused"
     assert read_rows(client, table) == [(1,), (9,)]

@@ -174,9 +174,11 @@ def test_run_transaction(cluster: Cluster, proxy: Proxy) -> None:
     def build_operations(snapshot: lockstep.Snapshot) -> list[lockstep.Operation]:
         return [*rebuild_totals(snapshot), lockstep.Append("fleet.events", reader)]
 
-    lose_responses(proxy, lambda: client.run_transaction("totals", build_operations))
+    lose_responses(
+        proxy, lambda: client.run_transaction("totals", build_operations, repeatable=True)
+    )
 
-    assert client.run_transaction("totals", build_operations).replayed
+    assert client.run_transaction("totals", build_operations, repeatable=True).replayed
     assert cluster.read_distances() == [1, 2, 100]
     assert cluster.read_distances("totals") == [100]
 

@@ -18,21 +18,9 @@ from urllib.parse import quote
 import pyarrow as pa
 
 from lockstep.errors import ConflictError, LockstepError, OutcomeUnknownError
-from lockstep.history import (
-    EarlierRun,
-    WriteHistory,
-    WriteId,
-    identify_writes,
-)
+from lockstep.history import CallHistory
 from lockstep.nodes import guess_dataset
-from lockstep.operations import (
-    ARROW_STREAM,
-    EncodedCommit,
-    EncodedWrite,
-    Operation,
-    Read,
-    encode_commit,
-)
+from lockstep.operations import ARROW_STREAM, EncodedCommit, Operation, Read, encode_commit
 from lockstep.transport import Attempts, RetriesExhaustedError, Transport, compute_backoff
 
 # Well within the 24 hours for which a refusal is kept after it was last read.
@@ -40,6 +28,11 @@ _REFUSAL_RECHECK_AGE_S = 12 * 3600
 
 # These errors report the recorded outcome of the key, which covers all attempts.
 _OUTCOME_CODES = frozenset({"CONFLICT", "IDEMPOTENCY_KEY_REUSED"})
+
+_RERUN_ADVICE = (
+    "the function was not run again, because it may have consumed its input; "
+    "if each run sees all of the input, pass repeatable=True"
+)
 
 
 @dataclass(frozen=True)
@@ -75,12 +68,6 @@ class Snapshot:
     client: "Client"
     version: int
     reads: list[Read | _QueryRead] = field(default_factory=list)
-    allows_empty_writes: bool = False
-    allows_changed_writes: bool = False
-    has_listed_positions: bool = False
-
-    def has_read(self) -> bool:
-        return bool(self.reads) or self.has_listed_positions
 
     def query(self, sql: str, parameters: Sequence[object] = ()) -> pa.Table:
         """In ``run_transaction``, a concurrent change to what it reads is a conflict."""
@@ -95,20 +82,11 @@ class Snapshot:
 
     def list_positions(self, dataset: str) -> dict[str, int]:
         """Returns the position of each stream at this version."""
-        self.has_listed_positions = True
         return self.client.list_positions(dataset, version=self.version)
 
     def declare_read(self, table: str, where: str = "true") -> None:
         """In ``run_transaction``, makes a concurrent change to the matching rows a conflict."""
         self.reads.append(Read(table, where))
-
-    def allow_empty_writes(self) -> None:
-        """In ``run_transaction``, lets this run omit an earlier run's operation, or its rows."""
-        self.allows_empty_writes = True
-
-    def allow_changed_writes(self) -> None:
-        """In ``run_transaction``, lets a rerun's writes depend on more than what it reads."""
-        self.allows_changed_writes = True
 
 
 class Client:
@@ -127,8 +105,8 @@ class Client:
         self._transport = Transport(
             url_list, token, request_timeout_s, retry_timeout_s, ssl_context
         )
-        self._commit_history = WriteHistory()
-        self._transaction_history = WriteHistory()
+        self._commit_history = CallHistory()
+        self._transaction_history = CallHistory()
 
     @classmethod
     def from_cluster_directory(cls, directory: str | Path) -> Self:
@@ -158,10 +136,12 @@ class Client:
         """
         fields = {"base_version": base_version, "message": message}
         commit = _encode_request(key, operations, reads, fields)
-        writes = identify_writes(commit.writes)
-        if emptied := self._commit_history.record_run(key, writes) & writes.keys():
-            problem = f"{min(emptied)[0]} has no rows"
-            raise _create_consumed_error(key, problem, "omit the write, or use Delete")
+        if emptied := self._commit_history.record_call(key, commit.row_counts):
+            raise ValueError(
+                f"a write to {min(emptied)[0]} has no rows, so an earlier call with key={key!r} "
+                "may have consumed its input; open the input again, or if the difference is "
+                "intended, omit the write, or use Delete"
+            )
         result = self._send_commit(key, commit)
         self._commit_history.remove_key(key)
         return result
@@ -201,9 +181,14 @@ class Client:
         key: str,
         build_operations: Callable[[Snapshot], Sequence[Operation]],
         *,
+        repeatable: bool = False,
         max_runs: int = 20,
     ) -> CommitResult:
-        """Commits the result of ``build_operations`` exactly once, rerunning it after a conflict.
+        """Commits the result of ``build_operations`` at most once for ``key``.
+
+        The function runs once, unless it is ``repeatable``: then it runs again after a conflict, up
+        to ``max_runs`` times. The caller declares with it that the function takes nothing from an
+        iterator, queue or stream that it has not opened itself. The client cannot check that.
 
         Run N uses the key ``key#N``, and starts only once the key of run N-1 is refused, which is
         final. So at most one run commits, even if the job restarts and calls this again.
@@ -212,13 +197,13 @@ class Client:
         is compared with the committed operations instead of being applied.
 
         Raises:
+            ConflictError: the last run has met a conflict.
             LockstepError: with ``IDEMPOTENCY_KEY_REUSED`` if the key committed other operations.
-            ValueError: an earlier run of this key may have consumed the input. See
-                ``Snapshot.allow_empty_writes`` and ``Snapshot.allow_changed_writes``.
+            ValueError: the function is not ``repeatable``, the key has not committed, and an
+                earlier call on this client has run its function.
         """
         run_index = 0
         conflict_count = 0
-        earlier: EarlierRun | None = None
         start_time = time.monotonic()
         while True:
             run_key = f"{key}#{run_index}"
@@ -226,78 +211,50 @@ class Client:
             if outcome.state == "refused":
                 run_index += 1
                 continue
+            is_replay = outcome.state == "committed"
+            if not (repeatable or is_replay):
+                self._check_first_run(key, outcome)
             snapshot = self._open_snapshot_before(outcome.version)
-            operations = build_operations(snapshot)
-            fields = {"base_version": snapshot.version, "compare": "operations"}
-            commit = _encode_request(run_key, operations, snapshot.reads, fields)
-            writes = identify_writes(commit.writes)
-            if outcome.state != "committed":
-                self._check_omitted_writes(key, snapshot, writes)
-                if earlier:
-                    self._check_changed_writes(key, snapshot, writes, earlier, build_operations)
+            try:
+                operations = build_operations(snapshot)
+                fields = {"base_version": snapshot.version, "compare": "operations"}
+                commit = _encode_request(run_key, operations, snapshot.reads, fields)
                 is_late = time.monotonic() - start_time > _REFUSAL_RECHECK_AGE_S
-                if is_late and not self._are_runs_refused(key, run_index):
+                if is_late and not is_replay and not self._are_runs_refused(key, run_index):
                     # A repeat of the job would stop at the expired key, and miss this run's commit.
                     run_index = 0
-                    earlier = EarlierRun(snapshot.version, snapshot.has_read(), writes)
-                    continue
-            try:
-                result = self._send_commit(run_key, commit)
-                self._transaction_history.remove_key(key)
-                return result
-            except LockstepError as error:
-                if outcome.state == "committed":
-                    raise
+                    raise ConflictError(
+                        "CONFLICT", f"the refusal of an earlier run of key={key!r} has expired"
+                    )
+                return self._send_commit(run_key, commit)
+            except BaseException as error:
+                if not repeatable:
+                    self._transaction_history.record_call(key)
                 # A reused key means that an earlier process finished this run in the meantime.
-                if not isinstance(error, ConflictError) and error.code != "IDEMPOTENCY_KEY_REUSED":
+                if not (isinstance(error, LockstepError) and error.code in _OUTCOME_CODES):
                     raise
+                if is_replay:
+                    raise
+                if not repeatable:
+                    raise type(error)(error.code, f"{error.message}; {_RERUN_ADVICE}") from error
                 conflict_count += 1
                 if conflict_count >= max_runs:
                     raise
-            earlier = EarlierRun(snapshot.version, snapshot.has_read(), writes)
             time.sleep(compute_backoff(conflict_count - 1))
+
+    def _check_first_run(self, key: str, outcome: Outcome) -> None:
+        if key not in self._transaction_history:
+            return
+        if outcome.state == "pending":
+            raise OutcomeUnknownError("OUTCOME_UNKNOWN", f"key={key!r} is pending; call again")
+        raise ValueError(
+            f"key={key!r} has not committed, and an earlier call has run its function; "
+            + _RERUN_ADVICE
+        )
 
     def _are_runs_refused(self, key: str, run_count: int) -> bool:
         states = (self.find_outcome(f"{key}#{index}").state for index in range(run_count))
         return all(state == "refused" for state in states)
-
-    def _check_omitted_writes(
-        self, key: str, snapshot: Snapshot, writes: dict[WriteId, EncodedWrite]
-    ) -> None:
-        lost = self._transaction_history.record_run(key, writes)
-        if lost and not snapshot.allows_empty_writes:
-            problem = f"{min(lost)[0]} has no rows or is omitted"
-            raise _create_consumed_error(key, problem, "call snapshot.allow_empty_writes()")
-
-    def _check_changed_writes(
-        self,
-        key: str,
-        snapshot: Snapshot,
-        writes: dict[WriteId, EncodedWrite],
-        earlier: EarlierRun,
-        build_operations: Callable[[Snapshot], Sequence[Operation]],
-    ) -> None:
-        """Raises if a write differs from ``earlier`` for another reason than the version read.
-
-        A counter and an outer iterator both give other rows, but only the counter gives the earlier
-        rows again at the earlier version.
-        """
-        if snapshot.allows_changed_writes or not (changed := earlier.list_changed_writes(writes)):
-            return
-        problem = f"{changed[0][0]} has other rows or text"
-        refusal = _create_consumed_error(key, problem, "call snapshot.allow_changed_writes()")
-        if not (snapshot.has_read() or earlier.has_read):
-            raise refusal
-        try:
-            operations = build_operations(self._open_snapshot_before(earlier.version + 1))
-        except LockstepError:
-            raise
-        except Exception as error:  # For example, the end of an iterator.
-            raise refusal from error
-        control = identify_writes(encode_commit({}, operations).writes)
-        for write_id in changed:
-            if write_id not in control or not earlier.has_content(write_id, control[write_id]):
-                raise refusal
 
     def _open_snapshot_before(self, version: int | None) -> Snapshot:
         """Returns the predecessor of ``version`` if it is retained, or else the latest version."""
@@ -372,13 +329,6 @@ def _encode_request(
         raise ValueError(f"key={key!r} must be printable ASCII, without a space at either end")
     fields = {**fields, "reads": [asdict(read) for read in reads] or None}
     return encode_commit(_drop_none_values(fields), operations)
-
-
-def _create_consumed_error(key: str, problem: str, remedy: str) -> ValueError:
-    return ValueError(
-        f"{problem} in this run of key={key!r}, so an earlier run may have consumed its input; "
-        f"open the input again for each run, or if the difference is intended, {remedy}"
-    )
 
 
 def _drop_none_values(fields: dict[str, Any]) -> dict[str, Any]:

@@ -104,32 +104,23 @@ class _Body:
 
 
 @dataclass(frozen=True)
-class EncodedWrite:
-    operation: Operation
-    chunks: Sequence[Any] = ()
-    row_count: int | None = None
-    """None for an operation that takes no data."""
-
-
-@dataclass(frozen=True)
 class EncodedCommit:
     content_type: str
     body_chunks: list[Any]
-    writes: list[EncodedWrite]
+    row_counts: list[tuple[str, int]]
+    """The table and the row count of each operation with data."""
 
 
 def encode_commit(fields: Mapping[str, Any], operations: Sequence[Operation]) -> EncodedCommit:
     """Encodes a commit with the top-level ``fields``."""
     descriptions = []
     data_parts = []
-    writes = []
+    row_counts = []
     for index, operation in enumerate(operations):
         description = _describe_operation(operation)
         if isinstance(operation, Append | Upsert | Overwrite):
             description["part"] = f"operation-{index}"
             data_parts.append((description["part"], operation))
-        else:
-            writes.append(EncodedWrite(operation))
         descriptions.append(description)
     commit = json.dumps({**fields, "operations": descriptions}).encode()
 
@@ -147,12 +138,12 @@ def encode_commit(fields: Mapping[str, Any], operations: Sequence[Operation]) ->
     for name, operation in data_parts:
         start_part(name, ARROW_STREAM)
         chunks, row_count = _encode_data(operation)
-        writes.append(EncodedWrite(operation, chunks, row_count))
+        row_counts.append((operation.table, row_count))
         for chunk in chunks:
             body.write(chunk)
         body.write(b"\r\n")
     body.write(f"--{boundary}--\r\n".encode())
-    return EncodedCommit(f"multipart/form-data; boundary={boundary}", body.chunks, writes)
+    return EncodedCommit(f"multipart/form-data; boundary={boundary}", body.chunks, row_counts)
 
 
 def _describe_operation(operation: Operation) -> dict[str, Any]:

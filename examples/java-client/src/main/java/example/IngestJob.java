@@ -18,7 +18,7 @@ public final class IngestJob {
   public static void main(String[] arguments) throws IOException {
     ClientConfig config = ClientConfig.fromClusterDirectory(Path.of(arguments[0]));
     try (LockstepClient client = LockstepClient.create(config)) {
-      Committed commit = client.runTransaction("example-batch-1", IngestJob::writeBatch);
+      Committed commit = client.runRepeatableTransaction("example-batch-1", IngestJob::writeBatch);
       Query query = Query.of("SELECT distance_m FROM fleet.totals WHERE vehicle_id = $1", 42);
       Object total = client.query(query.atMinVersion(commit.version())).getRows().getFirst();
       System.out.printf("replayed=%s total=%s%n", commit.replayed(), total);

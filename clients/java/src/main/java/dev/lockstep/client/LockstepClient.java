@@ -1,6 +1,8 @@
 package dev.lockstep.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.lockstep.client.http.ClusterHttpClient;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
@@ -11,7 +13,6 @@ import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.s3.S3ObjectStore;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -33,6 +34,11 @@ public final class LockstepClient implements AutoCloseable {
   private static final Set<ErrorCode> RERUN_CODES =
       Set.of(ErrorCode.CONFLICT, ErrorCode.ATTEMPT_DISCARDED, ErrorCode.IDEMPOTENCY_KEY_REUSED);
 
+  private static final String RERUN_ADVICE =
+      "the function was not run again, because it may have consumed its input; if each run sees all of the input, use runRepeatableTransaction";
+
+  private static final int MAX_FAILED_KEY_COUNT = 10_000;
+
   /** Well within the 24 hours for which a refusal is kept after it was last read. */
   private static final Duration REFUSAL_RECHECK_AGE = Duration.ofHours(12);
 
@@ -43,7 +49,10 @@ public final class LockstepClient implements AutoCloseable {
   private final Function<S3Config, ObjectStore> storeFactory;
   private final ClientConfig config;
   private final Map<StoreAddress, ObjectStore> stores = new ConcurrentHashMap<>();
-  private final WriteHistory history = new WriteHistory();
+
+  /** The keys of the functions that are not repeatable, and have run without a known commit. */
+  private final Cache<String, Boolean> failedKeys =
+      CacheBuilder.newBuilder().maximumSize(MAX_FAILED_KEY_COUNT).build();
 
   LockstepClient(
       ClientConfig config,
@@ -130,9 +139,9 @@ public final class LockstepClient implements AutoCloseable {
   }
 
   /**
-   * Runs {@code body} in a transaction and commits it, running it again after a conflict. Commits
-   * exactly once for {@code key}, even if the job restarts and calls this again, for as long as the
-   * cluster keeps outcomes (at least 24 hours).
+   * Runs {@code body} once in a transaction, and commits it. Commits at most once for {@code key},
+   * even if the job restarts and calls this again, for as long as the cluster keeps outcomes (at
+   * least 24 hours).
    *
    * <p>Run N uses the key {@code key#N}, and starts only once the key of run N-1 is refused. A
    * refusal is final, so at most one of these keys ever commits.
@@ -140,47 +149,68 @@ public final class LockstepClient implements AutoCloseable {
    * <p>If the key has committed, {@code body} runs on the preceding version, and its changes are
    * compared with the committed ones instead of being applied.
    *
-   * @throws LockstepException with {@code OUTCOME_UNKNOWN} if the cluster is unreachable; calling
-   *     again is safe. With {@code IDEMPOTENCY_KEY_REUSED} if the key has committed other changes.
-   *     With {@code INVALID_DATA} if an earlier run may have consumed the input; see {@link
-   *     Transaction#allowEmptyWrites} and {@link Transaction#allowChangedWrites}
+   * @throws LockstepException with {@code CONFLICT} or {@code ATTEMPT_DISCARDED} where {@link
+   *     #runRepeatableTransaction} would run {@code body} again. With {@code OUTCOME_UNKNOWN} if
+   *     the cluster is unreachable; calling again is safe. With {@code IDEMPOTENCY_KEY_REUSED} if
+   *     the key has committed other changes. With {@code INVALID_REQUEST} if it has not committed,
+   *     and an earlier call on this client has run its function
    */
   public Committed runTransaction(String key, Consumer<Transaction> body) {
+    return runFunction(key, body, /* isRepeatable= */ false);
+  }
+
+  /**
+   * Like {@link #runTransaction}, but runs {@code body} again after a conflict or a failed call.
+   * The caller declares that each run sees all of the input: {@code body} takes nothing from an
+   * iterator, queue or stream that it has not opened itself. The client cannot check that.
+   */
+  public Committed runRepeatableTransaction(String key, Consumer<Transaction> body) {
+    return runFunction(key, body, /* isRepeatable= */ true);
+  }
+
+  private Committed runFunction(String key, Consumer<Transaction> body, boolean isRepeatable) {
     int keyIndex = 0;
     int runCount = 0;
-    Map<WriteHistory.WriteId, WriteHistory.Write> previousWrites = new HashMap<>();
     long startNanos = clock.getNanos();
     while (true) {
       switch (beginTransaction(key + "#" + keyIndex)) {
         case Committed committed -> {
           runWithoutCommit(committed.version() - 1, body).checkCommittedAs(key + "#" + keyIndex);
-          history.removeKey(key);
           return committed;
         }
         case Refused _ -> keyIndex++;
         case Transaction transaction -> {
           try (transaction) {
-            runBody(key, body, transaction);
-            WriteHistory.checkChangedWrites(
-                key,
-                previousWrites,
-                transaction,
-                version -> runWithoutCommit(version, body).getWrites());
+            if (!isRepeatable && failedKeys.getIfPresent(key) != null) {
+              throw new LockstepException(
+                  ErrorCode.INVALID_REQUEST,
+                  "key '%s' has not committed, and an earlier call has run its function; %s"
+                      .formatted(key, RERUN_ADVICE));
+            }
+            body.accept(transaction);
             if (clock.hasElapsed(startNanos, REFUSAL_RECHECK_AGE)
                 && !areRunsRefused(key, keyIndex)) {
               // A repeat of the job would stop at the expired key, and miss this run's commit.
               keyIndex = 0;
-              continue;
+              throw new LockstepException(
+                  ErrorCode.ATTEMPT_DISCARDED,
+                  "the refusal of an earlier run of key '%s' has expired".formatted(key));
             }
-            Committed committed = transaction.commit();
-            history.removeKey(key);
-            return committed;
-          } catch (LockstepException e) {
-            if (!RERUN_CODES.contains(e.getCode()) || ++runCount == MAX_RUN_COUNT) {
+            return transaction.commit();
+          } catch (RuntimeException e) {
+            if (!isRepeatable) {
+              failedKeys.put(key, true);
+            }
+            if (!(e instanceof LockstepException error && RERUN_CODES.contains(error.getCode()))) {
               throw e;
             }
-          } finally {
-            previousWrites.putAll(transaction.getWrites());
+            if (!isRepeatable) {
+              throw new LockstepException(
+                  error.getCode(), error.getMessage() + "; " + RERUN_ADVICE, error);
+            }
+            if (++runCount == MAX_RUN_COUNT) {
+              throw e;
+            }
           }
           ClusterHttpClient.sleep(CONFLICT_BACKOFF.getDelay(runCount - 1, random));
         }
@@ -191,16 +221,6 @@ public final class LockstepClient implements AutoCloseable {
   private boolean areRunsRefused(String key, int runCount) {
     return IntStream.range(0, runCount)
         .allMatch(index -> findOutcome(key + "#" + index).state() == KeyStatus.State.REFUSED);
-  }
-
-  private void runBody(String key, Consumer<Transaction> body, Transaction transaction) {
-    try {
-      body.accept(transaction);
-    } finally {
-      // A body that fails may have consumed its input too.
-      history.recordRun(key, transaction);
-    }
-    history.checkRun(key, transaction);
   }
 
   /** Returns the discarded transaction, in which the body could stage rows and read them. */

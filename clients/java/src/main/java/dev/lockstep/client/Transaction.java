@@ -5,8 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -50,8 +48,6 @@ public final class Transaction implements BeginResult, AutoCloseable {
   private final ObjectNode request = Json.createObject();
   private final ArrayNode operations = request.putArray("operations");
   private final Set<JsonNode> queryReads = new HashSet<>();
-  private final Multiset<String> writeDescriptions = HashMultiset.create();
-  private final Map<WriteHistory.WriteId, WriteHistory.Write> writes = new HashMap<>();
 
   /** Holds the small files of all tables that are not uploaded yet, so that they share one PUT. */
   private @Nullable Stager stager;
@@ -61,9 +57,6 @@ public final class Transaction implements BeginResult, AutoCloseable {
 
   private boolean hasStagedRows;
   private boolean hasRead;
-  private boolean hasListedPositions;
-  private boolean allowsEmptyWrites;
-  private boolean allowsChangedWrites;
   private boolean finished;
 
   Transaction(
@@ -151,7 +144,6 @@ public final class Transaction implements BeginResult, AutoCloseable {
    * #declareNoReads}.
    */
   public Map<String, Long> listPositions(String dataset) {
-    hasListedPositions = true;
     return transport.listPositions(dataset, baseVersion);
   }
 
@@ -169,35 +161,6 @@ public final class Transaction implements BeginResult, AutoCloseable {
     checkOpen();
     checkState(!hasRead, "the transaction has already read");
     request.put("base_version", "latest");
-  }
-
-  /**
-   * Lets this run omit an operation, or the rows of an operation, of an earlier run of {@link
-   * LockstepClient#runTransaction}. Without this call, its input counts as consumed.
-   */
-  public void allowEmptyWrites() {
-    allowsEmptyWrites = true;
-  }
-
-  boolean allowsEmptyWrites() {
-    return allowsEmptyWrites;
-  }
-
-  /**
-   * Lets a rerun of {@link LockstepClient#runTransaction} write other rows or SQL for another
-   * reason than what it reads, such as the clock. Without this call, its input counts as partly
-   * consumed.
-   */
-  public void allowChangedWrites() {
-    allowsChangedWrites = true;
-  }
-
-  boolean allowsChangedWrites() {
-    return allowsChangedWrites;
-  }
-
-  Map<WriteHistory.WriteId, WriteHistory.Write> getWrites() {
-    return writes;
   }
 
   /** Sets the text that the commit log shows. */
@@ -364,21 +327,6 @@ public final class Transaction implements BeginResult, AutoCloseable {
       fields.add(operation);
     }
     parts.forEach(part -> fields.add(part.getContentDigest()));
-    recordWrite(operation, parts, fields);
-  }
-
-  private void recordWrite(ObjectNode operation, List<StagedRows> parts, JsonNode fields) {
-    String description =
-        switch (operation.required("op").asText()) {
-          case "sql" -> "a SQL statement";
-          case "advance" -> "an advance of " + operation.required("stream").asText();
-          case "delete" -> "a delete from " + operation.required("table").asText();
-          default -> "a write to " + operation.required("table").asText();
-        };
-    boolean isEmpty = !parts.isEmpty() && parts.stream().allMatch(part -> part.getRowCount() == 0);
-    writes.put(
-        new WriteHistory.WriteId(description, writeDescriptions.add(description, 1)),
-        new WriteHistory.Write(isEmpty, fields, baseVersion, hasRead || hasListedPositions));
   }
 
   private String computeContentDigest() {

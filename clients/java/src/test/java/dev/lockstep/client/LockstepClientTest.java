@@ -154,7 +154,8 @@ class LockstepClientTest {
     addResponses(
         "{\"state\": \"refused\", \"error\": {\"code\": \"CONFLICT\"}}", OPENED, COMMITTED);
 
-    assertThat(client.runTransaction("k", transaction -> transaction.delete("d.a", "true")))
+    assertThat(
+            client.runRepeatableTransaction("k", transaction -> transaction.delete("d.a", "true")))
         .isEqualTo(new Committed(4, false));
 
     assertThat(requests)
@@ -177,7 +178,7 @@ class LockstepClientTest {
     addResponses(refused, OPENED, refused, COMMITTED);
     client.runTransaction("kept", longBody);
     addResponses(refused, OPENED, "{\"state\": \"absent\"}", "{}", OPENED, COMMITTED);
-    client.runTransaction("expired", longBody);
+    client.runRepeatableTransaction("expired", longBody);
 
     assertThat(requests)
         .filteredOn(request -> request.startsWith("POST /v1/commits"))

@@ -40,7 +40,7 @@ final class SparkWriteTest extends SparkTestBase {
 
     long version =
         client
-            .runTransaction(
+            .runRepeatableTransaction(
                 dataset,
                 transaction -> {
                   transaction.append(
@@ -68,7 +68,7 @@ final class SparkWriteTest extends SparkTestBase {
     AtomicBoolean hasConflicted = new AtomicBoolean();
     LongFunction<Committed> loadFrom =
         firstId ->
-            client.runTransaction(
+            client.runRepeatableTransaction(
                 table,
                 transaction -> {
                   if (!hasConflicted.getAndSet(true)) {
@@ -108,13 +108,13 @@ final class SparkWriteTest extends SparkTestBase {
                 config
                     .withUrls(List.of(proxy.getUrl()))
                     .withTimeouts(config.requestTimeout(), Duration.ZERO))) {
-      assertThatThrownBy(() -> proxied.runTransaction(table, body))
+      assertThatThrownBy(() -> proxied.runRepeatableTransaction(table, body))
           .isInstanceOfSatisfying(
               LockstepException.class,
               error -> assertThat(error.getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
     }
 
-    assertThat(client.runTransaction(table, body).replayed()).isTrue();
+    assertThat(client.runRepeatableTransaction(table, body).replayed()).isTrue();
     assertThat(client.query(Query.of("SELECT count(*), sum(id)::BIGINT FROM " + table)).getRows())
         .containsExactly(List.of(100L, 5050L));
   }

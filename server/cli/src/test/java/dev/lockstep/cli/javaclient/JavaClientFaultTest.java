@@ -74,14 +74,14 @@ class JavaClientFaultTest extends JavaClientTestBase {
         };
     try (FaultyProxy proxy = new FaultyProxy(config.urls().getFirst(), crash);
         LockstepClient crashing = connectThrough(proxy, Duration.ZERO)) {
-      assertThatThrownBy(() -> crashing.runTransaction(key, job))
+      assertThatThrownBy(() -> crashing.runRepeatableTransaction(key, job))
           .satisfies(
               hasCode(
                   crashStep >= STEP_COUNT - 2 ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return client.runTransaction(key, job);
+    return client.runRepeatableTransaction(key, job);
   }
 
   @Test
@@ -97,7 +97,7 @@ class JavaClientFaultTest extends JavaClientTestBase {
         LockstepClient unlucky = connectThrough(proxy, config.retryTimeout())) {
       assertThat(
               unlucky
-                  .runTransaction(
+                  .runRepeatableTransaction(
                       "lost response", transaction -> transaction.append(table, createRow(1, 1)))
                   .replayed())
           .isTrue();
@@ -129,7 +129,7 @@ class JavaClientFaultTest extends JavaClientTestBase {
     String table = createTable(COLUMNS);
     AtomicBoolean killed = new AtomicBoolean();
     try {
-      client.runTransaction(
+      client.runRepeatableTransaction(
           "kill " + node,
           transaction -> {
             transaction.append(table, createRow(1, 1));

@@ -99,7 +99,7 @@ class JavaClientTest extends JavaClientTestBase {
     };
     List<String> names = List.of("a", "b", "c", "d", "e", "f", "g", "h", "i", "j");
 
-    client.runTransaction(
+    client.runRepeatableTransaction(
         "values",
         transaction -> transaction.append(table, MemoryRows.of(names, List.<Object[]>of(row))));
 
@@ -166,13 +166,13 @@ class JavaClientTest extends JavaClientTestBase {
               "s3://other/a.parquet")) {
         assertImportDenied(importer, table, uri);
       }
-      client.runTransaction(
+      client.runRepeatableTransaction(
           "parquet",
           transaction -> {
             transaction.append(table, InputFiles.open(file));
             transaction.importFiles(table, List.of("s3://archive/owner/a.parquet"));
           });
-      importer.runTransaction(
+      importer.runRepeatableTransaction(
           "import", transaction -> transaction.importFiles(table, List.of("s3://archive/own/")));
     }
 
@@ -182,7 +182,7 @@ class JavaClientTest extends JavaClientTestBase {
   private static void assertImportDenied(LockstepClient writer, String table, String uri) {
     assertThatThrownBy(
             () ->
-                writer.runTransaction(
+                writer.runRepeatableTransaction(
                     uri, transaction -> transaction.importFiles(table, List.of(uri))))
         .satisfies(hasCode(ErrorCode.PERMISSION_DENIED));
   }
@@ -225,7 +225,8 @@ class JavaClientTest extends JavaClientTestBase {
       otherKey.upsert(table, createRow(2, 2));
       blind.declareNoReads();
       blind.upsert(table, createRow(1, 3));
-      client.runTransaction("first", transaction -> transaction.upsert(table, createRow(1, 0)));
+      client.runRepeatableTransaction(
+          "first", transaction -> transaction.upsert(table, createRow(1, 0)));
 
       assertThatThrownBy(sameKey::commit).satisfies(hasCode(ErrorCode.CONFLICT));
       otherKey.commit();
@@ -242,7 +243,7 @@ class JavaClientTest extends JavaClientTestBase {
         Transaction delete = beginTransaction("default delete")) {
       overwrite.overwrite(table, "id = 1", createRow(1, 1));
       delete.delete(table, "id = 1");
-      client.runTransaction(
+      client.runRepeatableTransaction(
           "earlier upsert", transaction -> transaction.upsert(table, createRow(1, 7)));
 
       assertThatThrownBy(overwrite::commit).satisfies(hasCode(ErrorCode.CONFLICT));
@@ -287,7 +288,7 @@ class JavaClientTest extends JavaClientTestBase {
     List<Committed> results =
         Futures.mapConcurrently(
             IntStream.range(0, 12).boxed().toList(),
-            job -> client.runTransaction("increment " + job / 2, increment),
+            job -> client.runRepeatableTransaction("increment " + job / 2, increment),
             Futures.VIRTUAL_THREADS);
 
     assertThat(results.stream().map(Committed::version).distinct()).hasSize(6);
@@ -301,14 +302,15 @@ class JavaClientTest extends JavaClientTestBase {
     Consumer<Transaction> batch = transaction -> transaction.append(table, createRow(1, 1));
     Consumer<Transaction> otherRows = transaction -> transaction.append(table, createRow(2, 2));
     Consumer<Transaction> otherJob = transaction -> transaction.append(otherTable, createRow(1, 1));
-    long version = client.runTransaction("offset 1", batch).version();
+    long version = client.runRepeatableTransaction("offset 1", batch).version();
 
     for (Consumer<Transaction> body : List.of(batch.andThen(otherRows), otherRows, otherJob)) {
-      assertThatThrownBy(() -> client.runTransaction("offset 1", body))
+      assertThatThrownBy(() -> client.runRepeatableTransaction("offset 1", body))
           .satisfies(hasCode(ErrorCode.IDEMPOTENCY_KEY_REUSED));
     }
 
-    assertThat(client.runTransaction("offset 1", batch)).isEqualTo(new Committed(version, true));
+    assertThat(client.runRepeatableTransaction("offset 1", batch))
+        .isEqualTo(new Committed(version, true));
     assertThat(readRows(table)).containsExactly(List.of(1L, 1L));
     assertThat(readRows(otherTable)).isEmpty();
   }
@@ -320,9 +322,9 @@ class JavaClientTest extends JavaClientTestBase {
         transaction -> transaction.upsert(table, MemoryRows.of(List.of(Map.of("id", "x"))));
     Consumer<Transaction> badOperation = transaction -> transaction.append(table, createRow(1, 1));
 
-    assertThatThrownBy(() -> client.runTransaction("bad", badValue))
+    assertThatThrownBy(() -> client.runRepeatableTransaction("bad", badValue))
         .hasMessageContainingAll(table, "row 1", "column 'id'");
-    assertThatThrownBy(() -> client.runTransaction("bad", badOperation))
+    assertThatThrownBy(() -> client.runRepeatableTransaction("bad", badOperation))
         .satisfies(hasCode(ErrorCode.INVALID_REQUEST));
 
     assertThat(client.findOutcome("bad#0").state()).isEqualTo(KeyStatus.State.ABSENT);
@@ -335,7 +337,7 @@ class JavaClientTest extends JavaClientTestBase {
     try (Transaction transaction = beginTransaction("stale table")) {
       transaction.declareNoReads();
       transaction.append(table, createRow(1, 1));
-      client.runTransaction(
+      client.runRepeatableTransaction(
           "replace table",
           other -> {
             other.executeSql("DROP TABLE " + table);

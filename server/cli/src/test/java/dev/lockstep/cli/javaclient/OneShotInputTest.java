@@ -3,6 +3,7 @@ package dev.lockstep.cli.javaclient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Iterators;
 import dev.lockstep.client.Committed;
 import dev.lockstep.client.LockstepClient;
@@ -10,7 +11,6 @@ import dev.lockstep.client.Query;
 import dev.lockstep.client.StagingHandle;
 import dev.lockstep.client.Transaction;
 import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.input.MemoryRows;
 import dev.lockstep.staging.RowSource;
 import java.io.IOException;
@@ -22,12 +22,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Retries with rows that can be iterated only once. */
 class OneShotInputTest extends JavaClientTestBase {
@@ -56,13 +54,17 @@ class OneShotInputTest extends JavaClientTestBase {
   }
 
   private static void runWithConflict(String table, Consumer<Transaction> body) {
-    client.runTransaction(
+    client.runRepeatableTransaction(
         "overwrite " + table,
         transaction -> {
-          client.runTransaction(
-              "insert " + table, other -> other.executeSql("INSERT INTO " + table + " VALUES (9)"));
+          insertRivalRow(table);
           body.accept(transaction);
         });
+  }
+
+  private static void insertRivalRow(String table) {
+    client.runTransaction(
+        "insert " + table, other -> other.executeSql("INSERT INTO " + table + " VALUES (9)"));
   }
 
   @Test
@@ -100,52 +102,60 @@ class OneShotInputTest extends JavaClientTestBase {
     }
   }
 
+  /** No comparison of runs can tell equal items from a function that always writes one. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void neverTakesAnIteratorThatEachRunWrapsForEmpty(boolean hasQuery) {
+  @CsvSource({"1 2 3, false", "1 2 1, true", "1 1 1, true", "1 1 1, false"})
+  void takesOneItemOfAnOuterIteratorAndRaisesTheConflict(String items, boolean hasQuery) {
     String table = createTable("id BIGINT");
-    Iterator<Long> ids = List.of(1L, 2L).iterator();
+    Iterator<String> ids = Splitter.on(' ').split(items).iterator();
     Consumer<Transaction> body =
         transaction -> {
+          insertRivalRow(table);
           if (hasQuery) {
-            assertThat(transaction.query(Query.of("FROM " + table + " WHERE id < 0")).getRows())
-                .isEmpty();
+            transaction.query(Query.of("FROM " + table));
           }
-          transaction.overwrite(table, "true", wrapIterator(ids));
+          transaction.overwrite(table, "true", createOneShotRows(Long.valueOf(ids.next())));
         };
 
-    assertThatThrownBy(() -> runWithConflict(table, body))
-        .hasMessageContainingAll(table, "has no rows", "allowEmptyWrites");
+    assertThatThrownBy(() -> client.runTransaction("feed " + table, body))
+        .satisfies(hasCode(ErrorCode.CONFLICT))
+        .hasMessageContainingAll(table, "runRepeatableTransaction");
+    assertThatThrownBy(() -> client.runTransaction("feed " + table, body))
+        .satisfies(hasCode(ErrorCode.INVALID_REQUEST));
+
+    assertThat(Iterators.size(ids)).isEqualTo(2);
     assertThat(readRows(table)).containsExactly(List.of(9L));
   }
 
   @Test
-  void refusesRerunThatOmitsAWriteWithoutHavingRead() {
+  void refusesASecondCallAfterAFunctionHasFailed() {
     String table = createTable("id BIGINT");
-    Iterator<Long> ids = List.of(1L, 2L).iterator();
+    Iterator<String> ids = List.of("1", "invalid", "3").iterator();
     Consumer<Transaction> body =
-        transaction -> {
-          transaction.delete(table, "true");
-          ids.forEachRemaining(id -> transaction.append(table, createOneShotRows(id)));
-        };
+        transaction ->
+            ids.forEachRemaining(
+                id -> transaction.append(table, createOneShotRows(Long.valueOf(id))));
 
-    assertThatThrownBy(() -> runWithConflict(table, body)).hasMessageContaining("has no rows");
-    assertThat(readRows(table)).containsExactly(List.of(9L));
+    assertThatThrownBy(() -> client.runTransaction("feed " + table, body))
+        .isInstanceOf(NumberFormatException.class);
+    assertThatThrownBy(() -> client.runTransaction("feed " + table, body))
+        .hasMessageContaining("an earlier call has run its function");
+    assertThat(readRows(table)).isEmpty();
+
+    client.runRepeatableTransaction(
+        "feed " + table, transaction -> transaction.append(table, createOneShotRows(1L, 3L)));
+    assertThat(readRows(table)).containsExactly(List.of(1L), List.of(3L));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void commitsRerunThatFindsItsWorkDone(boolean omitsWrite) {
+  @Test
+  void commitsRerunThatFindsItsWorkDone() {
     String table = createTable("id BIGINT");
 
     runWithConflict(
         table,
         transaction -> {
-          transaction.allowEmptyWrites();
           if (transaction.query(Query.of("FROM " + table)).getRows().isEmpty()) {
             transaction.append(table, createOneShotRows(9L));
-          } else if (!omitsWrite) {
-            transaction.append(table, createOneShotRows());
           }
           transaction.executeSql("INSERT INTO " + table + " VALUES (1)");
         });
@@ -154,62 +164,22 @@ class OneShotInputTest extends JavaClientTestBase {
   }
 
   @Test
-  void refusesConsumedIteratorAfterAQueryThatHasBecomeEmpty() {
+  void replaysAFunctionThatIsNotRepeatableAfterALostResponse() throws IOException {
     String table = createTable("id BIGINT");
-    Iterator<Long> ids = List.of(1L, 2L).iterator();
-    Consumer<Transaction> body =
-        transaction -> {
-          transaction.query(Query.of("SELECT 9::BIGINT EXCEPT FROM " + table));
-          transaction.overwrite(table, "true", wrapIterator(ids));
-        };
+    Consumer<Transaction> body = transaction -> transaction.append(table, createOneShotRows(1L));
+    AtomicBoolean dropsResponse = new AtomicBoolean(true);
+    FaultyProxy.Fault fault =
+        (request, isResponse) ->
+            isResponse && request.equals("POST /v1/commits") && dropsResponse.getAndSet(false);
 
-    assertThatThrownBy(() -> runWithConflict(table, body)).hasMessageContaining("allowEmptyWrites");
-    assertThat(readRows(table)).containsExactly(List.of(9L));
-  }
+    try (FaultyProxy proxy = new FaultyProxy(config.urls().getFirst(), fault);
+        LockstepClient proxied = connectThrough(proxy, Duration.ZERO)) {
+      assertThatThrownBy(() -> proxied.runTransaction("lost " + table, body))
+          .satisfies(hasCode(ErrorCode.OUTCOME_UNKNOWN));
+      assertThat(proxied.runTransaction("lost " + table, body).replayed()).isTrue();
+    }
 
-  @ParameterizedTest
-  @CsvSource({"2, false", "5, false", "5, true"})
-  void neverTakesTheNextRowsOfAnIteratorAfterARead(long itemCount, boolean usesSql) {
-    String table = createTable("id BIGINT");
-    Iterator<Long> ids = LongStream.rangeClosed(1, itemCount).iterator();
-    Consumer<Transaction> body =
-        transaction -> {
-          transaction.query(Query.of("FROM " + table));
-          if (usesSql) {
-            transaction.executeSql("INSERT INTO %s VALUES (%d)".formatted(table, ids.next()));
-          } else {
-            transaction.overwrite(table, "true", createOneShotRows(ids.next()));
-          }
-        };
-
-    assertThatThrownBy(() -> runWithConflict(table, body))
-        .satisfies(hasCode(ErrorCode.INVALID_DATA))
-        .hasMessageContaining("allowChangedWrites");
-    assertThat(readRows(table)).containsExactly(List.of(9L));
-  }
-
-  @Test
-  void refusesRepeatingItemsOfAnIteratorWithoutARead() {
-    assertRepeatingItemsRefused(_ -> {});
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/partly-consumed-iterator-after-read.md",
-      withExceptions = AssertionError.class)
-  void refusesRepeatingItemsOfAnIteratorAfterARead() {
-    assertRepeatingItemsRefused(transaction -> transaction.query(Query.of("SELECT 1")));
-  }
-
-  private static void assertRepeatingItemsRefused(Consumer<Transaction> reader) {
-    String table = createTable("id BIGINT");
-    Iterator<Long> ids = List.of(1L, 2L, 1L).iterator();
-    Consumer<Transaction> body =
-        reader.andThen(
-            transaction -> transaction.overwrite(table, "true", createOneShotRows(ids.next())));
-
-    assertThatThrownBy(() -> runWithConflict(table, body))
-        .hasMessageContaining("allowChangedWrites");
+    assertThat(readRows(table)).containsExactly(List.of(1L));
   }
 
   @Test
@@ -223,7 +193,7 @@ class OneShotInputTest extends JavaClientTestBase {
           transaction.advancePosition("fleet", table, expected, offset + 1);
         };
 
-    client.runTransaction(
+    client.runRepeatableTransaction(
         "consume " + table,
         transaction -> {
           client.runTransaction("rival " + table, consumer);
@@ -231,81 +201,6 @@ class OneShotInputTest extends JavaClientTestBase {
         });
 
     assertThat(readRows(table)).containsExactly(List.of(0L), List.of(1L));
-  }
-
-  @Test
-  void refusesRerunThatOmitsAStatement() {
-    String table = createTable("id BIGINT");
-    Iterator<String> statements = List.of("INSERT INTO " + table + " VALUES (1)").iterator();
-    Consumer<Transaction> body =
-        transaction -> {
-          transaction.delete(table, "true");
-          statements.forEachRemaining(transaction::executeSql);
-        };
-
-    assertThatThrownBy(() -> runWithConflict(table, body)).hasMessageContaining("a SQL statement");
-    assertThat(readRows(table)).containsExactly(List.of(9L));
-  }
-
-  @Test
-  void refusesRerunThatTakesTheNextRowsOfAnIterator() {
-    String table = createTable("id BIGINT");
-    Iterator<Long> ids = List.of(1L, 2L).iterator();
-
-    assertThatThrownBy(() -> overwriteWithConflict(table, () -> createOneShotRows(ids.next())))
-        .hasMessageContainingAll("has other rows", "allowChangedWrites");
-    assertThat(readRows(table)).containsExactly(List.of(9L));
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void commitsOtherRowsAfterAReadOrAnOptIn(boolean hasQuery) {
-    String table = createTable("id BIGINT");
-    AtomicInteger runCount = new AtomicInteger();
-
-    runWithConflict(
-        table,
-        transaction -> {
-          int id;
-          if (hasQuery) {
-            id = transaction.query(Query.of("FROM " + table)).getRows().size() + 1;
-          } else {
-            transaction.allowChangedWrites();
-            id = runCount.incrementAndGet();
-          }
-          transaction.overwrite(table, "true", createOneShotRows(id));
-        });
-
-    assertThat(readRows(table)).containsExactly(List.of(2L));
-  }
-
-  @Test
-  void refusesConsumedIteratorThatEmptiesALaterQuery() {
-    String table = createTable("id BIGINT");
-    Iterator<Long> ids = List.of(1L, 2L).iterator();
-    Consumer<Transaction> body =
-        transaction -> {
-          transaction.overwrite(table, "true", wrapIterator(ids));
-          transaction.query(Query.of("FROM " + table));
-        };
-
-    assertThatThrownBy(() -> runWithConflict(table, body)).hasMessageContaining("has no rows");
-    assertThat(readRows(table)).containsExactly(List.of(9L));
-  }
-
-  @Test
-  void neverOmitsWritesOfAConsumedIteratorAfterARead() {
-    String table = createTable("id BIGINT");
-    Iterator<Long> ids = List.of(1L, 2L).iterator();
-    Consumer<Transaction> body =
-        transaction -> {
-          transaction.query(Query.of("FROM " + table));
-          transaction.delete(table, "true");
-          ids.forEachRemaining(id -> transaction.append(table, createOneShotRows(id)));
-        };
-
-    assertThatThrownBy(() -> runWithConflict(table, body)).isInstanceOf(LockstepException.class);
-    assertThat(readRows(table)).containsExactly(List.of(9L));
   }
 
   @Test
@@ -326,7 +221,7 @@ class OneShotInputTest extends JavaClientTestBase {
       beginTransaction("unknown#0").close(); // Waits until the first attempt has expired.
 
       assertThatThrownBy(() -> proxied.runTransaction("unknown", body))
-          .hasMessageContaining("has no rows");
+          .hasMessageContaining("an earlier call has run its function");
     }
     assertThat(client.findOutcome("unknown#0").version()).isEmpty();
   }
@@ -337,8 +232,7 @@ class OneShotInputTest extends JavaClientTestBase {
     String table = createTable("id BIGINT");
     Consumer<Transaction> body =
         transaction -> {
-          client.runTransaction(
-              "insert " + table, other -> other.executeSql("INSERT INTO " + table + " VALUES (9)"));
+          insertRivalRow(table);
           RowSource rows = createOneShotRows(1L, 2L);
           if (usesHandle) {
             StagingHandle handle = transaction.createStagingHandle(table);
@@ -357,9 +251,9 @@ class OneShotInputTest extends JavaClientTestBase {
 
     try (FaultyProxy proxy = new FaultyProxy(config.urls().getFirst(), fault);
         LockstepClient proxied = connectThrough(proxy, Duration.ZERO)) {
-      assertThatThrownBy(() -> proxied.runTransaction("lost " + table, body))
+      assertThatThrownBy(() -> proxied.runRepeatableTransaction("lost " + table, body))
           .satisfies(hasCode(ErrorCode.OUTCOME_UNKNOWN));
-      assertThat(proxied.runTransaction("lost " + table, body).replayed()).isTrue();
+      assertThat(proxied.runRepeatableTransaction("lost " + table, body).replayed()).isTrue();
     }
     assertThat(readRows(table)).containsExactly(List.of(1L), List.of(2L));
   }

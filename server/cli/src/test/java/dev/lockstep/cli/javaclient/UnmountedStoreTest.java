@@ -32,9 +32,11 @@ final class UnmountedStoreTest extends JavaClientTestBase {
           mountVolume(volume);
         }
       }
-      client.runTransaction("other", transaction -> transaction.append(table, createRow(2, 2)));
+      client.runRepeatableTransaction(
+          "other", transaction -> transaction.append(table, createRow(2, 2)));
 
-      lateClient.runTransaction("after", transaction -> transaction.append(table, createRow(3, 3)));
+      lateClient.runRepeatableTransaction(
+          "after", transaction -> transaction.append(table, createRow(3, 3)));
 
       assertThat(client.query(Query.of("SELECT id FROM " + table + " ORDER BY id")).getRows())
           .containsExactly(List.of(2L), List.of(3L));
@@ -44,7 +46,8 @@ final class UnmountedStoreTest extends JavaClientTestBase {
   @Test
   void refusesUploadOfClientThatHasCommitted() throws Exception {
     String table = createTable("id BIGINT, total BIGINT");
-    client.runTransaction("first", transaction -> transaction.append(table, createRow(1, 1)));
+    client.runRepeatableTransaction(
+        "first", transaction -> transaction.append(table, createRow(1, 1)));
     try (Transaction transaction = (Transaction) client.beginTransaction("second")) {
       transaction.append(table, createRow(2, 2));
       Path volume = unmountVolume();

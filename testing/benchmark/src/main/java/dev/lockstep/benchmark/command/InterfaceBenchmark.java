@@ -91,7 +91,7 @@ public final class InterfaceBenchmark {
         "commit, Java",
         SMALL_DURATION,
         () ->
-            client.runTransaction(
+            client.runRepeatableTransaction(
                 UUID.randomUUID().toString(),
                 transaction ->
                     transaction.append(
@@ -111,7 +111,7 @@ public final class InterfaceBenchmark {
         "load, Java",
         Duration.ZERO,
         () ->
-            client.runTransaction(
+            client.runRepeatableTransaction(
                 UUID.randomUUID().toString(),
                 transaction ->
                     transaction.append(

@@ -72,7 +72,7 @@ final class CancellationFaults {
     String routedQuery = JAVA_QUERY + " WHERE i > (SELECT count(*) FROM " + table + ")";
     String insert = "INSERT INTO " + table + " " + DUCKDB_QUERY;
     try (LockstepClient client = admin.createClient()) {
-      client.runTransaction(
+      client.runRepeatableTransaction(
           dataset + "/create",
           transaction -> {
             transaction.executeSql("CREATE SCHEMA " + dataset);
@@ -87,7 +87,7 @@ final class CancellationFaults {
       if (cause != Cause.TIMEOUT) {
         stopStatement(Channel.COMMIT, insert);
       }
-      client.runTransaction(
+      client.runRepeatableTransaction(
           dataset + "/drop",
           transaction -> transaction.executeSql("DROP SCHEMA " + dataset + " CASCADE"));
     }

@@ -161,12 +161,11 @@ final class CompactionFaults implements AutoCloseable {
   }
 
   private void commitTransaction(Consumer<Transaction> body) {
-    client.runTransaction(
+    client.runRepeatableTransaction(
         dataset + "/" + random.nextLong(),
         transaction -> {
           // The client runs the body again after a refusal.
           pendingLengths.clear();
-          transaction.allowChangedWrites(); // The rows have the current time.
           body.accept(transaction);
         });
     pendingLengths.forEach((name, length) -> expectedLengths.merge(name, length, Long::sum));
