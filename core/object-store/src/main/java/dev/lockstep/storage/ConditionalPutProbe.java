@@ -38,6 +38,13 @@ public final class ConditionalPutProbe {
     }
   }
 
+  /** Returns whether {@code store} holds more than probes and directory markers. */
+  public static boolean hasOtherObjects(ObjectStore store) {
+    return store
+        .streamObjects("")
+        .anyMatch(object -> !object.key().startsWith(KEY_PREFIX) && !object.isDirectoryMarker());
+  }
+
   private static boolean isOverwriteRefused(ObjectStore store, String key) {
     try {
       store.putIfAbsent(key, SECOND_CONTENT);

@@ -70,9 +70,7 @@ public final class Node implements AutoCloseable {
     }
     shutdown.add(services.membership()).start(services.commits()::isSequencer);
     shutdown
-        .add(
-            new RestoreWatch(
-                services.commits().getHeadTracker(), backends.store(), this::stopServing))
+        .add(assembly.createRestoreWatch(services.commits().getHeadTracker(), this::stopServing))
         .start();
     if (warmsUp) {
       shutdown.add(WarmUp.start(config, services, warmUpClients, MonotonicClock.SYSTEM));

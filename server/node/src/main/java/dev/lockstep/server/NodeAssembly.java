@@ -35,6 +35,7 @@ import dev.lockstep.commit.runtime.ConcurrentRangeReader;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.sequencer.SequencerHooks;
+import dev.lockstep.commit.warehouse.IdentityCheckingStore;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
@@ -118,6 +119,7 @@ final class NodeAssembly {
   private final StoreMoveCheck moveCheck;
   private final FilePusher filePusher;
   private final FeedPublisher feedPublisher;
+  private final IdentityCheckingStore checkedStore;
   private final ObjectStore store;
   private final NodeCache nodeCache;
   private final QueryEngine engine;
@@ -138,6 +140,8 @@ final class NodeAssembly {
     this.shutdown = shutdown;
     NodeConfig.Network network = config.network();
     Warehouse.openWarehouse(backends.catalog(), backends.store(), SCHEDULER);
+    checkedStore =
+        new IdentityCheckingStore(backends.store(), Warehouse.readId(backends.catalog()), CLOCK);
     if (config.duties().contains(Duty.SEQUENCER)) {
       StoreEndpointCheck.waitUntilPassed(backends, network.security());
     }
@@ -298,6 +302,10 @@ final class NodeAssembly {
     return backups;
   }
 
+  RestoreWatch createRestoreWatch(HeadTracker heads, Runnable stopAction) {
+    return new RestoreWatch(heads, checkedStore, stopAction);
+  }
+
   StoreWatch createStoreWatch(Runnable stopAction) {
     return new StoreWatch(storeCheck, moveCheck, membership, stopAction);
   }
@@ -390,8 +398,7 @@ final class NodeAssembly {
   }
 
   private RecentPacks createRecentPacks() {
-    CountingObjectStore countingStore =
-        new CountingObjectStore(new RestoredImports(backends.store()));
+    CountingObjectStore countingStore = new CountingObjectStore(new RestoredImports(checkedStore));
     ComponentMetrics.registerStore(metrics, countingStore, feedPublisher);
     RecentPacks recentPacks = new RecentPacks(countingStore, MemoryBudget.SEQUENCER_CACHE_BYTES);
     recentPacks.register(rpcServer);

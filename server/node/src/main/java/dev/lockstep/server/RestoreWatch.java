@@ -1,9 +1,9 @@
 package dev.lockstep.server;
 
 import dev.lockstep.commit.HeadTracker;
+import dev.lockstep.commit.warehouse.IdentityCheckingStore;
 import dev.lockstep.commit.warehouse.PackHistory;
 import dev.lockstep.format.root.RootPointer;
-import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -13,23 +13,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stops a node whose catalog a restore has replaced. Its reads would otherwise stay at the old
- * catalog's last version, and its cleanup would delete the restored cluster's uploads. Also stops a
- * node that lacks a feature which the warehouse has begun to require.
+ * Stops a node whose catalog or prefix a restore has replaced. Its reads would otherwise stay at
+ * the old catalog's last version, and its cleanup would delete the restored cluster's uploads. Also
+ * stops a node that lacks a feature which the warehouse has begun to require.
  */
 final class RestoreWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreWatch.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
 
   private final HeadTracker heads;
-  private final ObjectStore store;
+  private final IdentityCheckingStore store;
   private final Runnable stopAction;
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofVirtual().name("restore-watch").factory());
   private @Nullable RootPointer previousRoot;
 
-  RestoreWatch(HeadTracker heads, ObjectStore store, Runnable stopAction) {
+  RestoreWatch(HeadTracker heads, IdentityCheckingStore store, Runnable stopAction) {
     this.heads = heads;
     this.store = store;
     this.stopAction = stopAction;
@@ -43,8 +43,15 @@ final class RestoreWatch implements AutoCloseable {
 
   private void checkFence() {
     try {
+      if (store.isReplaced()) {
+        LOG.error(
+            "{} holds another warehouse, as after `lockstep backup restore`, so this node stops serving",
+            store.getLocation());
+        stopAction.run();
+        return;
+      }
       RootPointer root = heads.readLatest();
-      // A fenced catalog's root no longer changes, so a busy cluster sends the store nothing.
+      // A fenced catalog's root no longer changes, so a busy cluster lists nothing.
       if (root.equals(previousRoot) && PackHistory.isSuperseded(store, root)) {
         LOG.error(
             "`lockstep catalog restore` has replaced this node's catalog, so it stops serving");

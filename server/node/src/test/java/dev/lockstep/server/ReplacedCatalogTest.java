@@ -1,5 +1,6 @@
 package dev.lockstep.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -7,12 +8,13 @@ import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.warehouse.CatalogRestore;
+import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.storage.InMemoryObjectStore;
-import dev.lockstep.storage.ObjectStore;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,7 +23,7 @@ class ReplacedCatalogTest {
   private static final Set<Duty> ALL_BUT_MAINTENANCE =
       Set.of(Duty.SEQUENCER, Duty.INGEST, Duty.QUERY);
 
-  private final ObjectStore store = new InMemoryObjectStore();
+  private final InMemoryObjectStore store = new InMemoryObjectStore();
   @TempDir private Path directory;
 
   @Test
@@ -46,6 +48,18 @@ class ReplacedCatalogTest {
         TestCluster.waitUntil(
             () -> catchThrowable(oldNode.getServices().admission()::checkNotDraining) != null);
       }
+    }
+  }
+
+  @Test
+  void writesNoSettingsAndStopsServingOnceThePrefixHoldsAnotherWarehouse() {
+    try (Node oldNode = startNode("old", Set.of(Duty.values()), new InMemoryCatalog())) {
+      store.overwriteObject(Warehouse.MARKER_KEY, UUID.randomUUID().toString().getBytes(UTF_8));
+
+      assertThat(catchThrowable(() -> oldNode.getServices().retention().createTag("old", 0)))
+          .isNotNull();
+      TestCluster.waitUntil(
+          () -> catchThrowable(oldNode.getServices().admission()::checkNotDraining) != null);
     }
   }
 

@@ -37,15 +37,6 @@ final class RetainedBackups {
             listKeys(store).stream().filter(other -> other.compareTo(key) < 0).toList());
   }
 
-  /** Stores {@code retained} as the only backup, in a store that no node uses yet. */
-  static void replaceBackups(ObjectStore store, VersionSet retained) {
-    if (!store.deleteObjects(listKeys(store)).isEmpty()) {
-      throw new LockstepException(
-          ErrorCode.UNAVAILABLE, "could not delete the objects under " + PREFIX);
-    }
-    writeBackup(store, retained);
-  }
-
   /** Throws {@code DATA_CORRUPTED} if the latest backup is damaged. */
   static Optional<VersionSet> readLatest(ObjectStore store) {
     List<String> keys = listKeys(store);

@@ -59,7 +59,7 @@ public final class SettingsBackups {
       @Nullable RetentionPolicy policy,
       VersionSet retained) {
     write(store, new RetentionSettings(1, new TreeMap<>(tags), policy, true, List.of()));
-    RetainedBackups.replaceBackups(store, retained);
+    RetainedBackups.writeBackup(store, retained);
   }
 
   /** Returns whether the backup of {@code settings} exists and has their content. */

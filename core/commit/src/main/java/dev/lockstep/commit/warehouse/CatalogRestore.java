@@ -63,7 +63,7 @@ public final class CatalogRestore {
   static Result restoreCatalog(
       Catalog catalog, ObjectStore store, boolean acceptsDataLoss, Runnable observation) {
     checkEmpty(catalog);
-    var _ = readId(store);
+    String warehouseId = readId(store);
     StoredPacks packs = new StoredPacks(store);
     checkSingleHistory(store, packs);
     List<PackId> candidates = packs.listCandidates();
@@ -91,7 +91,7 @@ public final class CatalogRestore {
     store.putIfAbsent(marker.getObjectKey(), new byte[0]);
     pack.encodeObjects().forEach(store::putIfAbsent);
 
-    bindCatalog(catalog, store, pack.getPointer());
+    bindCatalog(catalog, store, warehouseId, pack.getPointer());
     return new Result(pack.getPointer(), plan);
   }
 
@@ -111,11 +111,12 @@ public final class CatalogRestore {
   /**
    * Publishes {@code root}, the first of its epoch in {@code store}, in the empty {@code catalog}.
    */
-  public static void bindCatalog(Catalog catalog, ObjectStore store, RootPointer root) {
+  static void bindCatalog(
+      Catalog catalog, ObjectStore store, String warehouseId, RootPointer root) {
     // The time gives this catalog its own id; see Warehouse.findCatalogId.
     WarehouseRecord record =
         WarehouseRecord.newBuilder()
-            .setId(readId(store))
+            .setId(warehouseId)
             .setCreatedAtMillis(System.currentTimeMillis())
             .setLocation(store.getLocation().toString())
             .build();

@@ -57,6 +57,11 @@ public final class LaterPacks {
     return root;
   }
 
+  /** Returns whether the store may hold packs and fences beyond this listing. */
+  boolean isTruncated() {
+    return packs.size() >= MAX_PACK_COUNT;
+  }
+
   /** Returns the object with which a restore has ended this catalog. */
   public Optional<PackId> findFence() {
     return fences.stream().findFirst();

@@ -31,10 +31,15 @@ public final class PackHistory {
 
   /**
    * Returns whether a restore has replaced the catalog that published {@code root}. The fence
-   * follows the last stored pack, which that catalog may never have published.
+   * follows the last stored pack, which that catalog may never have published. A catalog that is
+   * too far behind to list the fence finds the restore's marker.
    */
   public static boolean isSuperseded(ObjectStore store, RootPointer root) {
-    return LaterPacks.listPacks(store, root).findFence().isPresent();
+    LaterPacks packs = LaterPacks.listPacks(store, root);
+    return packs.findFence().isPresent()
+        || (packs.isTruncated()
+            && RestoreMarker.listMarkers(store).stream()
+                .anyMatch(marker -> marker.fencedEpoch() >= root.head().pack().epoch()));
   }
 
   private static PackId getSuccessor(PackId pack) {

@@ -26,6 +26,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -42,6 +43,7 @@ public final class Warehouse {
   static final String PATH = "/warehouse";
 
   private static final int MAX_STEP_COUNT = 10;
+  private static final Pattern ID_PATTERN = Pattern.compile("[0-9a-f-]{36}");
 
   /** The precision of {@link ObjectStore#estimateServerTime}. */
   private static final Duration STORE_CLOCK_TOLERANCE = Duration.ofSeconds(1);
@@ -132,6 +134,13 @@ public final class Warehouse {
           "%s lacks the last published pack; repeat the copy while the nodes are stopped"
               .formatted(store.getLocation()));
     }
+  }
+
+  /** Returns the well-formed id of the warehouse in {@code store}, also during its restore. */
+  static Optional<String> findStoreId(ObjectStore store) {
+    return readMarker(store)
+        .or(() -> WarehouseFork.findFork(store).map(WarehouseFork::getWarehouseId))
+        .filter(ID_PATTERN.asMatchPredicate());
   }
 
   static Optional<String> readMarker(ObjectStore store) {

@@ -190,6 +190,21 @@ class WarehouseTest {
   }
 
   @Test
+  void supersedesCatalogThatIsTooFarBehindToListTheFence() {
+    RootPointer old = writePack(openWarehouse(catalog, store), 1, "old", true);
+    RootPointer latest = old;
+    for (int i = 0; i < 2_100; i++) {
+      latest = writePack(latest, 1, "later" + i, true);
+    }
+    assertThat(PackHistory.isSuperseded(store, old)).isFalse();
+
+    RootPointer restored = restore(new InMemoryCatalog(), false).root();
+
+    assertThat(PackHistory.isSuperseded(store, old)).isTrue();
+    assertThat(PackHistory.isSuperseded(store, restored)).isFalse();
+  }
+
+  @Test
   void supersedesCatalogThatLacksTheLastPacks() {
     RootPointer published = writePack(openWarehouse(catalog, store), 1, "published", true);
     RootPointer unpublished = writePack(published, 1, "unpublished", true);

@@ -7,6 +7,7 @@ import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.maintenance.proto.BackupManifest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One version of a warehouse, with its tagged versions. */
 record Backup(BackupManifest manifest) {
+  private static final int KEYS_PER_BATCH = 100_000;
+
   RootPointer getPointer() {
     return RootPointer.fromBytes(manifest.getRootPointer());
   }
@@ -27,14 +30,14 @@ record Backup(BackupManifest manifest) {
   }
 
   /** Returns a test for the records of this backup's ledger whose objects it needs. */
-  Predicate<ObjectRecord> createObjectFilter() {
+  private Predicate<ObjectRecord> createObjectFilter() {
     VersionSet versions = getVersions();
     return object ->
         !object.isDropped()
             || versions.containsAnyBetween(object.firstVersion(), object.droppedVersion());
   }
 
-  ObjectLedger openLedger(NodeReader reader) {
+  private ObjectLedger openLedger(NodeReader reader) {
     return new ObjectLedger(reader, Head.read(reader, getPointer()).ledger());
   }
 
@@ -49,6 +52,22 @@ record Backup(BackupManifest manifest) {
         .visitLeavesAfter(
             base != null && isExtensionOf(base) ? base.getPointer().getSequence() : 0,
             page -> visitor.accept(page.stream().filter(filter).toList()));
+  }
+
+  /** Visits the keys of all objects that this backup needs, in batches that suit a listing. */
+  void visitKeys(NodeReader reader, Consumer<List<String>> visitor) {
+    List<String> batch = new ArrayList<>();
+    visitObjects(
+        reader,
+        null,
+        page -> {
+          page.forEach(object -> batch.add(object.objectKey()));
+          if (batch.size() >= KEYS_PER_BATCH) {
+            visitor.accept(batch);
+            batch.clear();
+          }
+        });
+    visitor.accept(batch);
   }
 
   /** Returns false if this backup can need an unchanged record that {@code base} does not. */

@@ -1,24 +1,23 @@
 package dev.lockstep.maintenance.backup;
 
-import com.google.common.hash.Hashing;
+import static dev.lockstep.maintenance.backup.BackupRepository.ATTACHMENT_PREFIX;
+import static dev.lockstep.maintenance.backup.BackupRepository.OBJECT_PREFIX;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Range;
 import dev.lockstep.commit.runtime.ConcurrentRangeReader;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.format.pack.NodeFetcher;
-import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.cleanup.LedgerKeys;
 import dev.lockstep.maintenance.proto.BackupIndex;
-import dev.lockstep.maintenance.proto.ImportedFile;
 import dev.lockstep.maintenance.proto.IndexedBackup;
-import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Removes old backups, in an order that is safe however long it pauses between steps:
@@ -29,121 +28,130 @@ import org.jspecify.annotations.Nullable;
  *   <li>Swap the index. No such backup can be added afterwards.
  *   <li>Delete the copies that no remaining backup needs.
  * </ol>
+ *
+ * <p>It takes the location one range of keys at a time, and repeats the steps for each batch of
+ * copies, so its memory does not grow with the location.
  */
 final class BackupPruner {
-  /** Bounds the memory of one run. The next run deletes the rest. */
-  private static final int MAX_DELETED_OBJECTS = 1_000_000;
+  /** The {@link NeededKeys} of such a range take 22 MB. Each range reads all kept backups. */
+  static final int DEFAULT_KEYS_PER_RANGE = 4_000_000;
+
+  private static final int KEYS_PER_BATCH = 100_000;
 
   private final MaintenanceContext context;
   private final BackupRepository repository;
+  private final int keysPerRange;
 
-  /** Hashes of keys. A collision only keeps an object. */
-  private final Set<Long> neededKeys = new HashSet<>();
-
-  private @Nullable Backup lastMarked;
-  private long lastMarkedId;
-
-  BackupPruner(MaintenanceContext context, BackupRepository repository) {
+  BackupPruner(MaintenanceContext context, BackupRepository repository, int keysPerRange) {
     this.context = context;
     this.repository = repository;
+    this.keysPerRange = keysPerRange;
   }
 
   /**
-   * Keeps the backups of the last {@code keepDuration}, and always that of the highest version.
-   * Call it once.
+   * Returns the id of the first backup to keep: those of the last {@code keepDuration}, and always
+   * that of the highest version.
    */
+  static long findMinId(List<IndexedBackup> backups, long nowMillis, Duration keepDuration) {
+    long minId = Collections.max(backups, BackupRepository.VERSION_ORDER).getId();
+    long timeMillis = Long.MAX_VALUE;
+    for (IndexedBackup backup : backups.reversed()) {
+      // A backup that a wrong clock dated into the future is no newer than its successor.
+      long ownMillis = backup.getCreatedAtMillis();
+      timeMillis = ownMillis > nowMillis ? Math.min(ownMillis, timeMillis) : ownMillis;
+      if (timeMillis >= nowMillis - keepDuration.toMillis()) {
+        minId = Math.min(minId, backup.getId());
+      }
+    }
+    return minId;
+  }
+
   PruneReport pruneBackups(List<IndexedBackup> backups, Duration keepDuration) {
     if (backups.isEmpty()) {
       return new PruneReport(0, 0);
     }
-    long cutoffMillis =
-        Warehouse.chooseEarlierTime(repository.getStore(), context.scheduler()).toEpochMilli()
-            - keepDuration.toMillis();
-    long newestId = Collections.max(backups, BackupRepository.VERSION_ORDER).getId();
-    long minId =
-        backups.stream()
-            .filter(backup -> backup.getCreatedAtMillis() >= cutoffMillis)
-            .mapToLong(IndexedBackup::getId)
-            .reduce(newestId, Math::min);
-    markNeededKeys(backups, minId);
-    List<String> candidates = listCandidates();
-
-    BackupIndex index =
-        repository.updateIndex(
-            current ->
-                current.toBuilder()
-                    .setMinId(Math.max(minId, current.getMinId()))
-                    .clearBackups()
-                    .addAllBackups(
-                        current.getBackupsList().stream()
-                            .filter(backup -> backup.getId() >= minId)
-                            .toList())
-                    .build());
-
-    markNeededKeys(index.getBackupsList(), minId);
-    // A backup in progress may still use an attachment of a later base.
-    String endKey = BackupRepository.formatAttachmentKey(minId, "");
-    List<String> attachments =
-        streamUnneededKeys(repository.getStore(), BackupRepository.ATTACHMENT_PREFIX)
-            .takeWhile(key -> key.compareTo(endKey) < 0)
-            .toList();
-    return new PruneReport(
-        minId - backups.getFirst().getId(),
-        deleteObjects(
-                repository.getObjects(), candidates.stream().filter(this::isUnneeded).toList())
-            + deleteObjects(repository.getStore(), attachments));
-  }
-
-  private List<String> listCandidates() {
+    long nowMillis =
+        Warehouse.chooseEarlierTime(repository.getStore(), context.scheduler()).toEpochMilli();
+    long minId = findMinId(backups, nowMillis, keepDuration);
     LedgerKeys ledgerKeys = new LedgerKeys(context);
     var _ = ledgerKeys.updateKeys();
-    List<String> keys =
-        streamUnneededKeys(repository.getObjects(), "")
-            .filter(key -> !ledgerKeys.mayContain(key))
-            .limit(MAX_DELETED_OBJECTS)
-            .toList();
-    // The listing may have objects that are newer than the first read of the ledger.
-    var _ = ledgerKeys.updateKeys();
-    return keys.stream().filter(key -> !ledgerKeys.mayContain(key)).toList();
-  }
-
-  private void markNeededKeys(List<IndexedBackup> backups, long minId) {
-    NodeReader reader =
-        new NodeFetcher(
-            new ConcurrentRangeReader(repository.getObjects()::getRange, context.scheduler()));
-    for (IndexedBackup indexed : backups) {
-      if (indexed.getId() >= minId && indexed.getId() > lastMarkedId) {
-        Backup backup = repository.readBackup(indexed);
-        markKey(indexed.getManifestKey());
-        backup.manifest().getImportsList().stream()
-            .map(ImportedFile::getCopyKey)
-            .forEach(this::markKey);
-        backup.visitObjects(
-            reader, lastMarked, page -> page.forEach(object -> markKey(object.objectKey())));
-        lastMarked = backup;
-        lastMarkedId = indexed.getId();
+    long deletedCount = 0;
+    String lastKey = ATTACHMENT_PREFIX;
+    int keyCount;
+    do {
+      String startAfter = lastKey;
+      Iterator<String> keys = streamDeletableKeys(startAfter, minId).iterator();
+      for (keyCount = 0; keyCount < keysPerRange && keys.hasNext(); keyCount++) {
+        lastKey = keys.next();
       }
+      if (keyCount > 0) {
+        deletedCount +=
+            pruneRange(Range.openClosed(startAfter, lastKey), keyCount, minId, ledgerKeys);
+      }
+    } while (keyCount == keysPerRange);
+    var _ = removeBackups(minId);
+    return new PruneReport(minId - backups.getFirst().getId(), deletedCount);
+  }
+
+  /** Returns the number of deleted objects. A failed delete is left to the next run. */
+  private long pruneRange(Range<String> range, int keyCount, long minId, LedgerKeys ledgerKeys) {
+    NeededKeys neededKeys =
+        new NeededKeys(
+            repository,
+            new NodeFetcher(
+                new ConcurrentRangeReader(repository.getObjects()::getRange, context.scheduler())),
+            range,
+            keyCount,
+            minId);
+    neededKeys.addBackups(repository.readIndex());
+    Iterator<List<String>> batches =
+        Iterators.partition(
+            streamDeletableKeys(range.lowerEndpoint(), minId)
+                .takeWhile(range)
+                .filter(key -> !neededKeys.mayContain(key) && !isInLedger(key, ledgerKeys))
+                .iterator(),
+            KEYS_PER_BATCH);
+    long deletedCount = 0;
+    while (batches.hasNext()) {
+      List<String> batch = batches.next();
+      // The listing may have objects that are newer than the last read of the ledger.
+      var _ = ledgerKeys.updateKeys();
+      neededKeys.addBackups(removeBackups(minId));
+      List<String> keys =
+          batch.stream()
+              .filter(key -> !neededKeys.mayContain(key) && !isInLedger(key, ledgerKeys))
+              .toList();
+      deletedCount += keys.size() - repository.getStore().deleteObjects(keys).size();
     }
+    return deletedCount;
   }
 
-  private void markKey(String key) {
-    neededKeys.add(hashKey(key));
+  private BackupIndex removeBackups(long minId) {
+    return repository.updateIndex(
+        current ->
+            current.toBuilder()
+                .setMinId(Math.max(minId, current.getMinId()))
+                .clearBackups()
+                .addAllBackups(
+                    current.getBackupsList().stream()
+                        .filter(backup -> backup.getId() >= minId)
+                        .toList())
+                .build());
   }
 
-  private boolean isUnneeded(String key) {
-    return !neededKeys.contains(hashKey(key));
+  private Stream<String> streamDeletableKeys(String startAfter, long minId) {
+    // A backup in progress may still use an attachment of a later base.
+    String attachmentEndKey = BackupRepository.formatAttachmentKey(minId, "");
+    return repository
+        .getStore()
+        .streamObjects("", startAfter)
+        .filter(object -> !object.isDirectoryMarker())
+        .map(ObjectSummary::key)
+        .filter(key -> key.startsWith(OBJECT_PREFIX) || key.compareTo(attachmentEndKey) < 0);
   }
 
-  private static long hashKey(String key) {
-    return Hashing.farmHashFingerprint64().hashUnencodedChars(key).asLong();
-  }
-
-  private Stream<String> streamUnneededKeys(ObjectStore store, String prefix) {
-    return store.streamObjects(prefix).map(ObjectSummary::key).filter(this::isUnneeded);
-  }
-
-  /** A failed delete is left to the next run. */
-  private static int deleteObjects(ObjectStore store, List<String> keys) {
-    return keys.size() - store.deleteObjects(keys).size();
+  private static boolean isInLedger(String key, LedgerKeys ledgerKeys) {
+    return key.startsWith(OBJECT_PREFIX)
+        && ledgerKeys.mayContain(key.substring(OBJECT_PREFIX.length()));
   }
 }

@@ -9,6 +9,7 @@ import dev.lockstep.format.pack.PackTrailer;
 import dev.lockstep.maintenance.proto.BackupIndex;
 import dev.lockstep.maintenance.proto.BackupManifest;
 import dev.lockstep.maintenance.proto.IndexedBackup;
+import dev.lockstep.storage.ConditionalPutProbe;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.StoreLocation;
 import java.util.Comparator;
@@ -16,6 +17,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The backups of one warehouse at one location, which share their objects. A backup exists once the
@@ -28,25 +31,38 @@ public final class BackupRepository implements AutoCloseable {
    */
   static final String ATTACHMENT_PREFIX = "attachments/";
 
+  /** The copies of the warehouse's objects. */
+  static final String OBJECT_PREFIX = "objects/";
+
   /** Ids alone give the order of completion, in which a slow backup follows a newer one. */
   static final Comparator<IndexedBackup> VERSION_ORDER =
       Comparator.comparingLong(IndexedBackup::getVersion).thenComparingLong(IndexedBackup::getId);
 
+  private static final Logger LOG = LoggerFactory.getLogger(BackupRepository.class);
+
   private final ObjectStore store;
   private final ObjectStore objects;
+  private final ObjectStore damageMarks;
   private final StoredRegister index;
 
-  private BackupRepository(ObjectStore store, ObjectStore objects) {
+  private BackupRepository(ObjectStore store) {
     this.store = store;
-    this.objects = objects;
+    this.objects = new PrefixedStore(store, OBJECT_PREFIX);
+    this.damageMarks = new PrefixedStore(store, "damaged/");
     this.index = new StoredRegister(store, Warehouse.BACKUP_INDEX_PREFIX);
   }
 
+  /** All requests share one client, which uses only the endpoints of one store. */
   public static BackupRepository open(
       StoreLocation location, Function<StoreLocation, ObjectStore> storeFactory) {
-    return new BackupRepository(
-        storeFactory.apply(location),
-        storeFactory.apply(new StoreLocation(location.bucket(), location.prefix() + "objects/")));
+    ObjectStore store = storeFactory.apply(location);
+    try {
+      store.verifyEndpoints();
+    } catch (RuntimeException e) {
+      store.close();
+      throw e;
+    }
+    return new BackupRepository(store);
   }
 
   /** Returns the store of the index and the attachments. */
@@ -57,6 +73,20 @@ public final class BackupRepository implements AutoCloseable {
   /** Returns the copies of the warehouse's objects, under their own keys. */
   ObjectStore getObjects() {
     return objects;
+  }
+
+  /** Returns the empty objects that have the keys of damaged copies. */
+  ObjectStore getDamageMarks() {
+    return damageMarks;
+  }
+
+  /** Asks the next backup to replace {@code key}. A read-only location can still be verified. */
+  void markDamaged(String key) {
+    try {
+      damageMarks.putIfAbsent(key, new byte[0]);
+    } catch (LockstepException e) {
+      LOG.warn("the next backup will not replace the damaged {}: {}", key, e.getMessage());
+    }
   }
 
   BackupIndex readIndex() {
@@ -90,7 +120,7 @@ public final class BackupRepository implements AutoCloseable {
     BackupIndex bound = readIndex();
     if (bound.getWarehouseId().isEmpty()) {
       // Pruning deletes what it does not know. The second read rules out a concurrent first backup.
-      if (!store.listObjects("", null).objects().isEmpty() && readIndex().equals(bound)) {
+      if (ConditionalPutProbe.hasOtherObjects(store) && readIndex().equals(bound)) {
         throw new LockstepException(
             ErrorCode.INVALID_REQUEST,
             "%s holds objects that are no backup; choose an empty prefix"
@@ -125,6 +155,5 @@ public final class BackupRepository implements AutoCloseable {
   @Override
   public void close() {
     store.close();
-    objects.close();
   }
 }

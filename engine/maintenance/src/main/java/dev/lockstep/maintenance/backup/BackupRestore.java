@@ -1,7 +1,5 @@
 package dev.lockstep.maintenance.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.retention.RetentionPolicy;
@@ -15,36 +13,43 @@ import dev.lockstep.commit.warehouse.WarehouseFork;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.NodeFetcher;
-import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.root.RootPointer;
-import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.maintenance.proto.BackupManifest;
 import dev.lockstep.maintenance.proto.ImportedFile;
 import dev.lockstep.maintenance.proto.IndexedBackup;
 import dev.lockstep.scan.file.OldImportChecksums;
-import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.RestoredImports;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Creates a new warehouse from a backup. An interrupted restore can be repeated. */
+/**
+ * Creates a new warehouse from a backup. Any number of runs may overlap, pause or end at any step;
+ * see {@link WarehouseFork}.
+ */
 public final class BackupRestore {
-  /**
-   * Names the backup while the target is incomplete, so that only that restore can continue there.
-   */
-  private static final String CLAIM_KEY = PackId.ROOT + "restoring";
-
   /** The original may have assigned versions since its newest backup, but not this many. */
   private static final long VERSION_GAP = 1L << 32;
 
   /** Above any commit rate, so that a later restore also skips the versions of an earlier one. */
   private static final long VERSION_GAP_PER_MILLISECOND = 10;
+
+  /** Matches the backups with {@code id} and {@code version}. Null matches any. */
+  public record Selector(@Nullable Long id, @Nullable Long version) {
+    boolean matches(IndexedBackup backup) {
+      return (id == null || backup.getId() == id)
+          && (version == null || backup.getVersion() == version);
+    }
+  }
 
   /** {@code version} has the backup's content, and so does {@code latestVersion}. */
   public record Result(long version, long latestVersion) {}
@@ -65,109 +70,130 @@ public final class BackupRestore {
   /**
    * Fills the empty catalog and the empty target.
    *
-   * @param version null for the highest
+   * @param selector of the backups that it matches, the one that an earlier run has begun to
+   *     restore is used, or else the newest
    * @param accessWriter stores the backup's snapshot of the access log in the target
    */
   public Result restoreBackup(
-      @Nullable Long version,
+      Selector selector,
       Consumer<ByteString> accessWriter,
       Path scratchDirectory,
       Consumer<BackupProgress> progressListener) {
+    checkEndpointsVerified();
     List<IndexedBackup> backups = repository.requireBackups();
-    IndexedBackup selected = selectBackup(backups, version);
-    Backup backup = repository.readBackup(selected);
-    backup.getPointer().checkFeatures();
+    IndexedBackup preferred = selectBackup(backups, selector);
     CatalogRestore.checkEmpty(catalog);
-    claimTarget(selected);
+    Optional<WarehouseFork> earlierFork = WarehouseFork.findFork(target);
+    WarehouseFork fork =
+        earlierFork.isPresent() ? earlierFork.get() : claimTarget(preferred, backups);
+    fork.checkUnused();
+    IndexedBackup selected = requireClaimedBackup(fork, backups, selector);
+    Backup backup = readSupportedBackup(selected);
 
     ObjectCopier copier =
         new ObjectCopier(selected.getVersion(), scratchDirectory, progressListener);
     ObjectStore objects = repository.getObjects();
-    backup.visitObjects(
+    backup.visitKeys(
         new NodeFetcher(new ConcurrentRangeReader(objects::getRange, scheduler)),
-        null,
-        page ->
-            copier.runAll(
-                page,
-                object ->
-                    copier.copyObject(objects, object.objectKey(), target, object.objectKey())));
+        keys -> copier.copyMissingObjects(objects, target, keys));
     BackupManifest manifest = backup.manifest();
     // A URI holds one content, as it did for the original, although older entries can name others.
     Map<String, ImportedFile> importsByUri = new LinkedHashMap<>();
     manifest.getImportsList().forEach(file -> importsByUri.putIfAbsent(file.getUri(), file));
     copier.runAll(importsByUri.values(), file -> restoreImport(file, copier));
-    accessWriter.accept(manifest.getAccessSnapshot());
 
-    IndexedBackup newest = selectBackup(backups, null);
-    Instant now = Warehouse.chooseEarlierTime(target, scheduler);
-    long latestVersion =
-        newest.getVersion()
-            + VERSION_GAP
-            + VERSION_GAP_PER_MILLISECOND
-                * Math.max(0, now.toEpochMilli() - newest.getCreatedAtMillis());
+    // The copy can take hours, in which the prefix may have been emptied for another restore.
+    fork.checkUnused();
+    accessWriter.accept(manifest.getAccessSnapshot());
     SettingsBackups.writeRestored(
         target,
         manifest.getTagsMap(),
         manifest.hasRetentionMillis()
             ? RetentionPolicy.ofMillis(manifest.getRetentionMillis())
             : null,
-        VersionSet.union(List.of(backup.getVersions(), VersionSet.from(latestVersion))));
-    RootPointer root =
-        WarehouseFork.storeFirstPack(target, backup.getPointer(), latestVersion, now);
-    if (!target.deleteObjects(List.of(CLAIM_KEY)).isEmpty()) {
-      throw new LockstepException(
-          ErrorCode.UNAVAILABLE, "could not delete %s; run the restore again".formatted(CLAIM_KEY));
-    }
-    CatalogRestore.bindCatalog(catalog, target, root);
-    return new Result(selected.getVersion(), latestVersion);
+        VersionSet.union(List.of(backup.getVersions(), VersionSet.from(fork.getVersion()))));
+    fork.publishWarehouse(catalog, backup.getPointer());
+    return new Result(selected.getVersion(), fork.getVersion());
   }
 
-  private IndexedBackup selectBackup(List<IndexedBackup> backups, @Nullable Long version) {
+  private void checkEndpointsVerified() {
+    List<URI> endpoints = repository.getStore().listUnverifiedEndpoints();
+    if (!endpoints.isEmpty()) {
+      throw new LockstepException(
+          ErrorCode.UNAVAILABLE,
+          "the endpoints %s do not respond, so the others could be those of an outdated copy; start them, or remove them from backup-endpoints"
+              .formatted(endpoints));
+    }
+  }
+
+  private IndexedBackup selectBackup(List<IndexedBackup> backups, Selector selector) {
     return backups.stream()
-        .filter(backup -> version == null || backup.getVersion() == version)
+        .filter(selector::matches)
         .max(BackupRepository.VERSION_ORDER)
         .orElseThrow(
             () ->
                 new LockstepException(
                     ErrorCode.VERSION_NOT_FOUND,
-                    "%s has no backup of version %d, only of %s"
+                    "%s has no such backup, only %s"
                         .formatted(
                             repository.getStore().getLocation(),
-                            version,
-                            backups.stream().map(IndexedBackup::getVersion).distinct().toList())));
+                            backups.stream()
+                                .map(BackupRestore::formatBackup)
+                                .collect(Collectors.joining(", ")))));
   }
 
-  private void claimTarget(IndexedBackup backup) {
-    if (target.findSize(CLAIM_KEY).isEmpty() && !target.listObjects("", null).objects().isEmpty()) {
+  private Backup readSupportedBackup(IndexedBackup indexed) {
+    Backup backup = repository.readBackup(indexed);
+    backup.getPointer().checkFeatures();
+    return backup;
+  }
+
+  private WarehouseFork claimTarget(IndexedBackup backup, List<IndexedBackup> backups) {
+    IndexedBackup newest = Collections.max(backups, BackupRepository.VERSION_ORDER);
+    RootPointer base = readSupportedBackup(backup).getPointer();
+    // Only a listing reveals the store's clock.
+    var _ = target.listObjects(Warehouse.MARKER_KEY, null);
+    Instant now = Warehouse.chooseEarlierTime(target, scheduler);
+    long version =
+        newest.getVersion()
+            + VERSION_GAP
+            + VERSION_GAP_PER_MILLISECOND
+                * Math.max(0, now.toEpochMilli() - newest.getCreatedAtMillis());
+    return WarehouseFork.claimStore(target, backup.getManifestKey(), base, version, now);
+  }
+
+  private IndexedBackup requireClaimedBackup(
+      WarehouseFork fork, List<IndexedBackup> backups, Selector selector) {
+    IndexedBackup claimed =
+        backups.stream()
+            .filter(backup -> backup.getManifestKey().equals(fork.getBackupName()))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new LockstepException(
+                        ErrorCode.INVALID_REQUEST,
+                        "%s holds the restore of a backup that %s does not have; choose an empty prefix"
+                            .formatted(target.getLocation(), repository.getStore().getLocation())));
+    if (!selector.matches(claimed)) {
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST,
-          "%s is not empty; choose an empty prefix, or run `lockstep catalog restore` to open the warehouse that it holds"
-              .formatted(target.getLocation()));
+          "%s holds the restore of the backup with %s; select that one, or choose an empty prefix"
+              .formatted(target.getLocation(), formatBackup(claimed)));
     }
-    try {
-      target.putIfAbsent(CLAIM_KEY, backup.getManifestKey().getBytes(UTF_8));
-    } catch (ObjectAlreadyExistsException e) {
-      throw new LockstepException(
-          ErrorCode.INVALID_REQUEST,
-          "%s holds the interrupted restore of another backup; select that one with --at-version, or choose an empty prefix"
-              .formatted(target.getLocation()),
-          e);
-    }
+    return claimed;
+  }
+
+  private static String formatBackup(IndexedBackup backup) {
+    return "id=%d version=%d".formatted(backup.getId(), backup.getVersion());
   }
 
   private void restoreImport(ImportedFile file, ObjectCopier copier) {
-    copier.copyObject(
-        repository.getStore(), file.getCopyKey(), target, RestoredImports.formatKey(file.getUri()));
+    String key = RestoredImports.formatKey(file.getUri());
+    if (target.findSize(key).isEmpty()) {
+      copier.copyObject(repository.getStore(), file.getCopyKey(), target, key);
+    }
     if (!file.getSeparateChecksums().isEmpty()) {
-      new OldImportChecksums(target)
-          .storeChecksums(
-              new FileLocation(
-                  file.getUri(),
-                  0,
-                  file.getLength(),
-                  0,
-                  new FileLocation.Tail(
-                      file.getTailLength(), file.getTailChecksum(), file.getSeparateChecksums())));
+      new OldImportChecksums(target).storeChecksums(ImportedFiles.toLocation(file));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.backup;
 
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
@@ -23,8 +24,14 @@ import org.jspecify.annotations.Nullable;
 public final class BackupService {
   public static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
 
-  /** Pruning reads all backups, so it waits until this share of the kept period is surplus. */
-  private static final int PRUNE_SLACK_DIVISOR = 16;
+  /** The schedule looks for old backups this many times in the kept period. */
+  private static final int PRUNE_CHECK_COUNT = 64;
+
+  /**
+   * Pruning reads all backups, so it waits until they are surplus for this many checks. One more
+   * makes a sixteenth of the kept period.
+   */
+  private static final int PRUNE_SLACK_CHECK_COUNT = 3;
 
   private final MaintenanceContext context;
   private final BackupLocations locations;
@@ -34,6 +41,7 @@ public final class BackupService {
   private final StoredRegister scheduleRegister;
   private volatile @Nullable BackupSchedule lastSchedule;
   private volatile long lastBackupMillis;
+  private volatile long lastPruneCheckMillis;
 
   /**
    * {@code accessReader} returns a snapshot of the access log, and {@code copyIdReader} an id if
@@ -70,13 +78,13 @@ public final class BackupService {
   public VerificationReport verifyBackups(
       String uri, Consumer<VerificationReport> progressListener) {
     try (BackupRepository repository = openRepository(uri)) {
-      return BackupVerifier.verifyBackups(repository, context.scheduler(), progressListener);
+      return new BackupVerifier(repository, context.scheduler(), progressListener).verifyBackups();
     }
   }
 
   public PruneReport pruneBackups(String uri, Duration keepDuration) {
     try (BackupRepository repository = openRepository(uri)) {
-      return new BackupPruner(context, repository)
+      return new BackupPruner(context, repository, BackupPruner.DEFAULT_KEYS_PER_RANGE)
           .pruneBackups(bindRepository(repository), keepDuration);
     }
   }
@@ -111,23 +119,48 @@ public final class BackupService {
     if (!Objects.equals(schedule, lastSchedule)) {
       lastSchedule = schedule;
       lastBackupMillis = 0;
+      lastPruneCheckMillis = 0;
     }
+    if (schedule == null) {
+      return;
+    }
+    // Neither step may keep the other from running: a full location fails every backup.
+    try {
+      createBackupIfDue(schedule);
+    } finally {
+      pruneIfDue(schedule);
+    }
+  }
+
+  private void createBackupIfDue(BackupSchedule schedule) {
     long nowMillis = context.scheduler().getWallTime().toEpochMilli();
-    if (schedule == null || !isDue(schedule, nowMillis)) {
+    if (!isDue(schedule, nowMillis)) {
       return;
     }
     List<IndexedBackup> backups = listBackups(schedule.getUri());
     lastBackupMillis = backups.isEmpty() ? 0 : backups.getLast().getCreatedAtMillis();
-    if (!isDue(schedule, nowMillis)) {
+    if (isDue(schedule, nowMillis)) {
+      var _ = createBackup(schedule.getUri(), _ -> {});
+      lastBackupMillis = nowMillis;
+    }
+  }
+
+  private void pruneIfDue(BackupSchedule schedule) {
+    long nowMillis = context.scheduler().getWallTime().toEpochMilli();
+    Duration keepDuration = Duration.ofMillis(schedule.getKeepMillis());
+    long checkIntervalMillis = schedule.getKeepMillis() / PRUNE_CHECK_COUNT;
+    if (Math.abs(nowMillis - lastPruneCheckMillis) < checkIntervalMillis) {
       return;
     }
-    var _ = createBackup(schedule.getUri(), _ -> {});
-    lastBackupMillis = nowMillis;
-    long keepMillis = schedule.getKeepMillis();
+    List<IndexedBackup> backups = listBackups(schedule.getUri());
+    lastPruneCheckMillis = nowMillis;
+    Duration maxAge =
+        Duration.ofMillis(
+            LongMath.saturatedAdd(
+                schedule.getKeepMillis(), PRUNE_SLACK_CHECK_COUNT * checkIntervalMillis));
     if (!backups.isEmpty()
-        && nowMillis - backups.getFirst().getCreatedAtMillis() - keepMillis
-            > keepMillis / PRUNE_SLACK_DIVISOR) {
-      var _ = pruneBackups(schedule.getUri(), Duration.ofMillis(keepMillis));
+        && BackupPruner.findMinId(backups, nowMillis, maxAge) > backups.getFirst().getId()) {
+      var _ = pruneBackups(schedule.getUri(), keepDuration);
     }
   }
 

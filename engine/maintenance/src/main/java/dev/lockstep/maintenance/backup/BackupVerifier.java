@@ -1,98 +1,184 @@
 package dev.lockstep.maintenance.backup;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
+import com.google.common.collect.Table;
 import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.commit.runtime.ConcurrentRangeReader;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.ledger.ObjectRecord;
 import dev.lockstep.format.pack.NodeFetcher;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.RootPointer;
+import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.maintenance.proto.ImportedFile;
+import dev.lockstep.maintenance.proto.IndexedBackup;
+import dev.lockstep.maintenance.verification.FileVerifier;
 import dev.lockstep.maintenance.verification.VerificationReport;
 import dev.lockstep.maintenance.verification.Verifier;
 import dev.lockstep.storage.ObjectNotFoundException;
-import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.StoreLocation;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Checks that every backup of a repository can be restored, reading nothing but the repository. */
+/**
+ * Checks that every backup of a repository can be restored, reading nothing but the repository, and
+ * marks the damaged copies for the next backup. Each manifest repeats all imports, tags and tokens,
+ * so only the distinct versions and copies are kept in memory. Use an instance once.
+ */
 final class BackupVerifier {
-  private BackupVerifier() {}
+  /** {@code lastId} is the newest backup that uses {@code file}. */
+  private record UsedCopy(ImportedFile file, long lastId) {}
 
-  static VerificationReport verifyBackups(
+  private final BackupRepository repository;
+  private final Consumer<VerificationReport> progressListener;
+  private final Verifier verifier;
+  private final NodeReader reader;
+  private final Map<Long, Long> lastIdsByVersion = new HashMap<>();
+  private final Map<RootPointer, VersionSet> versionsByHead = new LinkedHashMap<>();
+  private final Table<ImportedFiles.Footer, String, UsedCopy> copies = HashBasedTable.create(1, 1);
+  private @Nullable Backup previous;
+
+  BackupVerifier(
       BackupRepository repository,
       Scheduler scheduler,
       Consumer<VerificationReport> progressListener) {
-    List<Backup> backups =
-        repository.requireBackups().stream().map(repository::readBackup).toList();
-    Map<String, String> copyUris = new HashMap<>();
-    Map<RootPointer, VersionSet> versionsByHead = new LinkedHashMap<>();
-    for (Backup backup : backups) {
-      versionsByHead.merge(
-          backup.getPointer(),
-          backup.getVersions(),
-          (first, second) -> VersionSet.union(List.of(first, second)));
-      for (ImportedFile file : backup.manifest().getImportsList()) {
-        copyUris.put(
-            formatIdentity(file.getUri(), file.getTailChecksum()),
-            repository.getStore().getLocation().toAbsoluteKey(file.getCopyKey()));
-      }
-    }
-    ObjectStore objects = repository.getObjects();
-    Verifier verifier =
+    this.repository = repository;
+    this.progressListener = progressListener;
+    this.reader =
+        new NodeFetcher(new ConcurrentRangeReader(repository.getObjects()::getRange, scheduler));
+    this.verifier =
         new Verifier(
-            objects,
+            repository.getObjects(),
             scheduler,
-            // A backup that is pruned meanwhile has no problem.
-            () ->
-                VersionSet.union(
-                    repository.readIndex().getBackupsList().stream()
-                        .flatMap(
-                            indexed ->
-                                backups.stream()
-                                    .filter(
-                                        backup ->
-                                            backup.getPointer().version() == indexed.getVersion()))
-                        .map(Backup::getVersions)
-                        .toList()),
-            file ->
-                copyUris.getOrDefault(
-                    formatIdentity(file.objectKey(), requireNonNull(file.tail()).checksum()),
-                    "the copy of " + file.objectKey()),
+            this::readListedVersions,
+            this::verifyCopies,
+            this::markObject,
             progressListener);
+  }
+
+  VerificationReport verifyBackups() {
+    List<IndexedBackup> backups = repository.requireBackups();
+    for (IndexedBackup indexed : backups.reversed()) {
+      lastIdsByVersion.putIfAbsent(indexed.getVersion(), indexed.getId());
+      checkBackup(indexed, backup -> addBackup(backup, indexed.getId()));
+    }
     verifier.verifyVersions(versionsByHead);
-    // A restore also copies the objects of the ledger that no version reaches any more.
-    NodeReader reader = new NodeFetcher(new ConcurrentRangeReader(objects::getRange, scheduler));
-    for (int i = 0; i < backups.size() && verifier.createReport().problemCount() == 0; i++) {
-      Backup backup = backups.get(i);
-      Backup base = i == 0 ? null : backups.get(i - 1);
-      verifier.checkReference(
-          Range.singleton(backup.getPointer().version()),
-          () ->
-              backup.visitObjects(
-                  reader,
-                  base,
-                  page ->
-                      ObjectCopier.runConcurrently(
-                          page, object -> checkExists(objects, object.objectKey()), () -> {})));
-      progressListener.accept(verifier.createReport());
+    // This would report each missing object again.
+    if (verifier.createReport().problemCount() == 0) {
+      backups.forEach(indexed -> checkBackup(indexed, this::verifyLedger));
     }
     return verifier.createReport();
   }
 
-  private static void checkExists(ObjectStore store, String key) {
-    if (store.findSize(key).isEmpty()) {
-      throw new ObjectNotFoundException(key);
+  private void checkBackup(IndexedBackup indexed, Consumer<Backup> check) {
+    verifier.checkReference(
+        Range.singleton(indexed.getVersion()),
+        () -> runUnlessPruned(indexed.getId(), () -> check.accept(repository.readBackup(indexed))));
+    progressListener.accept(verifier.createReport());
+  }
+
+  /** A tagged version is checked through the newest backup that has it. */
+  private void addBackup(Backup backup, long id) {
+    List<VersionSet> versions = new ArrayList<>();
+    versions.add(VersionSet.of(backup.getPointer().version()));
+    for (long version : backup.manifest().getTagsMap().values()) {
+      if (lastIdsByVersion.putIfAbsent(version, id) == null) {
+        versions.add(VersionSet.of(version));
+      }
+    }
+    versionsByHead.merge(
+        backup.getPointer(),
+        VersionSet.union(versions),
+        (first, second) -> VersionSet.union(List.of(first, second)));
+    for (ImportedFile file : backup.manifest().getImportsList()) {
+      copies
+          .row(ImportedFiles.getFooter(file))
+          .putIfAbsent(file.getCopyKey(), new UsedCopy(file, id));
     }
   }
 
-  /** One URI can have been imported with different contents. */
-  private static String formatIdentity(String uri, int tailChecksum) {
-    return tailChecksum + " " + uri;
+  /** A restore also copies the objects of the ledger that no version reaches any more. */
+  private void verifyLedger(Backup backup) {
+    backup.visitObjects(
+        reader,
+        previous,
+        page ->
+            MissingKeys.findMissingKeys(
+                    repository.getObjects(), Lists.transform(page, ObjectRecord::objectKey))
+                .forEach(
+                    key ->
+                        verifier.checkObject(
+                            key,
+                            Range.singleton(backup.getPointer().version()),
+                            () -> {
+                              throw new ObjectNotFoundException(key);
+                            })));
+    previous = backup;
+  }
+
+  private void verifyCopies(FileLocation file) {
+    ImportedFile identity = ImportedFiles.createRecord(file);
+    List<UsedCopy> matches =
+        copies.row(ImportedFiles.getFooter(identity)).values().stream()
+            .filter(copy -> mayHaveContent(copy.file, identity))
+            .toList();
+    if (matches.isEmpty()) {
+      throw new LockstepException(ErrorCode.DATA_CORRUPTED, "no backup has a copy of " + file);
+    }
+    for (UsedCopy copy : matches) {
+      String key = copy.file.getCopyKey();
+      FileLocation checked =
+          file.lacksBlockChecksums() ? ImportedFiles.toLocation(copy.file) : file;
+      try {
+        runUnlessPruned(
+            copy.lastId, () -> FileVerifier.verifyImported(repository.getStore(), checked, key));
+      } catch (LockstepException e) {
+        if (e.getCode() == ErrorCode.DATA_CORRUPTED) {
+          repository.markDamaged(key);
+        }
+        throw e;
+      }
+    }
+  }
+
+  private static boolean mayHaveContent(ImportedFile copy, ImportedFile identity) {
+    return copy.getContentHash().isEmpty()
+        || copy.getContentHash().equals(identity.getContentHash())
+        || (identity.getContentHash().isEmpty() && !copy.getSeparateChecksums().isEmpty());
+  }
+
+  private void markObject(String key) {
+    if (!StoreLocation.isAbsolute(key)) {
+      repository.markDamaged(BackupRepository.OBJECT_PREFIX + key);
+    }
+  }
+
+  /** A backup that is pruned meanwhile has no problem. */
+  private void runUnlessPruned(long backupId, Runnable check) {
+    try {
+      check.run();
+    } catch (ObjectNotFoundException e) {
+      if (backupId >= repository.readIndex().getMinId()) {
+        throw e;
+      }
+    }
+  }
+
+  private VersionSet readListedVersions() {
+    long minId = repository.readIndex().getMinId();
+    return VersionSet.union(
+        lastIdsByVersion.entrySet().stream()
+            .filter(entry -> entry.getValue() >= minId)
+            .map(entry -> VersionSet.of(entry.getKey()))
+            .toList());
   }
 }

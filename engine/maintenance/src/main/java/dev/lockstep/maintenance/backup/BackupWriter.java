@@ -1,16 +1,10 @@
 package dev.lockstep.maintenance.backup;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Maps;
-import com.google.common.hash.Hashing;
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.format.ledger.ObjectLedger;
-import dev.lockstep.format.ledger.ObjectRecord;
-import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.pack.NodeFetcher;
 import dev.lockstep.format.pack.PackTrailer;
 import dev.lockstep.format.root.Head;
@@ -26,10 +20,9 @@ import dev.lockstep.maintenance.proto.BackupIndex;
 import dev.lockstep.maintenance.proto.BackupManifest;
 import dev.lockstep.maintenance.proto.ImportedFile;
 import dev.lockstep.maintenance.proto.IndexedBackup;
-import dev.lockstep.maintenance.verification.FileVerifier;
-import dev.lockstep.scan.file.OldImportChecksums;
 import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSummary;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,27 +31,29 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Adds a backup of the latest version to a repository, while the warehouse changes. */
 final class BackupWriter {
-  private static final long LEDGER_CACHE_BYTES = 32 << 20;
+  private static final Logger LOG = LoggerFactory.getLogger(BackupWriter.class);
+  private static final int MARKS_PER_BATCH = 1_000;
 
   private final MaintenanceContext context;
   private final BackupRepository repository;
 
-  /** The newest backup, whose objects are not copied again. Its id is 0 if there is none. */
-  private final @Nullable Backup base;
+  /** The newest backup, whose imported files are not copied again. Its id is 0 if there is none. */
+  private final @Nullable IndexedBackup base;
 
   private final long baseId;
 
@@ -66,8 +61,8 @@ final class BackupWriter {
       MaintenanceContext context, BackupRepository repository, List<IndexedBackup> backups) {
     this.context = context;
     this.repository = repository;
-    this.base = backups.isEmpty() ? null : repository.readBackup(backups.getLast());
-    this.baseId = backups.isEmpty() ? 0 : backups.getLast().getId();
+    this.base = backups.isEmpty() ? null : backups.getLast();
+    this.baseId = base == null ? 0 : base.getId();
   }
 
   BackupProgress writeBackup(
@@ -87,7 +82,11 @@ final class BackupWriter {
           .retention()
           .readPeriod()
           .ifPresent(period -> manifest.setRetentionMillis(period.toMillis()));
-      copyObjects(backup, copier);
+      replaceDamagedObjects(copier);
+      // The location may have lost any object, so an earlier backup of it proves nothing.
+      backup.visitKeys(
+          new NodeFetcher(context.createRangeReader()),
+          keys -> copier.copyMissingObjects(context.store(), repository.getObjects(), keys));
       manifest.addAllImports(copyImports(listImports(backup, copier), copier));
       String manifestKey =
           BackupRepository.formatAttachmentKey(baseId, UUID.randomUUID() + ".manifest");
@@ -102,34 +101,31 @@ final class BackupWriter {
     return copier.getProgress();
   }
 
-  private void copyObjects(Backup backup, ObjectCopier copier) {
-    ObjectStore target = repository.getObjects();
-    Predicate<ObjectRecord> isInBase = createBaseFilter();
-    backup.visitObjects(
-        new NodeFetcher(context.createRangeReader()),
-        base,
-        page ->
-            copier.runAll(
-                page,
-                object -> {
-                  if (!isInBase.test(object)) {
-                    copier.copyObject(
-                        context.store(), object.objectKey(), target, object.objectKey());
-                  }
-                }));
+  /** Also repairs earlier backups, as far as the warehouse still has their objects. */
+  private void replaceDamagedObjects(ObjectCopier copier) {
+    ObjectStore marks =
+        new PrefixedStore(repository.getDamageMarks(), BackupRepository.OBJECT_PREFIX);
+    Iterators.partition(streamKeys(marks, "").iterator(), MARKS_PER_BATCH)
+        .forEachRemaining(
+            keys -> {
+              copier.runAll(keys, key -> replaceIfPresent(key, copier));
+              var _ = marks.deleteObjects(keys);
+            });
   }
 
-  private Predicate<ObjectRecord> createBaseFilter() {
-    if (base == null) {
-      return _ -> false;
+  private void replaceIfPresent(String key, ObjectCopier copier) {
+    try {
+      copier.replaceObject(context.store(), key, repository.getObjects(), key);
+    } catch (ObjectNotFoundException _) {
+      LOG.warn("the damaged copy of {} stays, because the warehouse no longer has it", key);
     }
-    long baseVersion = base.getPointer().version();
-    Predicate<ObjectRecord> filter = base.createObjectFilter();
-    ObjectLedger ledger =
-        base.openLedger(new NodeCache(repository.getObjects()::getRange, LEDGER_CACHE_BYTES));
-    return object ->
-        object.firstVersion() <= baseVersion
-            && ledger.findRecordOf(object).filter(filter).isPresent();
+  }
+
+  private static Stream<String> streamKeys(ObjectStore store, String prefix) {
+    return store
+        .streamObjects(prefix)
+        .filter(object -> !object.isDirectoryMarker())
+        .map(ObjectSummary::key);
   }
 
   /** Returns the files of later versions first, and of each version the later imports first. */
@@ -164,65 +160,33 @@ final class BackupWriter {
     return entry.content().findFile().map(DataFile::location).filter(FileLocation::isImported);
   }
 
-  /** Keeps the order of {@code files}. */
   private List<ImportedFile> copyImports(List<FileLocation> files, ObjectCopier copier) {
-    Map<ImportedFile, ImportedFile> baseCopies =
-        base == null
-            ? Map.of()
-            : Maps.uniqueIndex(
-                base.manifest().getImportsList(),
-                copy -> copy.toBuilder().clearCopyKey().clearSeparateChecksums().build());
-    Map<ImportedFile, ImportedFile> copies = new ConcurrentHashMap<>();
-    copier.runAll(
-        files,
-        file -> {
-          ImportedFile identity = createIdentity(file);
-          copies.put(
-              identity,
-              Objects.requireNonNullElseGet(
-                  baseCopies.get(identity), () -> copyImport(file, identity, copier)));
-        });
-    return files.stream()
-        .map(BackupWriter::createIdentity)
-        .distinct()
-        .map(identity -> requireNonNull(copies.get(identity)))
-        .toList();
+    Set<String> damagedKeys =
+        streamKeys(repository.getDamageMarks(), BackupRepository.ATTACHMENT_PREFIX)
+            .collect(Collectors.toSet());
+    List<ImportedFile> copies =
+        new ImportCopier(
+                context.store(),
+                repository.getStore(),
+                copier,
+                baseId,
+                readBaseCopies(),
+                damagedKeys)
+            .copyImports(files);
+    var _ = repository.getDamageMarks().deleteObjects(damagedKeys);
+    return copies;
   }
 
-  private static ImportedFile createIdentity(FileLocation file) {
-    FileLocation.Tail tail = requireNonNull(file.tail());
-    return ImportedFile.newBuilder()
-        .setUri(file.objectKey())
-        .setLength(file.length())
-        .setTailLength(tail.length())
-        .setTailChecksum(tail.checksum())
-        .build();
-  }
-
-  private ImportedFile copyImport(FileLocation file, ImportedFile identity, ObjectCopier copier) {
-    ObjectStore target = repository.getStore();
-    String key =
-        BackupRepository.formatAttachmentKey(
-            baseId, Hashing.sha256().hashBytes(identity.toByteArray()) + ".parquet");
-    copier.copyObject(context.store(), file.objectKey(), target, key);
+  private List<ImportedFile> readBaseCopies() {
     try {
-      // Unlike the warehouse's objects, its owner may have changed it.
-      FileVerifier.verifyObject(target, List.of(file), _ -> key);
+      return base == null ? List.of() : repository.readBackup(base).manifest().getImportsList();
     } catch (LockstepException e) {
-      if (e.getCode() == ErrorCode.DATA_CORRUPTED) {
-        var _ = target.deleteObjects(List.of(key));
+      if (e.getCode() != ErrorCode.DATA_CORRUPTED) {
+        throw e;
       }
-      throw e;
+      LOG.warn("copying all imported files, because backup id={} is unreadable", baseId, e);
+      return List.of();
     }
-    ImportedFile.Builder copy = identity.toBuilder().setCopyKey(key);
-    if (file.lacksBlockChecksums()) {
-      new OldImportChecksums(context.store())
-          .findCheckedLocation(file)
-          .ifPresent(
-              checked ->
-                  copy.setSeparateChecksums(requireNonNull(checked.tail()).blockChecksums()));
-    }
-    return copy.build();
   }
 
   /** These checks follow the read of {@code index}, so a later pruning makes the swap fail. */

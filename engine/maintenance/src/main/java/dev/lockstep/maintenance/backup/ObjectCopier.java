@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
@@ -70,18 +71,43 @@ final class ObjectCopier {
     }
   }
 
+  /** Copies those of {@code keys} that {@code target} lacks. An interrupted run leaves no part. */
+  void copyMissingObjects(ObjectStore source, ObjectStore target, Collection<String> keys) {
+    runAll(MissingKeys.findMissingKeys(target, keys), key -> copyObject(source, key, target, key));
+  }
+
   void copyObject(ObjectStore source, String sourceKey, ObjectStore target, String targetKey) {
-    // An interrupted run leaves complete objects.
-    if (target.findSize(targetKey).isPresent()) {
-      return;
-    }
+    transferObject(source, sourceKey, target, targetKey, () -> {});
+  }
+
+  /** Deletes what {@code targetKey} holds only after it has read the source. */
+  void replaceObject(ObjectStore source, String sourceKey, ObjectStore target, String targetKey) {
+    transferObject(
+        source,
+        sourceKey,
+        target,
+        targetKey,
+        () -> {
+          // If the delete fails, so does the PUT.
+          var _ = target.deleteObjects(List.of(targetKey));
+        });
+  }
+
+  private void transferObject(
+      ObjectStore source,
+      String sourceKey,
+      ObjectStore target,
+      String targetKey,
+      Runnable beforePut) {
     ObjectSuffix suffix = source.getSuffix(sourceKey, MAX_BUFFERED_BYTES);
     if (suffix.bytes().length == suffix.objectSize()) {
+      beforePut.run();
       target.putIfAbsent(targetKey, suffix.bytes());
     } else {
       Path file = scratchDirectory.resolve("lockstep-" + UUID.randomUUID());
       try (Closeable _ = () -> Files.deleteIfExists(file)) {
         source.downloadRange(sourceKey, 0, suffix.objectSize(), file);
+        beforePut.run();
         target.putFileIfAbsent(targetKey, file);
       } catch (IOException e) {
         throw new UncheckedIOException(e);

@@ -8,11 +8,14 @@ import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** A value with compare-and-swap, as write-once objects of which the highest number counts. */
 final class StoredRegister {
   /** Revision 0 is the empty value of a register that was never written. */
   record Revision(long number, ByteString value) {}
+
+  private static final Pattern NUMBER_PATTERN = Pattern.compile("[0-9a-f]{16}");
 
   private final ObjectStore store;
   private final String prefix;
@@ -61,6 +64,10 @@ final class StoredRegister {
   }
 
   private List<String> listKeys() {
-    return store.streamObjects(prefix).map(ObjectSummary::key).toList();
+    return store
+        .streamObjects(prefix)
+        .map(ObjectSummary::key)
+        .filter(key -> NUMBER_PATTERN.matcher(key.substring(prefix.length())).matches())
+        .toList();
   }
 }

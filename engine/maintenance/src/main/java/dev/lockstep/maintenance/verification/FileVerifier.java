@@ -13,7 +13,7 @@ import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSuffix;
 import java.nio.ByteBuffer;
 import java.util.Collection;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /** Checks data files against their checksums. */
@@ -25,12 +25,10 @@ public final class FileVerifier {
   /**
    * Checks {@code files}, which share one object, and throws if one is missing or corrupt.
    *
-   * @param importResolver returns the key that holds an imported file
+   * @param importCheck checks an imported file
    */
-  public static void verifyObject(
-      ObjectStore store,
-      Collection<FileLocation> files,
-      Function<FileLocation, String> importResolver) {
+  static void verifyObject(
+      ObjectStore store, Collection<FileLocation> files, Consumer<FileLocation> importCheck) {
     FileLocation first = files.iterator().next();
     if (first.isPacked()) {
       byte[] pack = store.getObject(first.objectKey());
@@ -43,7 +41,7 @@ public final class FileVerifier {
       }
     } else if (first.isImported()) {
       // One URI can have been imported with different contents.
-      files.forEach(file -> verifyImported(store, file, importResolver.apply(file)));
+      files.forEach(importCheck);
     } else {
       verifyStandalone(store, first);
     }
@@ -61,7 +59,15 @@ public final class FileVerifier {
     }
   }
 
-  private static void verifyImported(ObjectStore store, FileLocation file, String key) {
+  /** Returns the imported {@code file} with the block checksums that {@code store} has for it. */
+  public static FileLocation addBlockChecksums(ObjectStore store, FileLocation file) {
+    return file.lacksBlockChecksums()
+        ? new OldImportChecksums(store).findCheckedLocation(file).orElse(file)
+        : file;
+  }
+
+  /** Throws {@code DATA_CORRUPTED} unless {@code key} holds the imported {@code file}. */
+  public static void verifyImported(ObjectStore store, FileLocation file, String key) {
     ObjectSuffix suffix = store.getSuffix(key, requireNonNull(file.tail()).length());
     if (suffix.objectSize() != file.length()) {
       throw new LockstepException(
@@ -69,12 +75,7 @@ public final class FileVerifier {
           "%s has %d bytes, but had %d when it was imported"
               .formatted(file, suffix.objectSize(), file.length()));
     }
-    ParquetTail tail =
-        ParquetTail.parse(
-            file.lacksBlockChecksums()
-                ? new OldImportChecksums(store).findCheckedLocation(file).orElse(file)
-                : file,
-            suffix.bytes());
+    ParquetTail tail = ParquetTail.parse(file, suffix.bytes());
     for (long offset = 0; offset < tail.getBodyLength(); offset += READ_BYTES) {
       int length = (int) Math.min(READ_BYTES, tail.getBodyLength() - offset);
       tail.verifyBlocks(offset, ByteBuffer.wrap(store.getRange(key, offset, length)));

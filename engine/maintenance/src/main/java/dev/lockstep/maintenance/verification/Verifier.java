@@ -37,7 +37,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -67,7 +66,8 @@ public final class Verifier {
   private final ObjectStore store;
   private final Scheduler scheduler;
   private final Supplier<VersionSet> retainedReader;
-  private final Function<FileLocation, String> importResolver;
+  private final Consumer<FileLocation> importCheck;
+  private final Consumer<String> damageListener;
   private final Consumer<VerificationReport> progressListener;
 
   /** A pack precedes the checkpoint with the same sequence, which it references. */
@@ -89,18 +89,21 @@ public final class Verifier {
    * Creates a verifier.
    *
    * @param retainedReader returns the versions whose objects must still exist
-   * @param importResolver returns the key that holds an imported file
+   * @param importCheck throws if an imported file is missing or corrupt; it runs concurrently
+   * @param damageListener receives the key of each object that has a problem
    */
   public Verifier(
       ObjectStore store,
       Scheduler scheduler,
       Supplier<VersionSet> retainedReader,
-      Function<FileLocation, String> importResolver,
+      Consumer<FileLocation> importCheck,
+      Consumer<String> damageListener,
       Consumer<VerificationReport> progressListener) {
     this.store = store;
     this.scheduler = scheduler;
     this.retainedReader = retainedReader;
-    this.importResolver = importResolver;
+    this.importCheck = importCheck;
+    this.damageListener = damageListener;
     this.progressListener = progressListener;
   }
 
@@ -117,7 +120,12 @@ public final class Verifier {
             context.store(),
             context.scheduler(),
             context.retention()::readRetainedVersions,
-            FileLocation::objectKey,
+            file ->
+                FileVerifier.verifyImported(
+                    context.store(),
+                    FileVerifier.addBlockChecksums(context.store(), file),
+                    file.objectKey()),
+            _ -> {},
             progressListener);
     VersionSet retained = context.retention().readRetainedVersions();
     RootPointer pointer = context.heads().readFromCatalog();
@@ -152,7 +160,8 @@ public final class Verifier {
       var pack = requireNonNull(frontier.firstEntry());
       Range<Long> versions =
           pack.getValue().values().stream().map(Visit::versions).reduce(Range::span).orElseThrow();
-      checkReference(versions, () -> verifyPack(pack.getKey(), pack.getValue()));
+      checkObject(
+          pack.getKey().getObjectKey(), versions, () -> verifyPack(pack.getKey(), pack.getValue()));
       frontier.remove(pack.getKey());
       if (pendingFileCount >= MAX_PENDING_FILES) {
         verifyPendingFiles();
@@ -243,12 +252,15 @@ public final class Verifier {
               .map(
                   object ->
                       CompletableFuture.runAsync(
-                          () -> FileVerifier.verifyObject(store, object.files, importResolver),
+                          () -> FileVerifier.verifyObject(store, object.files, importCheck),
                           scheduler))
               .toList();
       for (int i = 0; i < objects.size(); i++) {
         var check = checks.get(i);
-        checkReference(objects.get(i).versions, () -> scheduler.getResult(check));
+        checkObject(
+            objects.get(i).files.iterator().next().objectKey(),
+            objects.get(i).versions,
+            () -> scheduler.getResult(check));
         fileCount += objects.get(i).files.size();
         byteCount += objects.get(i).files.stream().mapToLong(FileLocation::length).sum();
       }
@@ -256,6 +268,15 @@ public final class Verifier {
     }
     pendingObjects.clear();
     pendingFileCount = 0;
+  }
+
+  /** Like {@link #checkReference}, for a check that reads only the object {@code key}. */
+  public void checkObject(String key, Range<Long> versions, Runnable check) {
+    long earlierProblemCount = problemCount;
+    checkReference(versions, check);
+    if (problemCount > earlierProblemCount) {
+      damageListener.accept(key);
+    }
   }
 
   /**

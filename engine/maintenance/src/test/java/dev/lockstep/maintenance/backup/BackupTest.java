@@ -5,85 +5,34 @@ import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.ByteString;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.VersionSelector;
-import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.format.change.Change;
-import dev.lockstep.format.change.TableTarget;
-import dev.lockstep.format.data.StagingPrefix;
-import dev.lockstep.format.schema.TableName;
-import dev.lockstep.format.table.EntryContent;
-import dev.lockstep.format.table.Table;
-import dev.lockstep.input.parquet.ParquetImporter;
 import dev.lockstep.maintenance.MaintainedWarehouse;
-import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.storage.RestoredImports;
 import dev.lockstep.storage.StoreLocation;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups of a warehouse that is compacted and cleaned up meanwhile. */
-class BackupTest {
-  private static final String LOCATION = "s3://backups/fleet";
-
-  @TempDir private Path directory;
-  private final Map<StoreLocation, InMemoryObjectStore> stores = new ConcurrentHashMap<>();
-  private volatile Consumer<String> putListener = _ -> {};
-  private MaintainedWarehouse warehouse;
-  private BackupService backups;
-  private TableName table;
-
-  @BeforeEach
-  void createWarehouse() {
-    warehouse = new MaintainedWarehouse(directory);
-    backups =
-        new BackupService(
-            warehouse.context,
-            new BackupLocations(
-                List.of(StoreLocation.parse("s3://backups"), StoreLocation.parse("s3://memory")),
-                this::openStore),
-            () -> ByteString.EMPTY,
-            Optional::empty,
-            directory);
-    table = warehouse.createTable("events", /* keyed= */ true);
-  }
-
-  @AfterEach
-  void closeWarehouse() {
-    warehouse.close();
-  }
-
+class BackupTest extends BackupFixture {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void restoresEveryRemainingBackupOfARandomHistory(long seed) {
@@ -151,7 +100,7 @@ class BackupTest {
     createBackup();
     writeRow(1);
     // Each attempt resumes after the objects of the previous one.
-    for (String failingKey : List.of("metadata/", "attachments/", "backup-index/")) {
+    for (String failingKey : List.of("objects/metadata/", "attachments/", "backup-index/")) {
       putListener = key -> failIf(key.startsWith(failingKey));
       assertThatThrownBy(this::createBackup).hasMessage("injected failure");
       putListener = _ -> {};
@@ -212,7 +161,7 @@ class BackupTest {
     writeRow(0);
     warehouse.compactFully();
     createBackup();
-    InMemoryObjectStore objects = stores.get(StoreLocation.parse(LOCATION + "/objects"));
+    ObjectStore objects = openRepository().getObjects();
 
     assertThat(objects.streamObjects("").map(ObjectSummary::key))
         .isNotEmpty()
@@ -253,6 +202,23 @@ class BackupTest {
   }
 
   @Test
+  void restoresAnEarlierBackupOfTheSameVersionByItsId() {
+    warehouse.context.retention().createTag("audit", writeRow(0));
+    createBackup();
+    warehouse.context.retention().deleteTag("audit");
+    createBackup();
+    InMemoryCatalog catalog = new InMemoryCatalog();
+    InMemoryObjectStore target = new InMemoryObjectStore();
+
+    long firstId = backups.listBackups(LOCATION).getFirst().getId();
+    runRestore(new BackupRestore.Selector(firstId, null), catalog, target, store -> store);
+
+    try (MaintainedWarehouse restored = new MaintainedWarehouse(directory, target, catalog)) {
+      assertThat(restored.context.retention().listTags()).containsOnlyKeys("audit");
+    }
+  }
+
+  @Test
   void restoresTheLastImportedContentOfAUri() throws Exception {
     String uri = "s3://lake/daily.parquet";
     for (int day = 0; day < 6; day++) {
@@ -265,6 +231,23 @@ class BackupTest {
       assertThat(new RestoredImports(target).getObject(uri))
           .isEqualTo(warehouse.objects.getObject(uri));
     }
+  }
+
+  @Test
+  void verifiesTheEndpointsOfALocationFirst() {
+    BackupService service =
+        createService(
+            store ->
+                new ForwardingObjectStore(store) {
+                  @Override
+                  public void verifyEndpoints() {
+                    throw new LockstepException(ErrorCode.INVALID_REQUEST, "two stores");
+                  }
+                });
+
+    assertThatThrownBy(() -> service.createBackup(LOCATION, _ -> {})).hasMessage("two stores");
+
+    assertThat(openRepository().getStore().streamObjects("")).isEmpty();
   }
 
   @Test
@@ -293,26 +276,6 @@ class BackupTest {
         .hasMessageContaining("holds backups");
   }
 
-  /** Overwrites {@code uri} with a file that has one row, and imports it. */
-  private void importRow(TableName name, String uri, long id) throws Exception {
-    Path file = directory.resolve("import.parquet");
-    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
-        Statement statement = connection.createStatement()) {
-      statement.execute("COPY (SELECT %d::BIGINT AS id) TO '%s'".formatted(id, file));
-    }
-    warehouse.objects.overwriteObject(uri, Files.readAllBytes(file));
-    Table target = warehouse.getTable(name);
-    Stager stager =
-        new Stager(warehouse.objects, new StagingPrefix("0123456789"), directory, new Random(1));
-    EntryContent rows =
-        new EntryContent.Rows(
-            new ParquetImporter(warehouse.objects, stager)
-                .importFile(uri, target.getSchema())
-                .getFirst());
-    warehouse.commit(
-        _ -> List.of(new Change.WriteRows(TableTarget.of(target), List.of(rows), null)));
-  }
-
   private PruneReport pruneToNewest(int backupCount) {
     long nowMillis = warehouse.scheduler.getWallTime().toEpochMilli();
     long ageMillis =
@@ -332,48 +295,6 @@ class BackupTest {
     List<Long> retained =
         versions.stream().filter(retention.readRetainedVersions()::contains).toList();
     retention.createTag(name, retained.get(random.nextInt(retained.size())));
-  }
-
-  @CanIgnoreReturnValue
-  private long writeRow(long id) {
-    return warehouse.writeRows(table, List.of(createRow(id, 1L, "row")));
-  }
-
-  @CanIgnoreReturnValue
-  private BackupProgress createBackup() {
-    return backups.createBackup(LOCATION, _ -> {});
-  }
-
-  private void assertRestoredRowCount(int expectedCount) {
-    try (MaintainedWarehouse restored = restoreBackup(null, new InMemoryObjectStore())) {
-      assertThat(restored.readRows(table)).hasSize(expectedCount);
-    }
-  }
-
-  private MaintainedWarehouse restoreBackup(Long version, InMemoryObjectStore target) {
-    InMemoryCatalog catalog = new InMemoryCatalog();
-    var _ =
-        new BackupRestore(
-                BackupRepository.open(StoreLocation.parse(LOCATION), this::openStore),
-                catalog,
-                interceptPuts(target),
-                SystemScheduler.INSTANCE)
-            .restoreBackup(version, _ -> {}, directory, _ -> {});
-    return new MaintainedWarehouse(directory, target, catalog);
-  }
-
-  private ObjectStore openStore(StoreLocation location) {
-    return interceptPuts(stores.computeIfAbsent(location, _ -> new InMemoryObjectStore()));
-  }
-
-  private ObjectStore interceptPuts(ObjectStore store) {
-    return new ForwardingObjectStore(store) {
-      @Override
-      public void putIfAbsent(String key, byte[] content) {
-        putListener.accept(key);
-        super.putIfAbsent(key, content);
-      }
-    };
   }
 
   private static void failIf(boolean fails) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.change.Change;
@@ -16,14 +17,19 @@ import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.input.parquet.ParquetImporter;
 import dev.lockstep.maintenance.MaintainedWarehouse;
+import dev.lockstep.maintenance.backup.BackupLocations;
+import dev.lockstep.maintenance.backup.BackupService;
 import dev.lockstep.maintenance.compaction.RetainedImportScanner;
 import dev.lockstep.staging.Stager;
+import dev.lockstep.storage.InMemoryObjectStore;
+import dev.lockstep.storage.StoreLocation;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -157,6 +163,36 @@ class OldImportTest {
 
     assertThat(warehouse.listKeys("import-checksums/")).hasSize(1);
     assertThat(warehouse.context.retention().readRetainedVersions().contains(version)).isFalse();
+  }
+
+  @Test
+  void verifiesTheBodyOfItsBackupCopy(@TempDir Path directory) {
+    String uri = "s3://backups/fleet";
+    InMemoryObjectStore location = new InMemoryObjectStore();
+    BackupService backups =
+        new BackupService(
+            warehouse.context,
+            new BackupLocations(List.of(StoreLocation.parse(uri)), _ -> location),
+            () -> ByteString.EMPTY,
+            Optional::empty,
+            directory);
+    backups.createBackup(uri, _ -> {});
+    warehouse.context.retention().createTag("before", warehouse.getLatest().getVersion());
+    dropTable();
+    new RetainedImportScanner(warehouse.context, directory).scanVersions();
+    backups.createBackup(uri, _ -> {});
+    assertThat(backups.verifyBackups(uri, _ -> {}).problems()).isEmpty();
+
+    content[new String(content, ISO_8859_1).indexOf("marker")] ^= 1;
+    location
+        .streamObjects("attachments/")
+        .filter(object -> object.key().endsWith(".parquet"))
+        .forEach(object -> location.overwriteObject(object.key(), content));
+
+    assertThat(backups.verifyBackups(uri, _ -> {}).problems())
+        .singleElement()
+        .asString()
+        .contains("checksum mismatch");
   }
 
   private void dropTable() {

@@ -45,8 +45,14 @@ public final class BackupRestoreCommand implements Callable<Integer> {
   @Option(
       names = "--at-version",
       paramLabel = "N",
-      description = "The version of a backup. Default: the highest.")
+      description = "The version of a backup; of several, the last. Default: the highest.")
   private @Nullable Long version;
+
+  @Option(
+      names = "--backup-id",
+      paramLabel = "ID",
+      description = "The id of a backup, as `backup list` shows it.")
+  private @Nullable Long backupId;
 
   private long lastProgressNanos = MonotonicClock.SYSTEM.getNanos();
 
@@ -62,7 +68,7 @@ public final class BackupRestoreCommand implements Callable<Integer> {
       BackupRestore.Result result =
           new BackupRestore(repository, catalog, store, SystemScheduler.INSTANCE)
               .restoreBackup(
-                  version,
+                  new BackupRestore.Selector(backupId, version),
                   snapshot -> TokenStore.restoreSnapshot(store, snapshot),
                   Path.of(requireNonNull(System.getProperty("java.io.tmpdir"))),
                   this::printProgress);

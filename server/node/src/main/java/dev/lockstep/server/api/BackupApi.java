@@ -83,7 +83,8 @@ final class BackupApi {
         backup ->
             Json.createObject()
                 .put("version", backup.getVersion())
-                .put("created_at", Instant.ofEpochMilli(backup.getCreatedAtMillis()).toString()));
+                .put("created_at", Instant.ofEpochMilli(backup.getCreatedAtMillis()).toString())
+                .put("id", backup.getId()));
   }
 
   private void verifyBackups(Exchange exchange) throws IOException {

@@ -32,6 +32,8 @@ final class TaskResponses {
     OutputStream output =
         exchange.openStream(
             NDJSON_MEDIA_TYPE, WriteTimeouts.getPauseTimeout(null), new Cancellation());
+    // A client that has the status does not send the task to another node if this one fails.
+    output.flush();
     AtomicLong lastProgressNanos = new AtomicLong(MonotonicClock.SYSTEM.getNanos());
     try {
       Record result =

@@ -684,9 +684,10 @@ paths:
                     type: array
                     items:
                       type: object
-                      required: [version, created_at]
+                      required: [id, version, created_at]
                       additionalProperties: false
                       properties:
+                        id: {type: integer}
                         version: {type: integer}
                         created_at: {type: string, format: date-time}
         default: {$ref: "#/components/responses/Error"}

@@ -1,0 +1,166 @@
+package dev.lockstep.maintenance.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.pack.PackTrailer;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.maintenance.proto.BackupManifest;
+import dev.lockstep.maintenance.proto.ImportedFile;
+import dev.lockstep.maintenance.proto.IndexedBackup;
+import dev.lockstep.storage.InMemoryObjectStore;
+import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSummary;
+import dev.lockstep.storage.RestoredImports;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backups to a location whose copies are missing, damaged or outdated. */
+class BackupDamageTest extends BackupFixture {
+  private static final String URI = "s3://lake/a.parquet";
+
+  /** The parameter changes one value within the column's bounds, and so not the footer. */
+  private static final String IMPORT_QUERY =
+      "SELECT CASE WHEN range = 500 THEN %d ELSE range END::BIGINT AS id FROM range(1000)";
+
+  private ObjectStore location;
+  private TableName imported;
+
+  @BeforeEach
+  void createFirstBackup() throws Exception {
+    IntStream.range(0, 10).forEach(this::writeRow);
+    imported = warehouse.createTable("imported", /* keyed= */ false);
+    importRows(imported, URI, IMPORT_QUERY.formatted(500));
+    createBackup();
+    location = openRepository().getStore();
+  }
+
+  @Test
+  void copiesEachLostObjectAgain() {
+    assertThat(listCopyKeys())
+        .hasSizeGreaterThan(20)
+        .allSatisfy(
+            key -> {
+              var _ = location.deleteObjects(List.of(key));
+
+              assertThat(createBackup().copiedObjectCount()).isOne();
+
+              assertThat(listProblems()).isEmpty();
+            });
+  }
+
+  @Test
+  void replacesEachObjectThatTheVerificationReported() {
+    int reportedCount = 0;
+    for (String key : listCopyKeys()) {
+      byte[] content = location.getObject(key);
+      overwriteObject(key, new byte[content.length]);
+      if (listProblems().isEmpty()) {
+        // No version reads it.
+        overwriteObject(key, content);
+        continue;
+      }
+      reportedCount++;
+
+      assertThat(createBackup().copiedObjectCount()).as(key).isOne();
+
+      assertThat(location.getObject(key)).as(key).isEqualTo(content);
+      assertThat(location.streamObjects("damaged/")).isEmpty();
+    }
+    assertThat(reportedCount).isGreaterThan(10);
+  }
+
+  @Test
+  void failsIfAnImportedFileAndItsCopyAreLost() {
+    var _ = location.deleteObjects(List.of(readNewestImport().getCopyKey()));
+    warehouse.objects.overwriteObject(URI, new byte[1]);
+
+    assertThatThrownBy(this::createBackup).hasMessageContaining(URI);
+
+    assertThat(backups.listBackups(LOCATION)).hasSize(1);
+  }
+
+  @Test
+  void continuesAfterADamagedManifest() {
+    String key = backups.listBackups(LOCATION).getLast().getManifestKey();
+    overwriteObject(key, new byte[1]);
+
+    createBackup();
+
+    assertThat(listProblems()).singleElement().asString().contains(key);
+    assertRestoredImport();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesACorrectedFileWithTheSameFooter(boolean lacksHashes) throws Exception {
+    ImportedFile first = readNewestImport();
+    if (lacksHashes) {
+      removeContentHashes();
+    }
+    warehouse.commit(
+        _ -> List.of(new Change.DropTable(TableTarget.of(warehouse.getTable(imported)))));
+    imported = warehouse.createTable("corrected", /* keyed= */ false);
+    importRows(imported, URI, IMPORT_QUERY.formatted(499));
+
+    createBackup();
+
+    assertThat(ImportedFiles.getFooter(readNewestImport()))
+        .isEqualTo(ImportedFiles.getFooter(first));
+    assertRestoredImport();
+    if (!lacksHashes) {
+      assertThat(listProblems()).isEmpty();
+    }
+  }
+
+  @Test
+  void reusesAnIntactCopyWhoseRecordHasNoHash() {
+    removeContentHashes();
+    assertThat(listProblems()).isEmpty();
+
+    assertThat(createBackup().copiedObjectCount()).isZero();
+
+    assertThat(listProblems()).isEmpty();
+  }
+
+  private void assertRestoredImport() {
+    InMemoryObjectStore target = new InMemoryObjectStore();
+    restoreBackup(null, target).close();
+    assertThat(new RestoredImports(target).getObject(URI))
+        .isEqualTo(warehouse.objects.getObject(URI));
+  }
+
+  /** Makes the newest manifest one of release 0.3.0. */
+  private void removeContentHashes() {
+    IndexedBackup newest = backups.listBackups(LOCATION).getLast();
+    BackupManifest.Builder manifest = openRepository().readBackup(newest).manifest().toBuilder();
+    manifest.getImportsBuilderList().forEach(ImportedFile.Builder::clearContentHash);
+    overwriteObject(newest.getManifestKey(), PackTrailer.encode(manifest.build().toByteString()));
+  }
+
+  private ImportedFile readNewestImport() {
+    IndexedBackup newest = backups.listBackups(LOCATION).getLast();
+    return Iterables.getOnlyElement(
+        openRepository().readBackup(newest).manifest().getImportsList());
+  }
+
+  private List<String> listCopyKeys() {
+    return location
+        .streamObjects("")
+        .map(ObjectSummary::key)
+        .filter(key -> key.startsWith("objects/") || key.endsWith(".parquet"))
+        .toList();
+  }
+
+  private void overwriteObject(String key, byte[] content) {
+    var _ = location.deleteObjects(List.of(key));
+    location.putIfAbsent(key, content);
+  }
+}

@@ -1,0 +1,163 @@
+package dev.lockstep.maintenance.backup;
+
+import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.lockstep.maintenance.proto.BackupSchedule;
+import dev.lockstep.maintenance.proto.IndexedBackup;
+import dev.lockstep.maintenance.verification.VerificationReport;
+import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSummary;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Locations with many or old backups. */
+class BackupPruningTest extends BackupFixture {
+  private static final Duration KEEP_DURATION = Duration.ofDays(16);
+
+  @Test
+  void verifiesAndPrunesAWeekOfManifestsThatExceedTheHeap() {
+    int backupCount = 7 * 24 * 12;
+    accessSnapshot =
+        ByteString.copyFrom(new byte[(int) (Runtime.getRuntime().maxMemory() / backupCount) + 1]);
+    writeRow(0);
+    createBackup();
+    IndexedBackup first = backups.listBackups(LOCATION).getFirst();
+    openRepository()
+        .updateIndex(
+            index ->
+                index.toBuilder()
+                    .addAllBackups(
+                        LongStream.rangeClosed(2, backupCount)
+                            .mapToObj(id -> first.toBuilder().setId(id).build())
+                            .toList())
+                    .build());
+
+    VerificationReport report = backups.verifyBackups(LOCATION, _ -> {});
+
+    assertThat(report.problems()).isEmpty();
+    assertThat(report.fileCount()).isOne();
+    assertThat(backups.pruneBackups(LOCATION, KEEP_DURATION)).isEqualTo(new PruneReport(0, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, 1_000})
+  void deletesAllUnneededObjectsInRangesOfAnySize(int keysPerRange) {
+    createReplacedBackups();
+    backups.createBackup(LOCATION + "-fresh", _ -> {});
+    BackupRepository repository = openRepository();
+
+    PruneReport report =
+        new BackupPruner(warehouse.context, repository, keysPerRange)
+            .pruneBackups(backups.listBackups(LOCATION), Duration.ofHours(1));
+
+    assertThat(report.removedBackupCount()).isEqualTo(3);
+    assertThat(listKeys(repository.getObjects()))
+        .isEqualTo(listKeys(openRepository(LOCATION + "-fresh").getObjects()));
+    assertThat(repository.getStore().streamObjects("attachments/")).hasSize(1);
+    assertRestoredRowCount(4);
+  }
+
+  @Test
+  void ignoresDirectoryMarkers() {
+    ObjectStore location = openRepository().getStore();
+    List.of("objects/", "attachments/", "backup-index/", "damaged/", "damaged/objects/")
+        .forEach(key -> location.putIfAbsent(key, new byte[0]));
+    createReplacedBackups();
+
+    assertThat(backups.pruneBackups(LOCATION, Duration.ofHours(1)).deletedObjectCount())
+        .isPositive();
+
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @Test
+  void prunesABackupThatAFastClockDated() {
+    for (int day : new int[] {365, 0, 1, 20}) {
+      createBackupAfter(Duration.ofDays(day));
+    }
+
+    var _ = backups.pruneBackups(LOCATION, KEEP_DURATION);
+
+    assertThat(listIds()).containsExactly(4L);
+  }
+
+  @Test
+  void keepsTheBackupsBeforeOneThatASlowClockDated() {
+    for (int day : new int[] {0, -365, 1}) {
+      createBackupAfter(Duration.ofDays(day));
+    }
+
+    var _ = backups.pruneBackups(LOCATION, KEEP_DURATION);
+
+    assertThat(listIds()).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void prunesOnScheduleWhileBackupsFail() {
+    createBackupAfter(Duration.ZERO);
+    createBackupAfter(Duration.ofDays(1));
+    setSchedule(Duration.ofMinutes(5));
+    putListener = key -> assertThat(key).as("location is full").doesNotStartWith("attachments/");
+    warehouse.scheduler.setWallClockShift(Duration.ofDays(17));
+
+    assertThatThrownBy(backups::runSchedule).hasMessageContaining("location is full");
+
+    assertThat(listIds()).containsExactly(2L);
+  }
+
+  @Test
+  void prunesOnScheduleBetweenRareBackups() {
+    createBackupAfter(Duration.ZERO);
+    createBackupAfter(Duration.ofDays(1));
+    setSchedule(Duration.ofDays(100));
+
+    for (int hour = 15 * 24; hour <= 17 * 24; hour++) {
+      warehouse.scheduler.setWallClockShift(Duration.ofHours(hour));
+      backups.runSchedule();
+      if (hour < 16 * 24) {
+        assertThat(listIds()).containsExactly(1L, 2L);
+      }
+    }
+
+    assertThat(listIds()).containsExactly(2L);
+  }
+
+  /** Creates four backups, a day apart, of which no two share a data file. */
+  private void createReplacedBackups() {
+    for (int day = 0; day < 4; day++) {
+      writeRow(day);
+      warehouse.compactFully();
+      warehouse.passTime(RETENTION.multipliedBy(2));
+      createBackupAfter(Duration.ofDays(day));
+    }
+  }
+
+  private void createBackupAfter(Duration clockShift) {
+    warehouse.scheduler.setWallClockShift(clockShift);
+    createBackup();
+  }
+
+  private void setSchedule(Duration interval) {
+    backups.setSchedule(
+        BackupSchedule.newBuilder()
+            .setUri(LOCATION)
+            .setIntervalMillis(interval.toMillis())
+            .setKeepMillis(KEEP_DURATION.toMillis())
+            .build());
+  }
+
+  private List<Long> listIds() {
+    return backups.listBackups(LOCATION).stream().map(IndexedBackup::getId).toList();
+  }
+
+  private static List<String> listKeys(ObjectStore store) {
+    return store.streamObjects("").map(ObjectSummary::key).toList();
+  }
+}
