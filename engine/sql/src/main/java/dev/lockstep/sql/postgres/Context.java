@@ -341,8 +341,7 @@ public final class Context {
           return isInNewTable || isInView()
               ? IntStream.range(0, columns.size())
                   .mapToObj(index -> markDeclaredModifier(path, index, columns.get(index)))
-                  .toList()
-              : columns;
+                  .toList() : columns.stream().map(Expression::withDeclaredPrecision).toList();
         });
   }
 

@@ -288,6 +288,12 @@ public final class Expression {
         .withAlias(column.getLabel());
   }
 
+  /** Returns the type and the label, without a reference to the session. */
+  Expression toDescription() {
+    SqlType resolved = getType();
+    return new Expression(NULL.sql, () -> resolved, null, Form.OPERAND, label, List.of());
+  }
+
   Expression withDeclaredPrecision() {
     return new Expression(
         sql, type, constant, form, new Label(label.name(), label.isDefault(), true, 0), elements);
@@ -317,7 +323,8 @@ public final class Expression {
     return label.maxLength();
   }
 
-  boolean hasDeclaredPrecision() {
+  /** Returns whether the value comes unchanged from a column, or from a cast with a precision. */
+  public boolean hasDeclaredPrecision() {
     return label.hasDeclaredPrecision();
   }
 

@@ -323,7 +323,11 @@ final class SelectParser {
         index += conversion.equals(Query.Conversion.NONE) ? 0 : item.expansion().get().size();
         continue;
       }
-      String sql = conversion.convertValue(index++, item.value()).getSql();
+      Expression value = conversion.convertValue(index++, item.value());
+      // PostgreSQL gives such a column the type text, and DuckDB the type INTEGER.
+      boolean isUntypedNull =
+          conversion.equals(Query.Conversion.NONE) && value.getSql().equals(Expression.NULL.getSql());
+      String sql = (isUntypedNull ? Casts.renderCast(value, SqlType.TEXT) : value).getSql();
       String label = Cursor.quoteName(item.value().getLabel());
       // A column keeps the letter case that it is stored with.
       parts.add(sql.startsWith("\"") && sql.endsWith(label) ? sql : sql + " AS " + label);

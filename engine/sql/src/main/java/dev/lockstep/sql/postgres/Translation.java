@@ -22,9 +22,7 @@ public record Translation(
     return new Translation(
         sql,
         Map.copyOf(parameterTypes),
-        outputs.stream()
-            .map(output -> Expression.NULL.withType(output.getType()).withLabel(output.getLabel()))
-            .toList(),
-        sessionInputs);
+        outputs.stream().map(Expression::toDescription).toList(),
+sessionInputs);
   }
 }

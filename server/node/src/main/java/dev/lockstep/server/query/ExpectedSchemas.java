@@ -1,4 +1,5 @@
 package dev.lockstep.server.query;
+import java.util.Optional;
 
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
@@ -13,24 +14,44 @@ import java.util.Map;
 public record ExpectedSchemas(Map<TableName, Long> fingerprints) {
   public static final ExpectedSchemas NONE = new ExpectedSchemas(Map.of());
 
-  public ExpectedSchemas {
+  private static final long ABSENT_FINGERPRINT = 0;
+
+ public ExpectedSchemas {
     fingerprints = Map.copyOf(fingerprints);
   }
 
-  public static ExpectedSchemas of(Map<TableName, RelationSchema> schemas) {
-    return new ExpectedSchemas(Maps.transformValues(schemas, ExpectedSchemas::computeFingerprint));
+  /** {@code schemas} has an empty value for each name that must not exist. */
+  public static ExpectedSchemas of(Map<TableName, Optional<RelationSchema>> schemas) {
+    return new ExpectedSchemas(
+        Maps.transformValues(
+            schemas,
+            schema -> schema.map(ExpectedSchemas::computeFingerprint).orElse(ABSENT_FINGERPRINT)));
   }
 
-  /** Throws {@code CONFLICT} if a relation has other columns in the snapshot of {@code context}. */
+  /** Throws {@code CONFLICT} if a name has another meaning in the snapshot of {@code context}. */
   void checkSnapshot(QueryEngine engine, QueryContext context) {
     fingerprints.forEach(
         (name, fingerprint) -> {
-          if (computeFingerprint(RelationSchema.describe(engine, context, name)) != fingerprint) {
+          if (!hasFingerprint(engine, context, name, fingerprint)) {
             throw new LockstepException(
                 ErrorCode.CONFLICT,
                 "the columns of %s have changed; run the query again".formatted(name));
           }
         });
+  }
+
+  private static boolean hasFingerprint(
+      QueryEngine engine, QueryContext context, TableName name, long expected) {
+    try {
+      return computeFingerprint(RelationSchema.describe(engine, context, name)) == expected;
+    } catch (LockstepException e) {
+      // The query may no longer read the name. If it does, its next translation reports the error.
+      return switch (e.getCode()) {
+        case TABLE_NOT_FOUND -> expected == ABSENT_FINGERPRINT;
+        case INVALID_SQL, PERMISSION_DENIED -> false;
+        default -> throw e;
+      };
+    }
   }
 
   private static long computeFingerprint(RelationSchema schema) {

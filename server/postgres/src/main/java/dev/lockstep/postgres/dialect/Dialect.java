@@ -359,10 +359,18 @@ public final class Dialect {
           hasReadSnapshot.set(true);
           return context.get();
         };
-    Map<TableName, RelationSchema> schemas = new HashMap<>();
+    Map<TableName, Optional<RelationSchema>> schemas = new HashMap<>();
     Function<TableName, RelationSchema> loader =
-        table -> schemas.computeIfAbsent(table, name -> loadSchema(name, context, usesCache));
-    var factory =
+        name -> {
+          // The entry stays empty if the lookup throws, which a translation can survive.
+          RelationSchema schema =
+              schemas
+                  .computeIfAbsent(name, _ -> Optional.empty())
+                  .orElseGet(() -> loadSchema(name, context, usesCache));
+          schemas.put(name, Optional.of(schema));
+          return schema;
+        };
+var factory =
         createEnvironment(
             statement,
             trackedContext,
@@ -414,7 +422,8 @@ public final class Dialect {
       TableName name, Supplier<QueryContext> context, boolean usesCache) {
     RelationSchema schema = usesCache ? recentSchemas.getIfPresent(name) : null;
     if (schema == null) {
-      schema = RelationSchema.describe(engine, context.get(), name);
+      recentSchemas.invalidate(name); // The relation may be gone.
+schema = RelationSchema.describe(engine, context.get(), name);
       recentSchemas.put(name, schema);
     }
     return schema;

@@ -140,7 +140,7 @@ final class QueryRunner {
                     .restoreResult(translation);
               });
     } catch (LockstepException e) {
-      block.recordFailedRead(translation.sql());
+      block.recordFailedRead(translation.sql(), schemas.fingerprints().keySet());
       throw e;
     }
   }
@@ -253,7 +253,7 @@ final class QueryRunner {
           },
           (translation, schemas) -> {
             opened.add(openPage(translation, block.getReadSource(), schemas, cancellation));
-            block.recordRead(translation.sql());
+            block.recordRead(translation.sql(), schemas.fingerprints().keySet());
           });
     } catch (RuntimeException e) {
       opened.forEach(rows -> rows.closer().run());

@@ -85,8 +85,7 @@ final class RowSender {
   private @Nullable List<@Nullable Object> checkTypes(
       @Nullable List<@Nullable Object> row, List<PostgresType> expectedTypes) {
     for (int index = 0; row != null && index < types.size(); index++) {
-      if (types.get(index).getOid() != expectedTypes.get(index).getOid()
-          && row.get(index) != null) {
+      if (!expectedTypes.get(index).canDescribe(types.get(index)) && row.get(index) != null) {
         throw createTypeChangeError();
       }
     }

@@ -1,4 +1,6 @@
 package dev.lockstep.postgres.session;
+import dev.lockstep.sql.postgres.SqlType;
+import java.util.regex.Pattern;
 
 import dev.lockstep.postgres.dialect.Constants;
 import dev.lockstep.sql.ResultColumn;
@@ -22,6 +24,8 @@ record Rows(
     List<ResultColumn> columns,
     Supplier<@Nullable List<@Nullable Object>> reader,
     Runnable closer) {
+  private static final Pattern DECIMAL_MODIFIER = Pattern.compile("^DECIMAL\\([\\d, ]+\\)");
+
   /** Returns a result whose columns are all VARCHAR. */
   static Rows ofText(List<String> columnNames, List<List<String>> rows) {
     Iterator<List<String>> iterator = rows.iterator();
@@ -31,29 +35,33 @@ record Rows(
         () -> {});
   }
 
-  /** Returns {@code columns} with the names and types that they have in PostgreSQL. */
+  /**
+   * Returns {@code columns} with the names and types that they have in PostgreSQL. A computed
+   * numeric has no precision: its scale can follow a parameter, and drivers round to a described one.
+   */
   static List<ResultColumn> restoreColumns(List<ResultColumn> columns, Translation translation) {
     List<Expression> outputs = translation.outputs();
     return IntStream.range(0, columns.size())
         .mapToObj(
             index -> {
               ResultColumn column = columns.get(index);
+              Expression output = outputs.size() == columns.size() ? outputs.get(index) : null;
               // DuckDB numbers the duplicate names of a subquery.
-              String label =
-                  outputs.size() == columns.size() ? outputs.get(index).getLabel() : column.name();
+              String label = output == null ? column.name() : output.getLabel();
+              String type = Constants.getWireTypeName(column.type());
               return new ResultColumn(
                   column.name().startsWith(label + "_") ? label : column.name(),
-                  Constants.getWireTypeName(column.type()));
-            })
+                  output != null && output.hasDeclaredPrecision()
+                      ? type
+                      : DECIMAL_MODIFIER.matcher(type).replaceFirst("DECIMAL"));
+})
         .toList();
   }
 
   /** Returns this result with the names and types of {@link #restoreColumns}. */
   Rows restoreResult(Translation translation) {
     List<ResultColumn> restored = restoreColumns(columns, translation);
-    int[] keyIndexes =
-        IntStream.range(0, columns.size())
-            .filter(index -> !restored.get(index).type().equals(columns.get(index).type()))
+    int[] keyIndexes = IntStream.range(0, columns.size()).filter(index -> SqlType.fromEngineName(columns.get(index).type()).holdsNumericKeys())
             .toArray();
     return new Rows(
         restored,

@@ -1,4 +1,5 @@
 package dev.lockstep.postgres.session;
+import dev.lockstep.format.schema.TableName;
 
 import static java.util.Objects.requireNonNull;
 
@@ -47,7 +48,8 @@ final class TransactionBlock {
   }
 
   /** A query that a replica has run. It is bound here only if the transaction goes on to write. */
-  private record RoutedRead(String sql, @Nullable String defaultDataset) {}
+  /** {@code names} has those that the translation looked up, such as a view that it expanded. */
+  private record RoutedRead(String sql, Set<TableName> names, @Nullable String defaultDataset) {}
 
   private static final int MAX_ROUTED_READ_LENGTH = 256 << 10;
 
@@ -273,8 +275,8 @@ final class TransactionBlock {
   }
 
   /** Makes a later commit depend on what {@code sql} reads from {@link #getReadSource}. */
-  void recordRead(String sql) {
-    if (!hasWritten && routedReads.add(new RoutedRead(sql, settings.getDefaultDataset()))) {
+  void recordRead(String sql, Set<TableName> names) {
+    if (!hasWritten && routedReads.add(new RoutedRead(sql, names, settings.getDefaultDataset()))) {
       routedReadLength += sql.length();
       if (routedReadLength > MAX_ROUTED_READ_LENGTH) {
         bindRoutedReads();
@@ -286,10 +288,18 @@ final class TransactionBlock {
     Transaction current = openTransaction();
     for (RoutedRead read : routedReads) {
       QueryContext context = current.getQueryContext().withDefaultDataset(read.defaultDataset());
-      current.recordScans(services.engine().listScans(context, read.sql(), List.of()));
+      recordLookups(context, read.names());
+current.recordScans(services.engine().listScans(context, read.sql(), List.of()));
       hasReadStartTime = hasReadStartTime || services.engine().readsNow(context, read.sql());
     }
     clearRoutedReads();
+  }
+
+  /** The snapshot of a transaction's context records each lookup as a read. */
+  private static void recordLookups(QueryContext context, Set<TableName> names) {
+    for (TableName name : names) {
+      var _ = context.snapshot().findRelation(name);
+    }
   }
 
   private void clearRoutedReads() {
@@ -503,15 +513,15 @@ final class TransactionBlock {
   }
 
   /** An error shows what {@code sql} has read, and a savepoint lets the client act on that. */
-  void recordFailedRead(String sql) {
+  void recordFailedRead(String sql, Set<TableName> names) {
     if (savepoints.isEmpty()) {
       return;
     }
     Transaction current = openTransaction();
     QueryContext context =
         current.getQueryContext().withDefaultDataset(settings.getDefaultDataset());
-    try {
-      current.recordScans(services.engine().listScans(context, sql, List.of()));
+    recordLookups(context, names);
+try { current.recordScans(services.engine().listScans(context, sql, List.of()));
     } catch (LockstepException e) {
       // A query that cannot be bound has read no row.
       if (e.getCode().isRetryable()) {

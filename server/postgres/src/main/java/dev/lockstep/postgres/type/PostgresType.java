@@ -66,6 +66,11 @@ public record PostgresType(ScalarType scalar, boolean isArray, int modifier) {
     return isArray ? scalar.getArrayOid() : scalar.getOid();
   }
 
+  /** Returns whether a client that expects this type decodes a value of {@code actual} exactly. */
+  public boolean canDescribe(PostgresType actual) {
+    return getOid() == actual.getOid() && (modifier == -1 || modifier == actual.modifier);
+  }
+
   public int getLength() {
     return isArray ? -1 : scalar.getLength();
   }
