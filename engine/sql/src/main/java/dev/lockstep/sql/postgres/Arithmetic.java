@@ -17,6 +17,7 @@ final class Arithmetic {
 
   static Expression applyOperator(
       Context context, String operator, Expression first, Expression second) {
+    OpaqueValues.checkTimeZone(context, List.of(first, second));
     if (TimeArithmetic.isTemporal(first.getType()) || TimeArithmetic.isTemporal(second.getType())) {
       return TimeArithmetic.applyOperator(context, operator, first, second);
     }
@@ -29,12 +30,9 @@ final class Arithmetic {
     SqlType type = Coercions.findCommonType(List.of(left, right));
     if (!type.isNumber()) {
       if (operator.equals("/")
-          && Stream.of(left, right)
-              .allMatch(
-                  value -> value.getType().isInteger() || value.getType().equals(SqlType.OPAQUE))) {
-        throw DialectException.createUnsupported(
-            "the operator / on a value whose type is not known here",
-            "cast the value, or write // for integer division");
+          && Stream.of(left, right).anyMatch(value -> OpaqueValues.isOpaque(context, value))
+          && Stream.of(left, right).noneMatch(value -> value.getType().isFloat())) {
+        throw OpaqueValues.createError("the operator /");
       }
       return Operators.renderOperator(context, operator, left, right);
     }

@@ -3,6 +3,7 @@ package dev.lockstep.sql.postgres;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Translates array constructors, subscripts, casts and operators to DuckDB's lists. */
 final class ArrayOperators {
@@ -18,7 +19,7 @@ final class ArrayOperators {
 
   static Expression castArray(Context context, Expression array, SqlType target) {
     if (target.kind() != Kind.ARRAY || array.getSql().equals("[]")) {
-      return Casts.renderCast(array, target);
+      return Casts.renderCast(Numerics.replaceKeys(context, array), target);
     }
     SqlType source = array.getType().getElementType();
     // An array type of PostgreSQL has any number of dimensions.
@@ -45,13 +46,15 @@ final class ArrayOperators {
     return value.getKind() == Kind.ARRAY
         ? context.format(
             value.getType().getElementType(), "(%s)[%s]", value, clampIndex(context, index, 0))
-        : context.format("(%s)[%s]", value, index);
+        : context.format("(%s)[%s]", value, Numerics.replaceKeys(context, index));
   }
 
   static Expression selectSlice(
       Context context, Expression value, Expression lower, Expression upper) {
     if (value.getKind() != Kind.ARRAY) {
-      return context.format("(%s)[%s:%s]", value, lower, upper);
+      return context.format(
+          "(%s)[%s:%s]",
+          value, Numerics.replaceKeys(context, lower), Numerics.replaceKeys(context, upper));
     }
     if (value.getType().getElementType().kind() == Kind.ARRAY) {
       throw DialectException.createUnsupported(
@@ -97,6 +100,25 @@ final class ArrayOperators {
 
   private static int countDimensions(SqlType type) {
     return type.kind() == Kind.ARRAY ? 1 + countDimensions(type.getElementType()) : 0;
+  }
+
+  /** Translates DuckDB's {@code value IN container}, for a list, a map or a string. */
+  static Expression testElement(Context context, Expression value, Expression container) {
+    if (container.getKind() != Kind.ARRAY || container.getSql().equals("[]")) {
+      OpaqueValues.checkTimeZone(context, List.of(value, container));
+      return Expression.ofPredicate(Numerics.replaceKeys(context, value) + " IN " + container);
+    }
+    List<Expression> elements =
+        container.getElements().isEmpty()
+            ? List.of(Expression.of("array_element", container.getType().getElementType()))
+            : container.getElements();
+    List<Expression> values =
+        context.unifyTypes(Stream.concat(Stream.of(value), elements.stream()).toList());
+    Expression list =
+        container.getElements().isEmpty()
+            ? context.cast(container, Coercions.findCommonType(values).toArrayType())
+            : createArray(context, values.subList(1, values.size()));
+    return Expression.ofPredicate(values.getFirst() + " IN " + list);
   }
 
   /** In PostgreSQL no array contains a NULL element, whereas DuckDB ignores it. */

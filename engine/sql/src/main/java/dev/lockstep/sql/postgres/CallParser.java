@@ -1,9 +1,9 @@
 package dev.lockstep.sql.postgres;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -45,6 +45,8 @@ final class CallParser {
           "42883", "function %s does not exist".formatted(Cursor.quoteName(name)));
     }
     cursor.expect("(");
+    Optional<PivotInputs> pivot = scope.findPivotInputs();
+    int referenceIndex = pivot.map(inputs -> inputs.getReferences().size()).orElse(0);
     List<Expression> arguments = new ArrayList<>(receiver);
     String function = receiver.isEmpty() ? readKeywordArguments(name, arguments) : null;
     if (function != null) {
@@ -55,12 +57,13 @@ final class CallParser {
     if (cursor.isAt("*", ")") && name.equals("count")) {
       cursor.skipItem();
     } else if (!cursor.isAt(")") && !cursor.isAt("order")) {
-      arguments.addAll(cursor.readList(this::readArgument));
+      var _ = cursor.readList(() -> arguments.addAll(readArguments(name, arguments)));
     }
     if (isDistinct) {
       arguments.forEach(Comparisons::checkGroupable);
     }
-    return new Call(context, name, arguments, readClauses(isDistinct));
+    Call call = new Call(context, name, arguments, readClauses(isDistinct));
+    return pivot.map(inputs -> inputs.filterCall(call, referenceIndex)).orElse(call);
   }
 
   private Call.Clauses readClauses(boolean isDistinct) {
@@ -88,25 +91,25 @@ final class CallParser {
         cursor.accept("over") ? expressions.readWindow() : null);
   }
 
-  private Expression readArgument() {
+  /** Reads one argument, or the columns that {@code *COLUMNS(...)} unpacks. */
+  private List<Expression> readArguments(String function, List<Expression> earlierArguments) {
     if (cursor.accept("lambda")) {
-      context.markOpaqueSyntax();
-      List<String> names = cursor.readList(cursor::readName);
-      cursor.expect(":");
-      Scope body = new Scope(scope);
-      body.addRelation(
-          new Relation(
-              "",
-              () ->
-                  Lists.transform(
-                      names, name -> Expression.of("", SqlType.OPAQUE).withLabel(name))));
-      return Expression.of(
-          "lambda "
-              + String.join(", ", Lists.transform(names, Cursor::quoteName))
-              + ": "
-              + new ExpressionParser(cursor, context, body).readExpression(),
-          SqlType.OPAQUE);
+      return List.of(
+          new LambdaParser(cursor, context, scope).readLambda(function, earlierArguments));
     }
+    if (scope.findPivotInputs().isPresent()
+        || !(cursor.isAt("*", "columns", "(") || cursor.isAt("unpack", "(", "columns", "("))) {
+      return List.of(readArgument());
+    }
+    boolean isCall = !cursor.accept("*") && cursor.accept("unpack", "(");
+    List<Expression> columns = new StarParser(cursor, context, scope).readColumns();
+    if (isCall) {
+      cursor.expect(")");
+    }
+    return columns;
+  }
+
+  private Expression readArgument() {
     if (cursor.isAt("variadic")) {
       throw DialectException.createUnsupported("VARIADIC", "list the arguments");
     }

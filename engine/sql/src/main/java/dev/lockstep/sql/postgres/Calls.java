@@ -7,6 +7,7 @@ import dev.lockstep.sql.postgres.SqlType.Kind;
 import dev.lockstep.sql.postgres.function.FunctionRules;
 import dev.lockstep.sql.postgres.function.Templates;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Dispatches a call to its rule, and translates the calls that are syntax in PostgreSQL. */
 final class Calls {
@@ -82,11 +83,24 @@ final class Calls {
       case OidAliases.MACRO_PREFIX + "pg_partition_ancestors" ->
           TypeName.fromInternalName("regclass").castValue(context, call.render());
       case "generate_series" -> SetFunctions.translateSeries(call);
-      default ->
-          FunctionRules.findRule(call.name())
-              .orElse(Call::render)
-              .translate(replaceKeys(passOids(call)));
+      default -> {
+        checkTypes(call);
+        yield FunctionRules.findRule(call.name())
+            .orElse(Call::render)
+            .translate(replaceKeys(passOids(call)));
+      }
     };
+  }
+
+  /** A rule chooses its translation by the types of the arguments. */
+  private static void checkTypes(Call call) {
+    if (FunctionRules.needsArgumentTypes(call.name())
+        && Stream.concat(
+                call.arguments().stream(),
+                call.clauses().withinGroup().stream().map(SortKey::expression))
+            .anyMatch(value -> OpaqueValues.isOpaque(call.context(), value))) {
+      throw OpaqueValues.createError("the function or operator " + call.name());
+    }
   }
 
   /** The functions of the system catalog take OIDs, and any other takes the printed name. */
@@ -140,8 +154,7 @@ final class Calls {
   }
 
   private static Call replaceKeys(Call call) {
-    if (call.arguments().stream().noneMatch(value -> value.getType().holdsNumericKeys())
-        || FunctionRules.acceptsUnscaledNumeric(call.name())) {
+    if (FunctionRules.acceptsUnscaledNumeric(call.name())) {
       return call;
     }
     return new Call(

@@ -75,6 +75,12 @@ final class Casts {
     if (target.kind() == Kind.TEXT || target.getElementType().kind() == Kind.TEXT) {
       RowValues.checkPrintable(context, value);
     }
+    OpaqueValues.checkCast(context, value, target);
+    if (source.kind() == Kind.OTHER && target.holdsNumericKeys()) {
+      throw new DialectException(
+          "42846",
+          "cannot cast type %s to %s".formatted(source.getDisplayName(), target.getDisplayName()));
+    }
     if (source.kind() == Kind.OTHER || target.kind() == Kind.OTHER) {
       return renderCast(Numerics.replaceKeys(context, value), target);
     }
@@ -90,7 +96,6 @@ final class Casts {
     if (target.isUnscaled()) {
       context.recordParameterType(value, target);
       return Numerics.fromText(
-          context,
           source.isNumber()
               ? Numerics.toText(context, value)
               : Numerics.renderCall(

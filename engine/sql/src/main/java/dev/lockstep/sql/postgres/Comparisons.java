@@ -31,6 +31,7 @@ final class Comparisons {
 
   /** Converts values that are compared with each other. */
   static List<Expression> coerceOperands(Context context, List<Expression> operands) {
+    OpaqueValues.checkTimeZone(context, operands);
     boolean hasInteger = operands.stream().anyMatch(value -> value.getType().isInteger());
     List<Expression> values =
         Coercions.resolveNumerics(
@@ -216,7 +217,7 @@ final class Comparisons {
     }
     List<Expression> columns = query.listColumns();
     if (fields.size() != columns.size()) {
-      return Expression.ofPredicate(value + " " + operator + " (" + query.render() + ")");
+      return Expression.ofPredicate(value + " " + operator + " (" + query.renderUntyped() + ")");
     }
     List<Expression> operands =
         IntStream.range(0, fields.size())

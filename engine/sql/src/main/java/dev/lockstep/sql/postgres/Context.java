@@ -156,6 +156,7 @@ public final class Context {
 
   /** Converts {@code values} to their common type, as for the branches of a CASE. */
   public List<Expression> unifyTypes(List<Expression> values) {
+    OpaqueValues.checkTimeZone(this, values);
     List<Expression> resolved = Coercions.resolveNumerics(this, values);
     SqlType type = Coercions.findCommonType(resolved);
     return resolved.stream().map(value -> Coercions.coerceValue(this, value, type)).toList();
@@ -341,7 +342,8 @@ public final class Context {
           return isInNewTable || isInView()
               ? IntStream.range(0, columns.size())
                   .mapToObj(index -> markDeclaredModifier(path, index, columns.get(index)))
-                  .toList() : columns.stream().map(Expression::withDeclaredPrecision).toList();
+                  .toList()
+              : columns.stream().map(Expression::withDeclaredPrecision).toList();
         });
   }
 
@@ -386,16 +388,14 @@ public final class Context {
         .toList();
   }
 
-  /** Returns whether a numeric without a fixed scale can be a key, or must be a DOUBLE. */
-  boolean requestNumericKey() {
-    return numericUsage.requestKey();
+  /** Records that DuckDB resolves table names in text that the translation copies. */
+  void markCopiedTableNames() {
+    sessionInputs.add(SessionInput.SEARCH_PATH);
   }
 
-  /** Records DuckDB syntax through which types and table names are not tracked. */
-  void markOpaqueSyntax() {
-    numericUsage.markOpaqueSyntax();
-    columnUsage.markImplicitColumns();
-    sessionInputs.add(SessionInput.SEARCH_PATH);
+  /** Returns the columns of {@code sql}, a query that names no table. */
+  List<Column> describeQuery(String sql) {
+    return environment.describeQuery(sql);
   }
 
   ColumnUsage getColumnUsage() {

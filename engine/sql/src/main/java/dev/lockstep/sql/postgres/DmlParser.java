@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.lockstep.sql.postgres.function.Templates;
 import java.util.List;
 import java.util.Set;
@@ -80,7 +81,6 @@ final class DmlParser {
     String byName = cursor.copyOptional("by", "name");
     String prefix = Cursor.quoteNames(names) + byName;
     if (!queries.isAtQuery()) {
-      context.getColumnUsage().markImplicitColumns();
       return prefix + cursor.copyUntil(Set.of("when", "on"));
     }
     int start = cursor.getPosition();
@@ -159,7 +159,8 @@ final class DmlParser {
     scope.addRelation(target.withAlias("excluded", List.of()));
     return cursor.copyUntil(Set.of("set"))
         + (cursor.isAt("set")
-            ? readAssignments() + expressions.readOptionalCondition("where")
+            ? (cursor.accept("set", "*") ? " SET *" : readAssignments())
+                + expressions.readOptionalCondition("where")
             : "");
   }
 
@@ -182,11 +183,7 @@ final class DmlParser {
 
   private String readAssignments() {
     cursor.expect("set");
-    if (cursor.isAt("*")) {
-      context.getColumnUsage().markImplicitColumns();
-    }
-    return " SET "
-        + (cursor.accept("*") ? "*" : String.join(", ", cursor.readList(this::readAssignment)));
+    return " SET " + String.join(", ", cursor.readList(this::readAssignment));
   }
 
   private String readAssignment() {
@@ -210,25 +207,75 @@ final class DmlParser {
   private String readMerge() {
     cursor.expect("using");
     Scope sourceScope = new Scope(outerScope);
-    StringBuilder sql =
-        new StringBuilder(" USING ")
-            .append(new FromParser(cursor, context, sourceScope).readSources().sql());
+    FromParser.Source source = new FromParser(cursor, context, sourceScope).readSources();
+    StringBuilder sql = new StringBuilder(" USING ").append(source.sql());
     scope.addRelations(sourceScope);
+    if (cursor.accept("using")) {
+      List<String> names = cursor.readOptionalNames();
+      for (String name : names) {
+        var _ =
+            FromParser.listJoinedColumns(
+                context, target.columns().get(), source.columns().get(), name);
+      }
+      sql.append(" USING").append(Cursor.quoteNames(names));
+    }
     sql.append(expressions.readOptionalCondition("on")).append(cursor.copyUntil(Set.of("when")));
     while (cursor.isAt("when")) {
+      // The engine refuses an implicit UPDATE without a source row.
+      boolean isMatched = cursor.isAt("when", "matched");
       sql.append(cursor.copyUntil(Set.of("and", "then")));
       sql.append(expressions.readOptionalCondition("and")).append(cursor.copyOptional("then"));
       if (cursor.accept("insert")) {
-        sql.append(" INSERT").append(readInsertedRows(sourceScope));
-      } else if (cursor.isAt("update", "set")) {
+        sql.append(" INSERT")
+            .append(
+                cursor.isAtAny(Set.of("(", "values", "default"))
+                    ? readInsertedRows(sourceScope)
+                    : readImplicitInsert(source));
+      } else if (cursor.isAt("update", "set") && !cursor.isAt("update", "set", "*")) {
         sql.append(cursor.copyItem()).append(readAssignments());
+      } else if (isMatched && cursor.accept("update")) {
+        cursor.accept("set", "*");
+        sql.append(
+            readCopiedValues(source).stream()
+                .map(value -> Cursor.quoteName(value.getLabel()) + " = " + value)
+                .collect(joining(", ", " UPDATE SET ", "")));
       } else {
-        if (cursor.isAt("update")) {
-          context.getColumnUsage().markImplicitColumns();
-        }
         sql.append(cursor.copyUntil(Set.of("when")));
       }
     }
     return sql.toString();
+  }
+
+  private String readImplicitInsert(FromParser.Source source) {
+    List<Expression> values = readCopiedValues(source);
+    return Cursor.quoteNames(Lists.transform(values, Expression::getLabel))
+        + " VALUES ("
+        + Expression.joinSql(values)
+        + ")";
+  }
+
+  /** Reads a clause that copies the source row. Each value's label is its target column. */
+  private List<Expression> readCopiedValues(FromParser.Source source) {
+    boolean isByName = !cursor.accept("by", "position") && cursor.accept("by", "name");
+    cursor.accept("*");
+    List<Expression> values = source.columns().get();
+    if (values.contains(Scope.OPAQUE_COLUMNS)) {
+      throw OpaqueValues.createError("a MERGE clause without a list of values");
+    }
+    List<Column> columns =
+        isByName
+            ? Lists.transform(values, value -> getColumn(value.getLabel()))
+            : targetColumns.get();
+    if (columns.size() != values.size()) {
+      throw new DialectException(
+          "42601",
+          "the target of MERGE has %d columns, but its source has %d"
+              .formatted(columns.size(), values.size()));
+    }
+    return Streams.zip(
+            values.stream(),
+            columns.stream(),
+            (value, column) -> assignValue(value, column).withLabel(column.name()))
+        .toList();
   }
 }

@@ -23,7 +23,8 @@ public final class Expression {
     PREDICATE,
     OPERATION,
     ROW,
-    NAMED_ARGUMENT
+    NAMED_ARGUMENT,
+    LAMBDA
   }
 
   /**
@@ -118,6 +119,21 @@ public final class Expression {
         Form.NAMED_ARGUMENT,
         new Label(name, false),
         List.of(value));
+  }
+
+  /**
+   * Returns a lambda, whose label is the text before its body and whose only element is the body.
+   */
+  static Expression ofLambda(List<String> parameterNames, Expression body) {
+    String header =
+        "lambda " + String.join(", ", Lists.transform(parameterNames, Cursor::quoteName)) + ": ";
+    return new Expression(
+        header + body,
+        () -> SqlType.OPAQUE,
+        null,
+        Form.LAMBDA,
+        new Label(header, false),
+        List.of(body));
   }
 
   /**
@@ -244,6 +260,10 @@ public final class Expression {
         && !elements.isEmpty()
         && getKind() == SqlType.Kind.OTHER
         && !sql.startsWith("[");
+  }
+
+  boolean isLambda() {
+    return form == Form.LAMBDA;
   }
 
   public boolean isNamedArgument() {

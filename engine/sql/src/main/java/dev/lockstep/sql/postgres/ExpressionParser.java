@@ -310,7 +310,7 @@ final class ExpressionParser {
 
   private Expression readMembership(Expression value) {
     if (!cursor.accept("(")) {
-      return Expression.ofPredicate(value + " IN " + readOperand());
+      return ArrayOperators.testElement(context, value, readOperand());
     }
     QueryParser queries = new QueryParser(cursor, context);
     Expression result =

@@ -84,26 +84,25 @@ final class FromParser {
             : " USING" + Cursor.quoteNames(names);
     scope.setInvisibleCount(0);
     String sql = left.sql() + Ascii.toUpperCase(kind) + " JOIN " + right.sql() + condition;
+    Supplier<List<String>> mergedNames =
+        () ->
+            isNatural
+                ? left.columns().get().stream()
+                    .map(Expression::getLabel)
+                    .filter(name -> Scope.findColumn(right.columns().get(), name).isPresent())
+                    .toList()
+                : names;
     if (kind.contains("semi") || kind.contains("anti")) {
+      for (String name : mergedNames.get()) {
+        var _ = listJoinedColumns(context, left.columns().get(), right.columns().get(), name);
+      }
       return new Source(sql, left.columns());
     }
     Source join =
         new Source(
             sql,
-            () -> {
-              List<Expression> first = left.columns().get();
-              List<Expression> second = right.columns().get();
-              return mergeColumns(
-                  kind,
-                  first,
-                  second,
-                  isNatural
-                      ? first.stream()
-                          .map(Expression::getLabel)
-                          .filter(name -> Scope.findColumn(second, name).isPresent())
-                          .toList()
-                      : names);
-            });
+            () ->
+                mergeColumns(kind, left.columns().get(), right.columns().get(), mergedNames.get()));
     if (!isNatural && names.isEmpty()) {
       return join;
     }
@@ -112,29 +111,39 @@ final class FromParser {
     return new Source(sql, () -> columns);
   }
 
+  /**
+   * Returns the columns that USING compares for {@code name}, or throws if DuckDB's comparison
+   * differs.
+   */
+  static List<Expression> listJoinedColumns(
+      Context context, List<Expression> left, List<Expression> right, String name) {
+    List<Expression> pair =
+        Stream.of(left, right).flatMap(side -> Scope.findColumn(side, name).stream()).toList();
+    if (!context.isUtc()
+        && pair.stream().filter(column -> column.getType().equals(SqlType.TIMESTAMPTZ)).count()
+            == 1) {
+      throw DialectException.createUnsupported(
+          "USING on a timestamptz and a column of another type", "write the condition with ON");
+    }
+    if (pair.stream().map(Expression::getType).distinct().count() > 1
+        && pair.stream()
+            .anyMatch(
+                column ->
+                    column.getType().holdsNumericKeys() || column.getType().equals(SqlType.REAL))) {
+      throw DialectException.createUnsupported(
+          "USING on a real or a quotient and a number of another type",
+          "write the condition with ON");
+    }
+    OpaqueValues.checkTimeZone(context, pair);
+    return pair;
+  }
+
   /** PostgreSQL lists the columns of USING first, whereas DuckDB keeps their positions. */
   private List<Expression> mergeColumns(
       String kind, List<Expression> left, List<Expression> right, List<String> names) {
     List<Expression> columns = new ArrayList<>();
     for (String name : names) {
-      List<Expression> pair =
-          Stream.of(left, right).flatMap(side -> Scope.findColumn(side, name).stream()).toList();
-      if (!context.isUtc()
-          && pair.stream().filter(column -> column.getType().equals(SqlType.TIMESTAMPTZ)).count()
-              == 1) {
-        throw DialectException.createUnsupported(
-            "USING on a timestamptz and a column of another type", "write the condition with ON");
-      }
-      if (pair.stream().map(Expression::getType).distinct().count() > 1
-          && pair.stream()
-              .anyMatch(
-                  column ->
-                      column.getType().holdsNumericKeys()
-                          || column.getType().equals(SqlType.REAL))) {
-        throw DialectException.createUnsupported(
-            "USING on a real or a quotient and a number of another type",
-            "write the condition with ON");
-      }
+      List<Expression> pair = listJoinedColumns(context, left, right, name);
       SqlType type = Coercions.findCommonType(pair);
       boolean hasScaleLoss =
           Coercions.isWidestDecimal(type)
@@ -187,14 +196,15 @@ final class FromParser {
         List<Integer> scaledIndexes = isAtAlias() ? query.listScaledOutputs(context) : List.of();
         return readAlias(
             lateral + "(" + query.appendScales(scaledIndexes).render() + ")",
-            new Relation("unnamed_subquery", query::listColumns, scaledIndexes),
-            Relation::hasRepeatedLabels);
+            new Relation(scope.getNextSubqueryName(), query::listColumns, scaledIndexes),
+            FromParser::needsSubqueryAlias);
       }
       int relationCount = scope.getRelationCount();
       Source join = readJoins();
       cursor.expect(")");
       if (!isAtAlias()) {
-        return new Source("(" + join.sql() + ")", join.columns());
+        Source parenthesized = new Source("(" + join.sql() + ")", join.columns());
+        return isAtPivot() ? readPivot(parenthesized, relationCount) : parenthesized;
       }
       String sql = renderAliasedJoin(join);
       scope.removeRelations(relationCount);
@@ -270,6 +280,11 @@ final class FromParser {
     return "(SELECT " + String.join(", ", items) + " FROM " + source + ")";
   }
 
+  /** The number in a generated name is DuckDB's only if no other subquery has got an alias. */
+  private static boolean needsSubqueryAlias(Relation relation) {
+    return relation.hasRepeatedLabels() || relation.name().matches(Scope.UNNAMED_SUBQUERY + "\\d+");
+  }
+
   private boolean isAtAlias() {
     return cursor.isAt("as") || cursor.isAtName();
   }
@@ -278,15 +293,20 @@ final class FromParser {
     Call call = new ExpressionParser(cursor, context, scope.copyScope()).readCall();
     boolean hasOrdinality = cursor.accept("with", "ordinality");
     if (ENGINE_TABLE_FUNCTIONS.contains(name)) {
-      context.markOpaqueSyntax();
-      Expression list = call.render();
-      Expression column =
-          name.equals("range") && !hasOrdinality
-              ? Expression.of("", () -> list.getType().getElementType()).withLabel(name)
-              : Scope.OPAQUE_COLUMNS;
+      Expression list = Calls.translateCall(call);
+      List<Expression> columns =
+          new ArrayList<>(
+              name.equals("range")
+                  ? List.of(
+                      Expression.of("", () -> list.getType().getElementType()).withLabel(name))
+                  : Context.convertColumns(
+                      context.describeQuery("SELECT * FROM " + name + "('{}')")));
+      if (hasOrdinality) {
+        columns.add(Expression.of("", SqlType.BIGINT).withLabel("ordinality"));
+      }
       return readAlias(
           list + (hasOrdinality ? " WITH ORDINALITY" : ""),
-          new Relation(name, () -> List.of(column)),
+          new Relation(name, () -> columns),
           _ -> false);
     }
     // The alias of a function with one column also names that column.
@@ -329,13 +349,6 @@ final class FromParser {
     if (hasAlias || !columnNames.isEmpty()) {
       sql += " AS " + Cursor.quoteName(alias) + Cursor.quoteNames(columnNames);
     }
-    if (cursor.isAt("pivot") || cursor.isAt("unpivot")) {
-      context.markOpaqueSyntax();
-      String pivot = sql + cursor.copyUntil(Set.of("(")) + cursor.copyItem();
-      return cursor.readNested(
-          () ->
-              readAlias(pivot, new Relation("", () -> List.of(Scope.OPAQUE_COLUMNS)), _ -> false));
-    }
     if (cursor.isAt("tablesample")) {
       sql +=
           new SampleParser(cursor, context)
@@ -361,6 +374,22 @@ final class FromParser {
       context.getColumnUsage().addRenamedTable(qualified);
     }
     scope.addRelation(qualified);
-    return new Source(sql, qualified.columns());
+    Source result = new Source(sql, qualified.columns());
+    return isAtPivot() ? readPivot(result, scope.getRelationCount() - 1) : result;
+  }
+
+  private boolean isAtPivot() {
+    return cursor.isAt("pivot") || cursor.isAt("unpivot");
+  }
+
+  /**
+   * Reads PIVOT or UNPIVOT, which replaces the relations of {@code source} from {@code startIndex}
+   * on.
+   */
+  private Source readPivot(Source source, int startIndex) {
+    Query query =
+        new PivotParser(cursor, context, scope.extractRelations(startIndex), source).readClause();
+    Relation relation = new Relation("unnamed_pivot" + cursor.getPosition(), query::listColumns);
+    return cursor.readNested(() -> readAlias("(" + query.render() + ")", relation, _ -> true));
   }
 }

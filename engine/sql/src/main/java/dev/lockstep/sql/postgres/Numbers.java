@@ -17,7 +17,7 @@ final class Numbers {
   static Expression parseLiteral(Context context, String text) {
     return fitsDecimal(parseDecimal(text.replace("_", "")))
         ? parseLiteral(text)
-        : Numerics.fromText(context, Expression.ofString(text).withType(SqlType.TEXT));
+        : Numerics.fromText(Expression.ofString(text).withType(SqlType.TEXT));
   }
 
   /** Translates the numbers of {@code parameter} that exceed every DECIMAL as such literals. */

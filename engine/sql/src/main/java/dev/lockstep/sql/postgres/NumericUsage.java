@@ -12,18 +12,6 @@ import java.util.Set;
 final class NumericUsage {
   private final Set<String> groupKeys = new HashSet<>();
   private final Set<String> assumedNonKeys = new HashSet<>();
-  private boolean hasKey;
-  private boolean hasOpaqueSyntax;
-
-  /** A key that passed through a construct such as PIVOT would be read as an integer. */
-  boolean requestKey() {
-    hasKey |= !hasOpaqueSyntax;
-    return !hasOpaqueSyntax;
-  }
-
-  void markOpaqueSyntax() {
-    hasOpaqueSyntax = true;
-  }
 
   void addGroupKey(Expression key) {
     groupKeys.addAll(listSpellings(key));
@@ -47,9 +35,7 @@ final class NumericUsage {
 
   /** Returns whether the findings of a pass change its translation, and prepares the next one. */
   boolean applyFindings() {
-    boolean hasChange =
-        (hasKey && hasOpaqueSyntax) || !Collections.disjoint(groupKeys, assumedNonKeys);
-    hasKey = false;
+    boolean hasChange = !Collections.disjoint(groupKeys, assumedNonKeys);
     assumedNonKeys.clear();
     return hasChange;
   }

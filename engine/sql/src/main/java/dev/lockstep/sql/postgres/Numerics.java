@@ -35,7 +35,7 @@ public final class Numerics {
       return constant.get();
     }
     return fromText(
-        context, Scales.renderCheckedCall(context, function, toTexts(context, List.of(arguments))));
+        Scales.renderCheckedCall(context, function, toTexts(context, List.of(arguments))));
   }
 
   private static Optional<Expression> foldConstants(
@@ -61,12 +61,10 @@ public final class Numerics {
         function.getSqlName() + "(" + Expression.joinSql(texts) + ")", SqlType.TEXT);
   }
 
-  static Expression fromText(Context context, Expression text) {
-    return context.requestNumericKey()
-        ? Casts.renderCast(
-                renderCall(NumericFunction.TO_KEY, List.of(text)), SqlType.UNSCALED_NUMERIC)
-            .withElements(List.of(text))
-        : Casts.renderCast(text, SqlType.DOUBLE);
+  static Expression fromText(Expression text) {
+    return Casts.renderCast(
+            renderCall(NumericFunction.TO_KEY, List.of(text)), SqlType.UNSCALED_NUMERIC)
+        .withElements(List.of(text));
   }
 
   private static List<Expression> toTexts(Context context, List<Expression> values) {
@@ -131,6 +129,7 @@ public final class Numerics {
       Context context,
       List<Expression> candidates,
       Function<List<Expression>, Expression> selector) {
+    OpaqueValues.checkTimeZone(context, candidates);
     SqlType knownType = Coercions.findCommonType(candidates);
     List<Expression> values =
         candidates.stream()
@@ -138,7 +137,7 @@ public final class Numerics {
             .toList();
     SqlType type = Coercions.findCommonType(values);
     if (type.isUnscaled()) {
-      return fromText(context, selector.apply(toTexts(context, values)).withType(SqlType.TEXT));
+      return fromText(selector.apply(toTexts(context, values)).withType(SqlType.TEXT));
     }
     Expression result =
         selector
@@ -168,6 +167,11 @@ public final class Numerics {
   /** Returns {@code value} for an operation that would take a key for an integer. */
   public static Expression replaceKeys(Context context, Expression value) {
     SqlType type = value.getType();
+    if (type.hasNestedNumericKeys()) {
+      throw DialectException.createUnsupported(
+          "this use of a whole row that has a quotient or an average",
+          "round that column, or name the columns");
+    }
     return type.holdsNumericKeys()
         ? context.cast(value, SqlType.fromEngineName(type.engineName().replace("BIGNUM", "DOUBLE")))
         : value;

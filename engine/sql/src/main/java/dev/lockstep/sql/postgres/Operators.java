@@ -83,7 +83,10 @@ final class Operators {
       case "@" -> context.callFunction("abs", operand);
       case "|/" -> context.callFunction("sqrt", context.cast(operand, SqlType.DOUBLE));
       case "||/" -> context.callFunction("cbrt", context.cast(operand, SqlType.DOUBLE));
-      default -> Expression.ofOperation(operator + " " + operand, operand::getType);
+      default -> {
+        Expression value = Numerics.replaceKeys(context, operand);
+        yield Expression.ofOperation(operator + " " + value, value::getType);
+      }
     };
   }
 
@@ -177,6 +180,7 @@ final class Operators {
     if (Stream.of(left, right)
         .anyMatch(
             value -> value.getKind() == Kind.OTHER && !RowValues.mayHoldRow(context, value))) {
+      Stream.of(left, right).forEach(value -> OpaqueValues.checkCast(context, value, SqlType.TEXT));
       return renderOperator(context, "||", left, right);
     }
     SqlType type =

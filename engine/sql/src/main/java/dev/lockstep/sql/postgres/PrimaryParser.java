@@ -30,6 +30,16 @@ final class PrimaryParser {
     return readSuffixes(readAtom());
   }
 
+  /** Reads the column and the fields before {@code .*}. */
+  Expression readStarOperand() {
+    Expression value = readReference();
+    while (!cursor.isAt(".", "*")) {
+      cursor.expect(".");
+      value = selectField(value, cursor.readName());
+    }
+    return value;
+  }
+
   private Expression readSuffixes(Expression value) {
     Expression result;
     if (cursor.accept("::")) {
@@ -40,10 +50,14 @@ final class PrimaryParser {
         && value.isWholeRow()) {
       cursor.expect(".", "*");
       result = value;
-    } else if (cursor.accept(".", "*")) {
-      context.markOpaqueSyntax();
-      scope.countExpansion();
-      result = Expression.of(value + ".*", SqlType.OPAQUE);
+    } else if (cursor.isAt(".", "*")) {
+      ItemExpansion expansion = scope.findItemExpansion().orElseThrow(cursor::createSyntaxError);
+      result =
+          expansion.readColumn(
+              () -> {
+                cursor.expect(".", "*");
+                return new StarParser(cursor, context, scope).listFields(value);
+              });
     } else if (cursor.accept(".")) {
       String name = cursor.readName();
       result =
@@ -82,11 +96,9 @@ final class PrimaryParser {
     } else if (cursor.isAt("{")) {
       return readStruct("");
     } else if (cursor.accept("#")) {
-      context.markOpaqueSyntax();
-      return Expression.of("#" + cursor.readToken().text(), SqlType.OPAQUE);
+      return scope.createImplicitReference("#" + cursor.readToken().text(), context);
     } else if (cursor.isAt("*")) {
-      context.markOpaqueSyntax();
-      return Expression.of(cursor.copyUntil(Set.of(",")), SqlType.OPAQUE);
+      return scope.createImplicitReference(cursor.copyUntil(Set.of(",")), context);
     }
     cursor.expect("(");
     if (new QueryParser(cursor, context).isAtQuery()) {
@@ -140,14 +152,7 @@ final class PrimaryParser {
       cursor.expect(")");
       return keyword.equals("cast")
           ? name.castValue(context, value)
-          : Expression.of(
-                  "TRY_CAST("
-                      + Numerics.replaceKeys(context, value)
-                      + " AS "
-                      + name.type().engineName()
-                      + ")",
-                  name.type())
-              .withLabel(value.getLabel());
+          : TryCasts.castValue(context, value, name).withLabel(value.getLabel());
     } else if (cursor.accept("exists", "(")) {
       return Expression.ofPredicate("EXISTS (" + readSubquery().render() + ")").withLabel(keyword);
     } else if (cursor.accept("array", "(")) {
@@ -173,9 +178,11 @@ final class PrimaryParser {
     } else if (cursor.isAt("map", "{")) {
       return readStruct(cursor.copyItem());
     } else if (cursor.isAt("columns", "(")) {
-      context.markOpaqueSyntax();
-      scope.countExpansion();
-      return Expression.of(cursor.copyItem() + cursor.copyItem(), SqlType.OPAQUE);
+      return scope
+          .findItemExpansion()
+          .map(item -> item.readColumn(new StarParser(cursor, context, scope)::readColumns))
+          .orElseGet(
+              () -> scope.createImplicitReference(cursor.copyItem() + cursor.copyItem(), context));
     } else if (SessionKeywords.NAMES.contains(keyword) && !cursor.peekKeyword(1).equals("(")) {
       return SessionKeywords.translateKeyword(context, scope, cursor.readName());
     }
@@ -210,7 +217,10 @@ final class PrimaryParser {
     Expression interval =
         text.isPresent()
             ? context.cast(Expression.ofString(text.get() + " " + unit), SqlType.INTERVAL)
-            : context.format(SqlType.INTERVAL, "(INTERVAL (%s) " + unit + ")", count);
+            : context.format(
+                SqlType.INTERVAL,
+                "(INTERVAL (%s) " + unit + ")",
+                Numerics.replaceKeys(context, count));
     return Optional.of(interval.withDefaultLabel(Expression.NULL, "interval"));
   }
 
@@ -331,8 +341,7 @@ final class PrimaryParser {
     boolean isComprehension = cursor.isAt("for");
     cursor.setPosition(start);
     if (isComprehension) {
-      context.markOpaqueSyntax();
-      return Expression.of(cursor.copyItem(), SqlType.OPAQUE);
+      return new LambdaParser(cursor, context, scope).readComprehension();
     }
     cursor.expect("[");
     return ArrayOperators.createArray(
@@ -341,17 +350,21 @@ final class PrimaryParser {
   }
 
   private Expression readStruct(String prefix) {
-    context.markOpaqueSyntax();
     cursor.expect("{");
     List<Expression> values = new ArrayList<>();
     List<String> entries =
         cursor.readListUntil(
             "}",
             () -> {
-              String key = cursor.copyUntil(Set.of(":"));
+              String key = "%s";
+              if (prefix.isEmpty()) {
+                key = cursor.copyUntil(Set.of(":")).replace("%", "%%");
+              } else {
+                values.add(Numerics.replaceKeys(context, expressions.readExpression()));
+              }
               cursor.expect(":");
-              values.add(expressions.readExpression());
-              return key.replace("%", "%%") + ": %s";
+              values.add(Numerics.replaceKeys(context, expressions.readExpression()));
+              return key + ": %s";
             });
     return context.format(
         prefix + "{" + String.join(",", entries) + "}", values.toArray(Expression[]::new));
@@ -369,8 +382,7 @@ final class PrimaryParser {
             : expressions.readExpression();
     Expression slice =
         cursor.accept(":")
-            ? context.format(
-                "list_slice(%s, %s, %s, %s)", value, lower, upper, expressions.readExpression())
+            ? context.callFunction("list_slice", value, lower, upper, expressions.readExpression())
             : ArrayOperators.selectSlice(context, value, lower, upper);
     cursor.expect("]");
     return slice;

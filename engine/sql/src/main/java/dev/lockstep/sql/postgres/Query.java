@@ -62,7 +62,7 @@ record Query(
             (index, value) ->
                 value.getKind() == Kind.UNKNOWN ? conversion.convertValue(index, value) : value);
     if (outputs.get().contains(Scope.OPAQUE_COLUMNS)) {
-      return sql;
+      return renderUntyped();
     }
     List<String> names = new ArrayList<>();
     List<String> items = new ArrayList<>();
@@ -79,6 +79,56 @@ record Query(
         ? "SELECT %s FROM (%s) AS unconverted%s"
             .formatted(String.join(", ", items), sql, Cursor.quoteNames(names))
         : sql;
+  }
+
+  /** Returns the SQL for a consumer that cannot convert the outputs, since it cannot match them. */
+  String renderUntyped() {
+    if (outputs.get().stream().anyMatch(output -> output.getType().holdsNumericKeys())) {
+      throw new DialectException(
+          "42601", "the query has another number of columns than its use needs");
+    }
+    return render();
+  }
+
+  /** Returns the names of the outputs, or throws if BY NAME cannot match them. */
+  List<String> listDistinctLabels() {
+    if (outputs.get().contains(Scope.OPAQUE_COLUMNS)) {
+      throw OpaqueValues.createError("BY NAME");
+    }
+    return outputs.get().stream()
+        .map(output -> Scope.findColumn(outputs.get(), output.getLabel()).orElseThrow().getLabel())
+        .toList();
+  }
+
+  /** Returns the query with the outputs that have {@code names}, and NULL for each absent one. */
+  Query selectByName(List<String> names) {
+    List<Expression> columns = outputs.get();
+    List<Expression> selected =
+        names.stream()
+            .map(name -> Scope.findColumn(columns, name).orElse(Expression.NULL.withLabel(name)))
+            .toList();
+    List<String> aliases =
+        IntStream.range(0, columns.size()).mapToObj(index -> "column_" + index).toList();
+    return new Query(
+        conversion -> {
+          List<String> items = new ArrayList<>();
+          for (Expression output : selected) {
+            int index = columns.indexOf(output);
+            // An untyped literal reads no column, and takes its type from the other operand.
+            Expression value =
+                output.getKind() == Kind.UNKNOWN
+                    ? output
+                    : Expression.of(aliases.get(index), output.getType());
+            items.add(
+                conversion.convertValue(items.size(), value)
+                    + " AS "
+                    + Cursor.quoteName(output.getLabel()));
+          }
+          return "SELECT %s FROM (%s) AS lockstep_named%s"
+              .formatted(String.join(", ", items), render(), Cursor.quoteNames(aliases));
+        },
+        () -> selected,
+        false);
   }
 
   /** Returns the output whose position or name is {@code key}. */

@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.lockstep.sql.lexer.Token;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -240,14 +241,20 @@ final class QueryParser {
   }
 
   private Query combineQueries(Query left, String operator, Query right) {
+    if (operator.contains(" BY NAME")) {
+      List<String> names = new ArrayList<>(left.listDistinctLabels());
+      right.listDistinctLabels().stream()
+          .filter(name -> Scope.findColumn(left.outputs().get(), name).isEmpty())
+          .forEach(names::add);
+      return combineQueries(
+          left.selectByName(names), operator.replace(" BY NAME", ""), right.selectByName(names));
+    }
     List<Expression> first = left.outputs().get();
     List<Expression> second = right.outputs().get();
-    if (operator.contains("NAME")
-        || first.size() != second.size()
+    if (first.size() != second.size()
         || first.contains(Scope.OPAQUE_COLUMNS)
         || second.contains(Scope.OPAQUE_COLUMNS)) {
-      context.markOpaqueSyntax();
-      String sql = left.render() + operator + right.render();
+      String sql = left.renderUntyped() + operator + right.renderUntyped();
       return new Query(_ -> sql, () -> List.of(Scope.OPAQUE_COLUMNS), false);
     }
     List<Expression> outputs =
@@ -300,16 +307,42 @@ final class QueryParser {
       return new SelectParser(cursor, context, scope).readTable();
     }
     if (cursor.isAtAny(ENGINE_QUERY_KEYWORDS)) {
-      context.markOpaqueSyntax();
-      String keyword = cursor.copyItem().strip();
-      String sql =
-          keyword
-              + (!keyword.contains("pivot") && isAtQuery() && !cursor.isAt("table")
-                  ? " " + readQuery(scope).render()
-                  : cursor.copyUntil(Set.of()));
-      return new Query(_ -> sql, () -> List.of(Scope.OPAQUE_COLUMNS), false);
+      Query query =
+          cursor.peekKeyword(0).contains("pivot") ? readPivot(scope) : readDescription(scope);
+      scope.addOutputs(query::listColumns);
+      return query;
     }
     return new SelectParser(cursor, context, scope).readSelect();
+  }
+
+  private Query readPivot(Scope outer) {
+    boolean isUnpivot = Set.of("unpivot", "pivot_longer").contains(cursor.readName());
+    Scope scope = new Scope(outer);
+    FromParser.Source source = new FromParser(cursor, context, scope).readSources();
+    PivotParser pivot = new PivotParser(cursor, context, scope, source);
+    return isUnpivot ? pivot.readUnpivotStatement() : pivot.readPivotStatement();
+  }
+
+  /** Reads DESCRIBE, SHOW or SUMMARIZE, whose columns do not depend on their operand. */
+  private Query readDescription(Scope scope) {
+    String keyword = cursor.readName();
+    boolean hasQuery = isAtQuery() && !cursor.isAt("table");
+    context.markCopiedTableNames();
+    String sql =
+        keyword
+            + (hasQuery
+                ? " "
+                    + readQuery(new Scope(scope))
+                        .render((_, value) -> Numerics.replaceKeys(context, value))
+                : cursor.copyUntil(Set.of()));
+    return new Query(
+        _ -> sql,
+        () ->
+            keyword.equals("show") && !hasQuery
+                ? List.of(Scope.OPAQUE_COLUMNS)
+                : Context.convertColumns(
+                    context.describeQuery("SELECT * FROM (" + keyword + " SELECT 1)")),
+        false);
   }
 
   /** Reads VALUES. Without a conversion, the values of each column get their common type. */

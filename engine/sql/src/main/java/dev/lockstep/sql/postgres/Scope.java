@@ -25,6 +25,8 @@ final class Scope {
   /** Substitutes for the columns of a construct that only DuckDB can expand, such as PIVOT. */
   static final Expression OPAQUE_COLUMNS = Expression.of("*", SqlType.OPAQUE);
 
+  static final String UNNAMED_SUBQUERY = "unnamed_subquery";
+
   private final @Nullable Scope parent;
   private final List<Relation> relations = new ArrayList<>();
   private final Map<String, Relation> commonTables = new HashMap<>();
@@ -41,7 +43,9 @@ final class Scope {
 
   private boolean isInHaving;
   private int invisibleCount;
-  private int expansionCount;
+  private Supplier<List<Expression>> inputColumns = () -> List.of(OPAQUE_COLUMNS);
+  private @Nullable ItemExpansion itemExpansion;
+  private @Nullable PivotInputs pivotInputs;
   private int setFunctionCount;
   private boolean hasMergedColumns;
 
@@ -64,6 +68,16 @@ final class Scope {
   /** Removes the relations from {@code startIndex} on, which the alias of their join hides. */
   void removeRelations(int startIndex) {
     relations.subList(startIndex, relations.size()).clear();
+  }
+
+  /** Moves the relations from {@code startIndex} on to a new scope, and returns that. */
+  Scope extractRelations(int startIndex) {
+    Scope extracted = new Scope(parent);
+    extracted.relations.addAll(relations.subList(startIndex, relations.size()));
+    extracted.mergedTypes.putAll(mergedTypes);
+    extracted.hasMergedColumns = hasMergedColumns;
+    removeRelations(startIndex);
+    return extracted;
   }
 
   int getRelationCount() {
@@ -233,13 +247,68 @@ final class Scope {
     outputs = columns;
   }
 
-  /** Counts an expression that DuckDB expands to several columns, such as COLUMNS(). */
-  void countExpansion() {
-    expansionCount++;
+  /** Sets the columns that a bare star expands to. */
+  void setInputColumns(Supplier<List<Expression>> columns) {
+    inputColumns = columns;
   }
 
-  int getExpansionCount() {
-    return expansionCount;
+  Supplier<List<Expression>> getInputColumns() {
+    return inputColumns;
+  }
+
+  /** {@code expansion} belongs to the select item that is being read, and is else null. */
+  void setItemExpansion(@Nullable ItemExpansion expansion) {
+    itemExpansion = expansion;
+  }
+
+  Optional<ItemExpansion> findItemExpansion() {
+    return Optional.ofNullable(itemExpansion);
+  }
+
+  void setPivotInputs(PivotInputs inputs) {
+    pivotInputs = inputs;
+  }
+
+  Optional<PivotInputs> findPivotInputs() {
+    return Optional.ofNullable(pivotInputs);
+  }
+
+  /** Records the use of a column, also from a lambda or a subquery, in an enclosing PIVOT. */
+  private void recordPivotReference(String name) {
+    if (pivotInputs != null) {
+      pivotInputs.addReference(name);
+    } else if (parent != null && parent.isInPivot() && findLocalColumn(name).isEmpty()) {
+      parent.recordPivotReference(name);
+    }
+  }
+
+  private boolean isInPivot() {
+    return pivotInputs != null || (parent != null && parent.isInPivot());
+  }
+
+  /** Returns {@code sql}, in which DuckDB reads columns that the translation cannot identify. */
+  Expression createImplicitReference(String sql, Context context) {
+    if (isInPivot() || hasNumericKeys()) {
+      throw DialectException.createUnsupported(
+          sql.strip() + " in PIVOT, or beside a column that is a quotient or an average,",
+          "name the columns");
+    }
+    context.getColumnUsage().markImplicitColumns();
+    return Expression.of(sql, SqlType.OPAQUE);
+  }
+
+  private boolean hasNumericKeys() {
+    return relations.stream()
+            .flatMap(relation -> relation.columns().get().stream())
+            .anyMatch(column -> column.getType().holdsNumericKeys())
+        || (parent != null && parent.hasNumericKeys());
+  }
+
+  /** Returns the name that DuckDB gives to the next subquery without an alias. */
+  String getNextSubqueryName() {
+    long count =
+        relations.stream().filter(relation -> relation.name().startsWith(UNNAMED_SUBQUERY)).count();
+    return count == 0 ? UNNAMED_SUBQUERY : UNNAMED_SUBQUERY + (count + 1);
   }
 
   /** Counts a call of a set-returning function outside FROM. */
@@ -358,6 +427,11 @@ final class Scope {
     return columns.stream().anyMatch(column -> column.getLabel().equals(name));
   }
 
+  static DialectException createMissingColumnError(List<String> path) {
+    return new DialectException(
+        "42703", "column \"%s\" does not exist".formatted(String.join(".", path)));
+  }
+
   static DialectException createAmbiguityError(String kind, String name) {
     return new DialectException(
         "42702",
@@ -370,6 +444,7 @@ final class Scope {
     context
         .getColumnUsage()
         .addReference(Cursor.quotePath(path.subList(Math.max(0, path.size() - 2), path.size())));
+    recordPivotReference(path.getLast());
     Optional<Expression> shadowed = findShadowedColumn(path);
     if (shadowed.isPresent()) {
       return shadowed.get();
@@ -437,14 +512,7 @@ final class Scope {
                 .flatMap(relation -> findColumn(relation.columns().get(), name));
     return Expression.of(
             Cursor.quotePath(path),
-            () ->
-                column
-                    .orElseThrow(
-                        () ->
-                            new DialectException(
-                                "42703",
-                                "column \"%s\" does not exist".formatted(String.join(".", path))))
-                    .getType())
+            () -> column.orElseThrow(() -> createMissingColumnError(path)).getType())
         .withElements(
             column
                 .filter(_ -> context.getColumnUsage().tracksScales())

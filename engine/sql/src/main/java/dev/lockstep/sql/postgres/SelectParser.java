@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -14,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates one SELECT, without ORDER BY and LIMIT. */
 final class SelectParser {
-  private static final Set<String> STAR_MODIFIERS =
-      Set.of("exclude", "replace", "rename", "like", "ilike", "glob", "similar", "not");
-
   /** An item of the select list. {@code expansion} has the columns of a star, and is else null. */
   private record Item(Expression value, @Nullable Supplier<List<Expression>> expansion) {}
 
@@ -27,7 +25,6 @@ final class SelectParser {
   private final KeyParser keys;
   private final List<Expression> setValues = new ArrayList<>();
   private List<Item> items = List.of();
-  private Supplier<List<Expression>> inputColumns = () -> List.of(Scope.OPAQUE_COLUMNS);
 
   SelectParser(Cursor cursor, Context context, Scope scope) {
     this.cursor = cursor;
@@ -40,6 +37,7 @@ final class SelectParser {
   Query readSelect() {
     String from = readFrom();
     if (!from.isEmpty() && !cursor.isAt("select")) {
+      Supplier<List<Expression>> inputColumns = scope.getInputColumns();
       recordStar(inputColumns);
       String sql = "SELECT " + renderEngineStar("*", inputColumns) + from + readClauses();
       return new Query(_ -> sql, inputColumns, false);
@@ -62,7 +60,7 @@ final class SelectParser {
     items =
         isEmptyInExists
             ? List.of(new Item(Expression.ofInteger(1), null))
-            : cursor.readList(this::readItem);
+            : cursor.readList(this::readItems).stream().flatMap(List::stream).toList();
     if (cursor.getPosition() != listEnd) {
       throw cursor.createSyntaxError();
     }
@@ -160,7 +158,7 @@ final class SelectParser {
       return "";
     }
     FromParser.Source source = new FromParser(cursor, context, scope).readSources();
-    inputColumns = source.columns();
+    scope.setInputColumns(source.columns());
     return " FROM " + source.sql();
   }
 
@@ -185,106 +183,101 @@ final class SelectParser {
     return cursor.accept("all") ? "" : cursor.copyOptional("distinct");
   }
 
-  private Item readItem() {
-    int distance = 0;
-    while (cursor.peekToken(distance).isIdentifier()
-        && cursor.peekKeyword(distance + 1).equals(".")) {
-      distance += 2;
+  /** Reads an item of the select list, which DuckDB's syntax can expand to several. */
+  private List<Item> readItems() {
+    StarParser stars = new StarParser(cursor, context, scope);
+    int distance = stars.findStarDistance();
+    if (distance < 0) {
+      return readValues(stars).stream().map(value -> new Item(value, null)).toList();
     }
-    if (cursor.peekKeyword(distance).equals("*")) {
-      Item star = readStar(distance);
-      context.chargeText(star.value());
-      return star;
-    }
+    Optional<Supplier<List<Expression>>> columns = stars.findRelationColumns(distance);
+    List<Item> expanded =
+        columns.isPresent() && !stars.hasModifier(distance)
+            ? List.of(readStar(distance, columns.get()))
+            : stars.readStar().stream().map(column -> new Item(column, null)).toList();
+    expanded.forEach(item -> context.chargeText(item.value()));
+    return expanded;
+  }
+
+  private List<Expression> readValues(StarParser stars) {
     String alias = null;
     if (cursor.isAtName() && cursor.peekKeyword(1).equals(":")) {
       alias = cursor.readName();
       cursor.expect(":");
     }
-    int expansionCount = scope.getExpansionCount();
+    int start = cursor.getPosition();
     int setFunctionCount = scope.getSetFunctionCount();
-    Expression value = expressions.readExpression();
-    if (RowValues.mayHoldRow(context, value)) {
-      throw DialectException.createUnsupported(
-          "a row as a column", "select its fields, or use row_to_json");
-    }
+    ItemExpansion expansion = new ItemExpansion(cursor);
+    List<Expression> values = new ArrayList<>();
+    scope.setItemExpansion(expansion);
+    do {
+      cursor.setPosition(start);
+      expansion.setIndex(values.size());
+      values.add(readValue());
+    } while (values.size() < expansion.getColumns().size());
+    scope.setItemExpansion(null);
     if (cursor.accept("as") || cursor.isAtName()) {
       alias =
           cursor.peekToken(0).kind() == Token.Kind.STRING
               ? cursor.readToken().getUnquotedText()
               : cursor.readName();
     }
-    if (scope.getExpansionCount() > expansionCount && !value.getSql().contains(".*)")) {
-      return new Item(
-          Expression.of(
-              value + (alias == null ? "" : " AS " + Cursor.quoteName(alias)), SqlType.OPAQUE),
-          () -> List.of(Scope.OPAQUE_COLUMNS));
+    List<String> names = listNames(stars, expansion, alias);
+    for (int index = 0; index < names.size(); index++) {
+      values.set(index, values.get(index).withAlias(names.get(index)));
     }
     if (alias != null) {
-      value = value.withAlias(alias);
-      scope.addAlias(value);
+      values.forEach(scope::addAlias);
     }
     if (scope.getSetFunctionCount() > setFunctionCount) {
-      setValues.add(value);
+      setValues.addAll(values);
     }
-    return new Item(value, null);
+    return values;
   }
 
-  private Item readStar(int distance) {
+  private Expression readValue() {
+    Expression value = expressions.readExpression();
+    if (RowValues.mayHoldRow(context, value)) {
+      throw DialectException.createUnsupported(
+          "a row as a column", "select its fields, or use row_to_json");
+    }
+    return value;
+  }
+
+  /** Returns the names of an item's values, or none if its only value keeps its label. */
+  private static List<String> listNames(
+      StarParser stars, ItemExpansion expansion, @Nullable String alias) {
+    List<Expression> columns = expansion.getColumns();
+    if (alias == null) {
+      return Lists.transform(columns, Expression::getLabel);
+    }
+    if (columns.isEmpty() || !alias.contains("\\")) {
+      return Collections.nCopies(Math.max(1, columns.size()), alias);
+    }
+    // The alias refers to the groups of the pattern of COLUMNS.
+    List<String> names =
+        stars.listNames(expansion.getSourceSql() + " AS " + Cursor.quoteName(alias));
+    if (names.size() != columns.size()) {
+      throw Scope.createAmbiguityError("column", alias);
+    }
+    return names;
+  }
+
+  private Item readStar(int distance, Supplier<List<Expression>> columns) {
     int start = cursor.getPosition();
-    Supplier<List<Expression>> opaque = () -> List.of(Scope.OPAQUE_COLUMNS);
-    Supplier<List<Expression>> columns =
-        distance == 0
-            ? inputColumns
-            : scope
-                .findRelation(cursor.peekToken(distance - 2).getUnquotedText())
-                .map(Relation::columns)
-                .orElse(opaque);
     cursor.setPosition(start + distance + 1);
     recordStar(columns);
     // A view keeps the columns that it has at its creation.
-    if (((distance == 0 && scope.hasMergedColumns())
-            || context.isInView()
-            || scope.hasHiddenColumns())
-        && !cursor.isAtAny(STAR_MODIFIERS)
-        && !columns.get().contains(Scope.OPAQUE_COLUMNS)) {
-      return new Item(Expression.of(renderColumns(columns.get()), SqlType.OPAQUE), columns);
-    }
-    StringBuilder sql = new StringBuilder(cursor.copyFrom(start).strip());
-    int excludeStart = cursor.getPosition();
-    if (cursor.accept("exclude")) {
-      context.markOpaqueSyntax();
-      List<List<String>> names =
-          cursor.accept("(")
-              ? cursor.readListUntil(")", cursor::readQualifiedName)
-              : List.of(cursor.readQualifiedName());
-      List<Expression> remaining =
-          columns.get().stream()
-              .filter(
-                  column ->
-                      names.stream()
-                          .noneMatch(
-                              name -> Ascii.equalsIgnoreCase(name.getFirst(), column.getLabel())))
-              .toList();
-      columns = names.stream().allMatch(name -> name.size() == 1) ? () -> remaining : opaque;
-      sql.append(cursor.copyFrom(excludeStart));
-    }
-    while (cursor.isAtAny(STAR_MODIFIERS)) {
-      context.markOpaqueSyntax();
-      columns = opaque;
-      if (cursor.accept("replace", "(")) {
-        sql.append(" REPLACE (")
-            .append(renderItems(cursor.readListUntil(")", this::readItem), Query.Conversion.NONE))
-            .append(')');
-      } else {
-        sql.append(cursor.copyOptional("not"))
-            .append(cursor.copyItem())
-            .append(cursor.copyOptional("to"))
-            .append(cursor.copyItem());
-      }
-    }
-    return new Item(
-        Expression.of(renderEngineStar(sql.toString(), columns), SqlType.OPAQUE), columns);
+    boolean needsList =
+        ((distance == 0 && scope.hasMergedColumns())
+                || context.isInView()
+                || scope.hasHiddenColumns())
+            && !columns.get().contains(Scope.OPAQUE_COLUMNS);
+    String sql =
+        needsList
+            ? renderColumns(columns.get())
+            : renderEngineStar(cursor.copyFrom(start).strip(), columns);
+    return new Item(Expression.of(sql, SqlType.OPAQUE), columns);
   }
 
   /** Only a view omits unused columns. */
@@ -326,7 +319,8 @@ final class SelectParser {
       Expression value = conversion.convertValue(index++, item.value());
       // PostgreSQL gives such a column the type text, and DuckDB the type INTEGER.
       boolean isUntypedNull =
-          conversion.equals(Query.Conversion.NONE) && value.getSql().equals(Expression.NULL.getSql());
+          conversion.equals(Query.Conversion.NONE)
+              && value.getSql().equals(Expression.NULL.getSql());
       String sql = (isUntypedNull ? Casts.renderCast(value, SqlType.TEXT) : value).getSql();
       String label = Cursor.quoteName(item.value().getLabel());
       // A column keeps the letter case that it is stored with.

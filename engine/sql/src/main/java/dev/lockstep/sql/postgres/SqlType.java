@@ -2,6 +2,7 @@ package dev.lockstep.sql.postgres;
 
 import com.google.common.base.Ascii;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /**
  * The type of an expression in both dialects.
@@ -49,6 +50,8 @@ public record SqlType(Kind kind, String engineName, boolean hasVariableScale) {
 
   /** Marks a column of a view or a table as PostgreSQL's numeric without a precision. */
   private static final int VARIABLE_SCALE_PRECISION = 37;
+
+  private static final Pattern NUMERIC_KEY_FIELD = Pattern.compile(" BIGNUM[,)\\[]");
 
   /** A spelling of DuckDB's JSON by which an array type keeps the kind of its elements. */
   private static final String JSONB_ELEMENT_NAME = "json";
@@ -165,6 +168,14 @@ public record SqlType(Kind kind, String engineName, boolean hasVariableScale) {
   /** Returns whether this is {@link #UNSCALED_NUMERIC} or an array of it. */
   public boolean holdsNumericKeys() {
     return engineName.startsWith(UNSCALED_NUMERIC.engineName);
+  }
+
+  /**
+   * Returns whether this is a row, or an array of rows, with a field that {@link
+   * #holdsNumericKeys}.
+   */
+  boolean hasNestedNumericKeys() {
+    return engineName.startsWith("STRUCT(") && NUMERIC_KEY_FIELD.matcher(engineName).find();
   }
 
   SqlType withVariableScale() {

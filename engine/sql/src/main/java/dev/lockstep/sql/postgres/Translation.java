@@ -23,6 +23,6 @@ public record Translation(
         sql,
         Map.copyOf(parameterTypes),
         outputs.stream().map(Expression::toDescription).toList(),
-sessionInputs);
+        sessionInputs);
   }
 }

@@ -105,6 +105,9 @@ record TypeName(String name, SqlType type, List<Integer> modifiers) {
     int start = cursor.getPosition();
     String spelling = cursor.readQualifiedName().getLast();
     if (!TYPES.containsKey(spelling) && !UNSUPPORTED_TYPES.contains(spelling)) {
+      if (spelling.equals("bignum") || spelling.equals("varint")) {
+        throw DialectException.createUnsupported("type " + spelling, "use numeric");
+      }
       String name = Ascii.toUpperCase(cursor.copyFrom(start).strip());
       return new TypeName(
           spelling,
@@ -186,9 +189,7 @@ record TypeName(String name, SqlType type, List<Integer> modifiers) {
               : ArrayOperators.createArray(
                   context, value.getElements().stream().map(context::castToNumeric).toList());
     } else if (!TYPES.containsKey(name)) {
-      if (name.equals("bignum") || name.equals("varint")) {
-        throw DialectException.createUnsupported("type " + name, "use numeric");
-      }
+
       result = Casts.renderCast(Numerics.replaceKeys(context, value), type);
     } else {
       result = applyModifier(context, context.cast(value, type));

@@ -26,6 +26,11 @@ final class TypeProbe {
 
   /** Returns the SQL that substitutes for {@code operand} in the operation. */
   String addOperand(Expression operand) {
+    if (operand.isLambda() || operand.isNamedArgument()) {
+      String header =
+          operand.isLambda() ? operand.getLabel() : Cursor.quoteName(operand.getLabel()) + " := ";
+      return header + addOperand(operand.getElements().getFirst());
+    }
     SqlType type = operand.getType();
     hasOpaqueOperand |= type.equals(SqlType.OPAQUE);
     hasVariableScale |= type.hasVariableScale() && !dependsOnValues;

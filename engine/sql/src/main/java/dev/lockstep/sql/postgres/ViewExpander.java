@@ -48,7 +48,7 @@ final class ViewExpander {
     Optional<ViewTemplate.Body> withKeys =
         findNeededTemplate(path)
             .map(ViewTemplate::query)
-            .filter(body -> !body.keyIndexes().isEmpty() && context.requestNumericKey());
+            .filter(body -> !body.keyIndexes().isEmpty());
     List<Expression> columns = new ArrayList<>(stored.columns().get());
     ViewTemplate.Source source =
         new ViewTemplate.Source(

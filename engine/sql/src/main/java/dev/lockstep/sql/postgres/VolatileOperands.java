@@ -90,7 +90,7 @@ final class VolatileOperands {
     if (isVolatile(operand)) {
       volatileReferences.add(reference.getSql());
     }
-    return isUnscaled ? Numerics.fromText(context, reference) : reference;
+    return isUnscaled ? Numerics.fromText(reference) : reference;
   }
 
   private boolean hasRepetition() {
@@ -110,6 +110,6 @@ final class VolatileOperands {
             "list_transform([{%s}], lambda %s: %s)[1]"
                 .formatted(String.join(", ", fields), PARAMETER, value),
             value.getType());
-    return isUnscaled ? Numerics.fromText(context, result) : result;
+    return isUnscaled ? Numerics.fromText(result) : result;
   }
 }

@@ -1,5 +1,4 @@
 package dev.lockstep.server.query;
-import java.util.Optional;
 
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
@@ -9,6 +8,7 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import java.util.Map;
+import java.util.Optional;
 
 /** The columns of the tables and views for which generated SQL is valid, as fingerprints. */
 public record ExpectedSchemas(Map<TableName, Long> fingerprints) {
@@ -16,7 +16,7 @@ public record ExpectedSchemas(Map<TableName, Long> fingerprints) {
 
   private static final long ABSENT_FINGERPRINT = 0;
 
- public ExpectedSchemas {
+  public ExpectedSchemas {
     fingerprints = Map.copyOf(fingerprints);
   }
 

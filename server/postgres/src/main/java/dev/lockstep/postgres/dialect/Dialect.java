@@ -370,7 +370,7 @@ public final class Dialect {
           schemas.put(name, Optional.of(schema));
           return schema;
         };
-var factory =
+    var factory =
         createEnvironment(
             statement,
             trackedContext,
@@ -423,7 +423,7 @@ var factory =
     RelationSchema schema = usesCache ? recentSchemas.getIfPresent(name) : null;
     if (schema == null) {
       recentSchemas.invalidate(name); // The relation may be gone.
-schema = RelationSchema.describe(engine, context.get(), name);
+      schema = RelationSchema.describe(engine, context.get(), name);
       recentSchemas.put(name, schema);
     }
     return schema;

@@ -1,16 +1,16 @@
 package dev.lockstep.postgres.session;
-import dev.lockstep.sql.postgres.SqlType;
-import java.util.regex.Pattern;
 
 import dev.lockstep.postgres.dialect.Constants;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.numeric.NumericFunction;
 import dev.lockstep.sql.postgres.Expression;
+import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.Translation;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,8 @@ record Rows(
 
   /**
    * Returns {@code columns} with the names and types that they have in PostgreSQL. A computed
-   * numeric has no precision: its scale can follow a parameter, and drivers round to a described one.
+   * numeric has no precision: its scale can follow a parameter, and drivers round to a described
+   * one.
    */
   static List<ResultColumn> restoreColumns(List<ResultColumn> columns, Translation translation) {
     List<Expression> outputs = translation.outputs();
@@ -54,14 +55,16 @@ record Rows(
                   output != null && output.hasDeclaredPrecision()
                       ? type
                       : DECIMAL_MODIFIER.matcher(type).replaceFirst("DECIMAL"));
-})
+            })
         .toList();
   }
 
   /** Returns this result with the names and types of {@link #restoreColumns}. */
   Rows restoreResult(Translation translation) {
     List<ResultColumn> restored = restoreColumns(columns, translation);
-    int[] keyIndexes = IntStream.range(0, columns.size()).filter(index -> SqlType.fromEngineName(columns.get(index).type()).holdsNumericKeys())
+    int[] keyIndexes =
+        IntStream.range(0, columns.size())
+            .filter(index -> SqlType.fromEngineName(columns.get(index).type()).holdsNumericKeys())
             .toArray();
     return new Rows(
         restored,

@@ -1,5 +1,4 @@
 package dev.lockstep.postgres.session;
-import dev.lockstep.format.schema.TableName;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.wire.MessageWriter;
 import dev.lockstep.postgres.wire.SqlState;
@@ -289,7 +289,7 @@ final class TransactionBlock {
     for (RoutedRead read : routedReads) {
       QueryContext context = current.getQueryContext().withDefaultDataset(read.defaultDataset());
       recordLookups(context, read.names());
-current.recordScans(services.engine().listScans(context, read.sql(), List.of()));
+      current.recordScans(services.engine().listScans(context, read.sql(), List.of()));
       hasReadStartTime = hasReadStartTime || services.engine().readsNow(context, read.sql());
     }
     clearRoutedReads();
@@ -521,7 +521,8 @@ current.recordScans(services.engine().listScans(context, read.sql(), List.of()))
     QueryContext context =
         current.getQueryContext().withDefaultDataset(settings.getDefaultDataset());
     recordLookups(context, names);
-try { current.recordScans(services.engine().listScans(context, sql, List.of()));
+    try {
+      current.recordScans(services.engine().listScans(context, sql, List.of()));
     } catch (LockstepException e) {
       // A query that cannot be bound has read no row.
       if (e.getCode().isRetryable()) {

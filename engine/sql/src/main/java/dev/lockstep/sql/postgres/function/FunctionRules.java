@@ -16,7 +16,10 @@ public final class FunctionRules {
           abs|sign|sqrt|exp|ln|log(10)?|pow(er)?|ceil(ing)?|floor|round|trunc|trim_scale|mod|div|width_bucket\
           |count|min|max|sum|avg|stddev(_pop|_samp)?|var(iance|_pop|_samp)|lag|lead|(first|last|nth)_value\
           |to_char|concat(_ws)?|format|quote_\\w+|pg_typeof|pg_size_pretty|\\w*to_jsonb?|jsonb?_(build_\\w+|(object_)?agg)\
-          |array_(agg|append|prepend|cat|position|remove|to_string)|unnest""");
+          |array_(agg|append|prepend|cat|position|remove|to_string)|unnest|struct_extract""");
+  private static final Pattern TYPE_INDEPENDENT_RULES =
+      Pattern.compile(
+          "count|min|max|sum|abs|lag|lead|(first|last|nth)_value|array_agg|unnest|bool_(and|or)|every|upper|lower");
 
   private static final Set<String> AGGREGATE_NAMES = listAggregateNames();
 
@@ -36,6 +39,11 @@ public final class FunctionRules {
   /** Returns false if such an argument must be cast to double precision first. */
   public static boolean acceptsUnscaledNumeric(String name) {
     return UNSCALED_NUMERIC_FUNCTIONS.matcher(name).matches();
+  }
+
+  /** Returns whether the rule of {@code name} could be wrong for an argument of an unknown type. */
+  public static boolean needsArgumentTypes(String name) {
+    return RULES.containsKey(name) && !TYPE_INDEPENDENT_RULES.matcher(name).matches();
   }
 
   public static Optional<FunctionRule> findRule(String name) {

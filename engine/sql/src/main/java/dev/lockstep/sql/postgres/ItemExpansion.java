@@ -1,0 +1,57 @@
+package dev.lockstep.sql.postgres;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * A select item that has COLUMNS or {@code (value).*}. It is translated once for each of those
+ * columns, whose types can differ.
+ */
+final class ItemExpansion {
+  private record Source(List<Expression> columns, int endPosition) {}
+
+  private final Cursor cursor;
+  private final Map<Integer, Source> sourcesByPosition = new HashMap<>();
+  private List<Expression> columns = List.of();
+  private String sourceSql = "";
+  private int index;
+
+  ItemExpansion(Cursor cursor) {
+    this.cursor = cursor;
+  }
+
+  /** Returns the current one of the columns that {@code reader} reads at the cursor. */
+  Expression readColumn(Supplier<List<Expression>> reader) {
+    int start = cursor.getPosition();
+    Source source = sourcesByPosition.get(start);
+    if (source == null) {
+      source = new Source(reader.get(), cursor.getPosition());
+      sourcesByPosition.put(start, source);
+      if (columns.isEmpty()) {
+        columns = source.columns();
+        sourceSql = cursor.copyFrom(start);
+      } else if (!sourceSql.equals(cursor.copyFrom(start))
+          || columns.size() != source.columns().size()) {
+        throw DialectException.createUnsupported(
+            "an expression with different COLUMNS", "name the columns");
+      }
+    }
+    cursor.setPosition(source.endPosition());
+    return source.columns().get(index);
+  }
+
+  /** Returns the columns, or none if the item has no such syntax. */
+  List<Expression> getColumns() {
+    return columns;
+  }
+
+  String getSourceSql() {
+    return sourceSql;
+  }
+
+  void setIndex(int newIndex) {
+    index = newIndex;
+  }
+}
