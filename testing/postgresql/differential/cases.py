@@ -10,7 +10,9 @@ from differential.session import Parameter, Statement
 CASE_DIRECTORY = Path(__file__).parents[1] / "cases"
 REFUSAL_PAGE = Path(__file__).parents[1] / "refusals.md"
 TIME_ZONES = ("UTC", "America/New_York", "Asia/Kolkata")
-STATEMENT_START = re.compile(r"(SELECT|WITH|VALUES|TABLE|CREATE|BEGIN|INSERT|UPDATE|DELETE)\b")
+STATEMENT_START = re.compile(
+    r"(SELECT|WITH|VALUES|TABLE|CREATE|BEGIN|INSERT|UPDATE|DELETE|PIVOT|UNPIVOT)\b"
+)
 
 
 @dataclass(frozen=True)
@@ -51,4 +53,5 @@ def parse_statement(text: str) -> Statement:
     sql, *inputs = text.split(" <<< ")
     if sql.startswith("COPY"):
         return Statement(sql, copy_data="".join(f"{line}\n" for line in inputs))
-    return Statement(sql, tuple(map(Parameter, inputs)))
+    sql, _, standard_sql = sql.partition(" === ")
+    return Statement(sql, tuple(map(Parameter, inputs)), standard_sql=standard_sql)

@@ -28,6 +28,7 @@ class Verdict(Enum):
     EXTENSION = "valid only in Lockstep"
     DIFFERENT_VALUE = "different value"
     DIFFERENT_NAME = "different column name"
+    DIFFERENT_SCALE = "different described scale"
     MISSING_ERROR = "missing error"
     INTERNAL_ERROR = "internal error"
 
@@ -44,7 +45,17 @@ def compare_responses(sql: str, expected: Result | Failure, actual: Result | Fai
         return Verdict.MISSING_ERROR if is_data_error else Verdict.EXTENSION
     if not has_same_rows(sql, expected, actual):
         return Verdict.DIFFERENT_VALUE
+    if re.search(r"\$\d", sql) and not has_same_scales(expected, actual):
+        return Verdict.DIFFERENT_SCALE
     return Verdict.SAME if expected.column_names == actual.column_names else Verdict.DIFFERENT_NAME
+
+
+def has_same_scales(expected: Result, actual: Result) -> bool:
+    """pgjdbc rounds each later result of a reused statement to a scale that has been described."""
+    pairs = zip(expected.type_modifiers, actual.type_modifiers, strict=True)
+    return all(
+        actual_modifier in (-1, expected_modifier) for expected_modifier, actual_modifier in pairs
+    )
 
 
 def has_same_rows(sql: str, expected: Result, actual: Result) -> bool:

@@ -13,12 +13,14 @@ MAX_RESPONSE_LENGTH = 400
 FAULTS = {
     Verdict.DIFFERENT_VALUE,
     Verdict.DIFFERENT_NAME,
+    Verdict.DIFFERENT_SCALE,
     Verdict.MISSING_ERROR,
     Verdict.INTERNAL_ERROR,
 }
 REQUIRED_VERDICTS = {
     "coercions.sql": Verdict.SAME,
     "dashboards.sql": Verdict.SAME,
+    "extensions.sql": Verdict.SAME,
     "names.sql": Verdict.SAME,
     "transactions.sql": Verdict.SAME,
     "quotients.sql": Verdict.SAME,

@@ -63,7 +63,10 @@ def run_case(case: Case, postgresql: Session, lockstep: Session) -> Outcome:
     table_name = f"scratch_{uuid.uuid4().hex}"
     for template in case.statements:
         statement = replace(template, sql=template.sql.replace("scratch", table_name))
-        expected = postgresql.run_statement(replace(statement, has_binary_result=False))
+        standard_sql = template.standard_sql.replace("scratch", table_name) or statement.sql
+        expected = postgresql.run_statement(
+            replace(statement, sql=standard_sql, has_binary_result=False)
+        )
         actual = lockstep.run_statement(statement)
         if statement.has_binary_result and isinstance(actual, Result):
             actual = convert_binary_result(actual, postgresql)

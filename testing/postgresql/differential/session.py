@@ -22,10 +22,13 @@ class Parameter:
 
 @dataclass(frozen=True)
 class Statement:
+    """`standard_sql` is what PostgreSQL runs, if `sql` has syntax that only Lockstep has."""
+
     sql: str
     parameters: tuple[Parameter, ...] = ()
     copy_data: str = ""
     has_binary_result: bool = False
+    standard_sql: str = ""
 
     def __str__(self) -> str:
         details = [self.parameters, self.copy_data, self.has_binary_result and "binary result"]
@@ -38,6 +41,7 @@ class Result:
     type_oids: tuple[int, ...] = ()
     rows: tuple[Row, ...] = ()
     row_count: int | None = None
+    type_modifiers: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -106,4 +110,5 @@ class Session:
                 for row in range(result.ntuples)
             ),
             result.command_tuples,
+            tuple(result.fmod(column) for column in columns),
         )

@@ -68,11 +68,17 @@ final class DmlParser {
   }
 
   private String readSources(String clause) {
-    return cursor.isAt(clause)
-        ? cursor.copyOptional(clause)
+    if (!cursor.isAt(clause)) {
+      return "";
+    }
+    // The sources do not see the target.
+    Scope sourceScope = new Scope(outerScope);
+    String sql =
+        cursor.copyOptional(clause)
             + " "
-            + new FromParser(cursor, context, scope).readSources().sql()
-        : "";
+            + new FromParser(cursor, context, sourceScope).readSources().sql();
+    scope.addRelations(sourceScope);
+    return sql;
   }
 
   private String readInsertedRows(Scope sourceScope) {

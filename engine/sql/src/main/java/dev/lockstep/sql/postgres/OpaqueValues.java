@@ -50,4 +50,15 @@ final class OpaqueValues {
             || type.kind() == Kind.UNKNOWN
             || TimeArithmetic.isTemporal(type));
   }
+
+  /** Returns {@code sql}, in which DuckDB reads columns that the translation cannot identify. */
+  static Expression createImplicitReference(Context context, Scope scope, String sql) {
+    if (scope.isInPivot() || scope.hasNumericKeys()) {
+      throw DialectException.createUnsupported(
+          sql.strip() + " in PIVOT, or beside a column that is a quotient or an average,",
+          "name the columns");
+    }
+    context.getColumnUsage().markImplicitColumns();
+    return Expression.of(sql, SqlType.OPAQUE);
+  }
 }

@@ -96,9 +96,9 @@ final class PrimaryParser {
     } else if (cursor.isAt("{")) {
       return readStruct("");
     } else if (cursor.accept("#")) {
-      return scope.createImplicitReference("#" + cursor.readToken().text(), context);
+      return OpaqueValues.createImplicitReference(context, scope, "#" + cursor.readToken().text());
     } else if (cursor.isAt("*")) {
-      return scope.createImplicitReference(cursor.copyUntil(Set.of(",")), context);
+      return OpaqueValues.createImplicitReference(context, scope, cursor.copyUntil(Set.of(",")));
     }
     cursor.expect("(");
     if (new QueryParser(cursor, context).isAtQuery()) {
@@ -178,11 +178,11 @@ final class PrimaryParser {
     } else if (cursor.isAt("map", "{")) {
       return readStruct(cursor.copyItem());
     } else if (cursor.isAt("columns", "(")) {
-      return scope
-          .findItemExpansion()
-          .map(item -> item.readColumn(new StarParser(cursor, context, scope)::readColumns))
-          .orElseGet(
-              () -> scope.createImplicitReference(cursor.copyItem() + cursor.copyItem(), context));
+      Optional<ItemExpansion> item = scope.findItemExpansion();
+      return item.isPresent()
+          ? item.get().readColumn(new StarParser(cursor, context, scope)::readColumns)
+          : OpaqueValues.createImplicitReference(
+              context, scope, cursor.copyItem() + cursor.copyItem());
     } else if (SessionKeywords.NAMES.contains(keyword) && !cursor.peekKeyword(1).equals("(")) {
       return SessionKeywords.translateKeyword(context, scope, cursor.readName());
     }

@@ -1,5 +1,7 @@
 package dev.lockstep.sql.postgres;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
@@ -122,5 +124,19 @@ record Relation(
         ? column
         : Expression.of(Cursor.quotePath(List.of(name, engineName)), column::getType)
             .withLabelOf(column);
+  }
+
+  SqlType getRowType() {
+    List<Expression> fields = columns.get();
+    if (fields.stream().anyMatch(column -> column.getType().equals(SqlType.OPAQUE))
+        || fields.stream().map(column -> Ascii.toLowerCase(column.getLabel())).distinct().count()
+            < fields.size()) {
+      return SqlType.OPAQUE;
+    }
+    return SqlType.fromEngineName(
+        fields.stream()
+            .map(
+                column -> Cursor.quoteName(column.getLabel()) + " " + column.getType().engineName())
+            .collect(joining(", ", "STRUCT(", ")")));
   }
 }

@@ -164,7 +164,7 @@ final class Scope {
       sql = "CASE WHEN " + isMatched + " THEN " + sql + " END";
     }
     usage.addWholeRow(sql);
-    return Expression.of(sql, () -> getRowType(relation))
+    return Expression.of(sql, relation::getRowType)
         .withElements(relation.qualifyColumns().columns().get())
         .withLabel(relation.name());
   }
@@ -282,22 +282,11 @@ final class Scope {
     }
   }
 
-  private boolean isInPivot() {
+  boolean isInPivot() {
     return pivotInputs != null || (parent != null && parent.isInPivot());
   }
 
-  /** Returns {@code sql}, in which DuckDB reads columns that the translation cannot identify. */
-  Expression createImplicitReference(String sql, Context context) {
-    if (isInPivot() || hasNumericKeys()) {
-      throw DialectException.createUnsupported(
-          sql.strip() + " in PIVOT, or beside a column that is a quotient or an average,",
-          "name the columns");
-    }
-    context.getColumnUsage().markImplicitColumns();
-    return Expression.of(sql, SqlType.OPAQUE);
-  }
-
-  private boolean hasNumericKeys() {
+  boolean hasNumericKeys() {
     return relations.stream()
             .flatMap(relation -> relation.columns().get().stream())
             .anyMatch(column -> column.getType().holdsNumericKeys())
@@ -569,23 +558,7 @@ final class Scope {
   Optional<Expression> findValue(String name) {
     return findInputColumn(name)
         .or(() -> findAlias(name))
-        .or(
-            () ->
-                findRelation(name).map(relation -> Expression.of("*", () -> getRowType(relation))));
-  }
-
-  private static SqlType getRowType(Relation relation) {
-    List<Expression> columns = relation.columns().get();
-    if (columns.stream().anyMatch(column -> column.getType().equals(SqlType.OPAQUE))
-        || columns.stream().map(column -> Ascii.toLowerCase(column.getLabel())).distinct().count()
-            < columns.size()) {
-      return SqlType.OPAQUE;
-    }
-    return SqlType.fromEngineName(
-        columns.stream()
-            .map(
-                column -> Cursor.quoteName(column.getLabel()) + " " + column.getType().engineName())
-            .collect(joining(", ", "STRUCT(", ")")));
+        .or(() -> findRelation(name).map(relation -> Expression.of("*", relation::getRowType)));
   }
 
   private Optional<Expression> findAlias(String name) {

@@ -45,8 +45,7 @@ record StarParser(Cursor cursor, Context context, Scope scope) {
     int distance = findStarDistance();
     int end = cursor.getPosition() + distance + 1;
     List<Expression> columns =
-        new ArrayList<>(
-            findRelationColumns(distance).map(Supplier::get).orElseGet(this::readStructFields));
+        new ArrayList<>(findRelationColumns(distance).orElse(this::readStructFields).get());
     cursor.setPosition(end);
     checkKnown(columns);
     if (cursor.accept("exclude")) {

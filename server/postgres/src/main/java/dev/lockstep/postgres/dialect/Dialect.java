@@ -363,10 +363,9 @@ public final class Dialect {
     Function<TableName, RelationSchema> loader =
         name -> {
           // The entry stays empty if the lookup throws, which a translation can survive.
+          Optional<RelationSchema> known = schemas.computeIfAbsent(name, _ -> Optional.empty());
           RelationSchema schema =
-              schemas
-                  .computeIfAbsent(name, _ -> Optional.empty())
-                  .orElseGet(() -> loadSchema(name, context, usesCache));
+              known.isPresent() ? known.get() : loadSchema(name, context, usesCache);
           schemas.put(name, Optional.of(schema));
           return schema;
         };

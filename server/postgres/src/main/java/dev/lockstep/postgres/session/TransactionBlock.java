@@ -47,8 +47,11 @@ final class TransactionBlock {
     FAILED
   }
 
-  /** A query that a replica has run. It is bound here only if the transaction goes on to write. */
-  /** {@code names} has those that the translation looked up, such as a view that it expanded. */
+  /**
+   * A query that a replica has run. It is bound here only if the transaction goes on to write.
+   *
+   * @param names those that its translation has looked up, such as a view that it has expanded
+   */
   private record RoutedRead(String sql, Set<TableName> names, @Nullable String defaultDataset) {}
 
   private static final int MAX_ROUTED_READ_LENGTH = 256 << 10;
