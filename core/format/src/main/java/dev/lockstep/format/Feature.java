@@ -22,7 +22,9 @@ public enum Feature {
   TTL(4),
 
   /** Relation trees hold stream positions. */
-  STREAM_POSITIONS(5);
+  STREAM_POSITIONS(5),
+  /** Views have signatures. */
+  VIEW_SIGNATURES(6);
 
   private final int bitIndex;
 

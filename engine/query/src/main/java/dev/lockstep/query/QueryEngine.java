@@ -5,6 +5,7 @@ import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.ViewSignature;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.sql.ResultColumn;
@@ -89,6 +90,13 @@ public interface QueryEngine extends AutoCloseable {
    * INVALID_SQL} with the reason why it has none.
    */
   DefinedRollup defineRollup(QueryContext context, String sql);
+
+  /**
+   * Returns the signature of the view {@code name} with the query {@code sql}, for the columns that
+   * its sources have in {@code context}. It omits a source that is missing or does not bind.
+   */
+  ViewSignature createViewSignature(
+      QueryContext context, TableName name, String sql, boolean hasFixedTypes);
 
   /** Opens a session for trusted SQL. The access policy applies only to its {@code bindSelect}. */
   InternalSession openSession(QueryContext context);

@@ -170,6 +170,7 @@ final class PendingResults {
             yield List.of(edit.dataset());
           }
           case Change.PutView view -> List.of(view.name().dataset());
+          case Change.SignView _ -> List.of(); // It follows from a change to one of its sources.
           case Change.MovePosition move -> List.of(move.dataset());
           case Change.DropView(var name) -> List.of(name.dataset());
           case Change.RenameTable(var target, var newName) ->

@@ -47,7 +47,9 @@ class MaterializedViewIngestTest {
               RootEntry.readLatest(cluster.getNode(0).getServices().backends().catalog())
                   .pointer()
                   .requiredFeatures())
-          .isEqualTo(FeatureSet.of(Feature.MATERIALIZED_VIEWS, Feature.ENTRY_GROUPS));
+          .isEqualTo(
+              FeatureSet.of(
+                  Feature.MATERIALIZED_VIEWS, Feature.ENTRY_GROUPS, Feature.VIEW_SIGNATURES));
     }
   }
 }

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Joiner;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.QueryContext;
-import dev.lockstep.server.NodeServices;
 import dev.lockstep.transaction.BaseVersion;
 import dev.lockstep.transaction.CommitRequest;
 import dev.lockstep.transaction.CommitResult;
@@ -23,6 +23,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -99,13 +100,26 @@ abstract class EndpointTestBase {
 
   /** Like {@link #query}, but runs {@code sql} as the HTTP API does. */
   List<String> queryInEngine(String sql) {
-    NodeServices services = endpoint.node().getServices();
-    try (SnapshotLease lease = services.resolver().openSnapshot(new VersionSelector.Latest())) {
-      QueryContext context =
-          QueryContext.of(lease.getSnapshot(), AccessPolicy.ALLOW_ALL).withDefaultDataset(dataset);
-      return services.engine().execute(context, sql, List.of()).readAllRows().stream()
-          .map(row -> Joiner.on('|').useForNull("null").join(row))
-          .toList();
+    return readSnapshot(
+        snapshot -> {
+          QueryContext context =
+              QueryContext.of(snapshot, AccessPolicy.ALLOW_ALL).withDefaultDataset(dataset);
+          return endpoint
+              .node()
+              .getServices()
+              .engine()
+              .execute(context, sql, List.of())
+              .readAllRows()
+              .stream()
+              .map(row -> Joiner.on('|').useForNull("null").join(row))
+              .toList();
+        });
+  }
+
+  <T> T readSnapshot(Function<Snapshot, T> reader) {
+    try (SnapshotLease lease =
+        endpoint.node().getServices().resolver().openSnapshot(new VersionSelector.Latest())) {
+      return reader.apply(lease.getSnapshot());
     }
   }
 

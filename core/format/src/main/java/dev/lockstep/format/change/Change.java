@@ -10,6 +10,7 @@ import dev.lockstep.format.ledger.ObjectRecord;
 import dev.lockstep.format.pack.EvacuationPlan;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.ViewSignature;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import java.util.List;
@@ -77,6 +78,14 @@ public sealed interface Change {
     public FeatureSet getRequiredFeatures() {
 
       return baseTable.isEmpty() ? FeatureSet.NONE : FeatureSet.of(Feature.MATERIALIZED_VIEWS);
+    }
+  }
+
+  /** Gives a view its signature. It has no effect if the view has one or is gone. */
+  record SignView(TableName name, ViewSignature signature) implements Change {
+    @Override
+    public FeatureSet getRequiredFeatures() {
+      return FeatureSet.of(Feature.VIEW_SIGNATURES);
     }
   }
 

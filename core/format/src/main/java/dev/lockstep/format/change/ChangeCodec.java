@@ -13,6 +13,7 @@ import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.proto.ChangeProtos;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.ViewSignature;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import java.util.Optional;
@@ -53,6 +54,8 @@ final class ChangeCodec {
               .setPostgresTemplate(template)
               .setBaseTable(baseTable)
               .setReplace(replace);
+      case Change.SignView(var name, var signature) ->
+          proto.getSignViewBuilder().setName(name.toProto()).setSignature(signature.toProto());
       case Change.DropView(var name) -> proto.setDropView(name.toProto());
       case Change.MovePosition move -> proto.setMovePosition(encodeMovePosition(move));
       case Change.EditPolicy edit -> proto.setEditPolicy(encodeEditPolicy(edit));
@@ -146,6 +149,10 @@ final class ChangeCodec {
             view.getBaseTable(),
             view.getReplace());
       }
+      case SIGN_VIEW ->
+          new Change.SignView(
+              TableName.fromProto(proto.getSignView().getName()),
+              ViewSignature.fromProto(proto.getSignView().getSignature()));
       case DROP_VIEW -> new Change.DropView(TableName.fromProto(proto.getDropView()));
       case MOVE_POSITION -> decodeMovePosition(proto.getMovePosition());
       case EDIT_POLICY -> {

@@ -143,7 +143,13 @@ public record DefinitionRead(Definition definition, long digest, OptionalLong ex
     if (isExact
         && relation
             instanceof
-            Relation.View(var name, var sql, var maxLengths, var postgresTemplate, var baseTable)) {
+            Relation.View(
+                var name,
+                var sql,
+                var maxLengths,
+                var postgresTemplate,
+                var baseTable,
+                _)) {
       return Stream.of(name, sql, maxLengths.toString(), postgresTemplate, baseTable);
     }
     return Stream.of(relation.name(), relation instanceof Relation.View view ? view.sql() : "");

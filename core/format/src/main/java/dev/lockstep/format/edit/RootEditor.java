@@ -99,6 +99,7 @@ final class RootEditor {
         policies.removePolicies(target.name().dataset(), target.tableId());
       }
       case Change.PutView view -> putView(view);
+      case Change.SignView sign -> signView(sign);
       case Change.DropView(var name) -> dropView(name);
       case Change.MovePosition move -> positions.movePosition(move);
       case Change.EditPolicy edit -> {
@@ -254,7 +255,15 @@ final class RootEditor {
             view.sql(),
             view.maxLengths(),
             view.postgresTemplate(),
-            view.baseTable()));
+            view.baseTable(),
+            /* signature= */ null));
+  }
+
+  private void signView(Change.SignView sign) {
+    if (namespace.findRelation(sign.name()).orElse(null) instanceof Relation.View view
+        && view.signature() == null) {
+      namespace.putRelation(sign.name(), view.withSignature(sign.signature()));
+    }
   }
 
   private void dropView(TableName name) {

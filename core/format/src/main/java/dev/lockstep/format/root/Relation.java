@@ -6,12 +6,14 @@ import com.google.protobuf.ByteString;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.ViewSignature;
 import dev.lockstep.format.tree.Tree;
 import dev.lockstep.format.tree.TreeType;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table or view in a dataset's tree, or the stream positions and row policies that the tree holds
@@ -114,10 +116,20 @@ public sealed interface Relation {
    * @param postgresTemplate what the PostgreSQL port reads in place of {@code sql}, or ""
    * @param baseTable for a materialized view, the table in the same dataset that has its rollup;
    *     else ""
+   * @param signature null for a view of release 0.3.0 or earlier that no DDL has affected
    */
   record View(
-      String name, String sql, List<Integer> maxLengths, String postgresTemplate, String baseTable)
+      String name,
+      String sql,
+      List<Integer> maxLengths,
+      String postgresTemplate,
+      String baseTable,
+      @Nullable ViewSignature signature)
       implements Relation {
+    public View withSignature(@Nullable ViewSignature newSignature) {
+      return new View(name, sql, maxLengths, postgresTemplate, baseTable, newSignature);
+    }
+
     public boolean isMaterialized() {
       return !baseTable.isEmpty();
     }

@@ -5,6 +5,7 @@ import dev.lockstep.format.Messages;
 import dev.lockstep.format.pack.NodeCodec;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.proto.RootProtos;
+import dev.lockstep.format.schema.ViewSignature;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -25,12 +26,16 @@ final class RelationCodec implements NodeCodec<Relation> {
               .addAllConditions(conditionsByName.values())
               .addAllPredecessors(predecessors.stream().map(Predecessor::toProto).toList());
       case Relation.Position position -> proto.setPosition(position.value());
-      case Relation.View view ->
-          proto
-              .setViewSql(view.sql())
-              .addAllViewMaxLengths(view.maxLengths())
-              .setViewPostgresTemplate(view.postgresTemplate())
-              .setViewBaseTable(view.baseTable());
+      case Relation.View view -> {
+        proto
+            .setViewSql(view.sql())
+            .addAllViewMaxLengths(view.maxLengths())
+            .setViewPostgresTemplate(view.postgresTemplate())
+            .setViewBaseTable(view.baseTable());
+        if (view.signature() != null) {
+          proto.setViewSignature(view.signature().toProto());
+        }
+      }
     }
     return proto.build().toByteString();
   }
@@ -56,7 +61,8 @@ final class RelationCodec implements NodeCodec<Relation> {
             proto.getViewSql(),
             proto.getViewMaxLengthsList(),
             proto.getViewPostgresTemplate(),
-            proto.getViewBaseTable())
+            proto.getViewBaseTable(),
+            proto.hasViewSignature() ? ViewSignature.fromProto(proto.getViewSignature()) : null)
         : new Relation.TableLink(proto.getName(), children.next());
   }
 }

@@ -213,7 +213,10 @@ public final class Snapshot {
             .toList();
     Snapshot unobserved = withObserver(_ -> {});
     Map<TableName, Relation.View> views = new LinkedHashMap<>();
-    for (Dataset dataset : unobserved.listDatasets()) {
+    List<Dataset> datasets = unobserved.listDatasets();
+    reader.readNodes(
+        datasets.stream().flatMap(dataset -> Stream.ofNullable(dataset.relations())).toList());
+    for (Dataset dataset : datasets) {
       for (Relation relation : unobserved.listRelations(dataset)) {
         if (relation instanceof Relation.View view) {
           String text = Identifiers.quote(dataset.name()) + " " + view.sql();

@@ -55,7 +55,7 @@ final class ExposedRelations {
   }
 
   /** The name of an ENUM type lacks its values. */
-  private static String renderNull(ResultColumn column) {
+  static String renderNull(ResultColumn column) {
     return SqlLiterals.cast("NULL", column.type().equals("ENUM") ? "VARCHAR" : column.type())
         + " AS "
         + Identifiers.quote(column.name());

@@ -57,7 +57,7 @@ public final class RelationResolver {
       return authorizeTable(table).map(AuthorizedRelation.class::cast);
     }
     return snapshot.findRelation(name).orElse(null) instanceof Relation.View view
-        ? Optional.of(new AuthorizedRelation.View(view.sql()))
+        ? Optional.of(new AuthorizedRelation.View(view.sql(), view.signature()))
         : Optional.empty();
   }
 

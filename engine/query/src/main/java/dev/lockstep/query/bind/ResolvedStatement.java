@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.ViewSignature;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.sql.Arguments;
 import dev.lockstep.query.sql.HexLiterals;
@@ -123,11 +124,14 @@ final class ResolvedStatement {
           shapeKey.add(source.table().getSchema().columns());
           query.views.add(null);
         }
-        case AuthorizedRelation.View(String sql) -> {
+        case AuthorizedRelation.View(String sql, var signature) -> {
           viewLength += sql.length();
           checkSupported(viewLength <= PlanCache.MAX_EXPANDED_LENGTH, "long statement");
-          query.views.add(
-              resolveQuery(parser.apply(sql), List.of(), name.dataset(), depth + 1, isUnused));
+          StatementParser.Parsed view = parser.apply(sql);
+          if (signature != null) {
+            addSignature(signature, view.template(), name.dataset());
+          }
+          query.views.add(resolveQuery(view, List.of(), name.dataset(), depth + 1, isUnused));
         }
         case null -> {
           checkSupported(!isUnused, "missing table");
@@ -136,6 +140,17 @@ final class ResolvedStatement {
       }
     }
     return query;
+  }
+
+  /** The binder checks a signature once for each shape, which has no table names. */
+  private void addSignature(ViewSignature signature, Template view, String dataset) {
+    shapeKey.add(signature.hasFixedTypes());
+    for (Scan scan : view.scans()) {
+      shapeKey.add(
+          signature
+              .findSource(RelationResolver.qualifyName(scan, dataset))
+              .map(source -> List.of(source.usage(), source.columns())));
+    }
   }
 
   /** Returns whether the statement or a view has {@link Template#hasAliasedSeries}. */

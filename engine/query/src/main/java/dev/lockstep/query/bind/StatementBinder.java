@@ -8,6 +8,7 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.ViewSignature;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryLogRows;
@@ -27,8 +28,10 @@ import dev.lockstep.query.sql.ValueRewriter;
 import dev.lockstep.sql.ResultColumn;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -51,6 +54,7 @@ public final class StatementBinder {
   private final BindingProbes probes;
   private final Supplier<List<List<@Nullable Object>>> queryLog =
       Suppliers.memoize(this::readQueryLog);
+  private final Map<TableName, List<ResultColumn>> columnsByView = new HashMap<>();
   private long reservedLength;
   private boolean hasShadowedKeywords;
   private boolean hasRewrittenCounts;
@@ -326,8 +330,8 @@ public final class StatementBinder {
     findings.names.add(name);
     return switch (resolver.getRelation(name)) {
       case AuthorizedTable table -> bindTable(scan, table, restriction, findings);
-      case AuthorizedRelation.View(String sql) -> {
-        BoundStatement.Renderer view = bindView(name, sql, restriction, findings);
+      case AuthorizedRelation.View definition -> {
+        BoundStatement.Renderer view = bindView(name, definition, restriction, findings);
         scan.checkShadowing(() -> describeSubquery(view));
         yield view;
       }
@@ -346,12 +350,17 @@ public final class StatementBinder {
   }
 
   private BoundStatement.Renderer bindView(
-      TableName name, String sql, FilterBinder.Restriction restriction, Findings findings) {
+      TableName name,
+      AuthorizedRelation.View definition,
+      FilterBinder.Restriction restriction,
+      Findings findings) {
+    String sql = definition.sql();
     findings.enterView(name, sql);
     try {
       int scanCount = findings.scans.size();
+      StatementParser.Parsed parsed = parse(sql);
       BoundStatement.Renderer query =
-          bindTemplate(parse(sql), List.of(), name.dataset(), restriction, findings);
+          bindTemplate(parsed, List.of(), name.dataset(), restriction, findings);
       boolean isHoisted = HoistedViews.needsHoisting(sql);
       BoundStatement.Renderer subquery =
           subqueries -> {
@@ -360,6 +369,13 @@ public final class StatementBinder {
           };
       // Inside a statement, a column that the view's table has lost could bind to another table.
       List<ResultColumn> columns = describeSubquery(subquery);
+      if (definition.signature() != null && !columnsByView.containsKey(name)) {
+        new ViewColumns(execution, name, parsed, this::findBoundColumns)
+            .checkSignature(
+                definition.signature(),
+                stubs -> renderWithStubs(parsed, name.dataset(), stubs, findings));
+      }
+      columnsByView.put(name, columns);
       if (findings.scans.size() != scanCount + 1
           || !hasRollupOf(findings.scans.getLast().table(), name)) {
         return subquery;
@@ -374,6 +390,62 @@ public final class StatementBinder {
     }
   }
 
+  /** Returns the columns of a table, or of a view that has been bound. */
+  private Optional<List<ResultColumn>> findBoundColumns(TableName name) {
+    return resolver
+        .findTable(name)
+        .map(source -> ResultColumn.listColumns(source.table().getSchema()))
+        .or(() -> Optional.ofNullable(columnsByView.get(name)));
+  }
+
+  private String renderWithStubs(
+      StatementParser.Parsed view,
+      String dataset,
+      Map<TableName, String> stubs,
+      Findings findings) {
+    Template template = view.template();
+    Arguments arguments =
+        new Arguments(view.literals(), List.of(), now, dataset, context.snapshot()::getBaseVersion);
+    List<BoundStatement.Renderer> relations =
+        bindScans(template, arguments, FilterBinder.Restriction.NONE, findings.createProbe());
+    for (int index = 0; index < relations.size(); index++) {
+      String stub = stubs.get(RelationResolver.qualifyName(template.scans().get(index), dataset));
+      if (stub != null) {
+        relations.set(index, _ -> stub);
+      }
+    }
+    return renderProbe(template.body(), arguments, relations);
+  }
+
+  /** Returns the signature of {@code view} for those of its sources that exist and bind. */
+  public ViewSignature createSignature(TableName view, String sql, boolean hasFixedTypes) {
+    StatementParser.Parsed parsed;
+    try {
+      parsed = parse(sql);
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.INVALID_SQL) {
+        throw e;
+      }
+      return new ViewSignature(List.of(), hasFixedTypes);
+    }
+    resolver.prefetchTables(parsed.template(), view.dataset());
+    return new ViewColumns(execution, view, parsed, this::findColumns)
+        .createSignature(hasFixedTypes);
+  }
+
+  private Optional<List<ResultColumn>> findColumns(TableName name) {
+    try {
+      return resolver
+          .findRelation(name)
+          .map(relation -> describeRelation(name, relation, new Findings(this::reserveHeap)));
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.INVALID_SQL && e.getCode() != ErrorCode.TABLE_NOT_FOUND) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
   private static boolean hasRollupOf(Table table, TableName view) {
     return table.getSchema().rollups().stream()
         .anyMatch(
@@ -384,8 +456,9 @@ public final class StatementBinder {
       TableName name, AuthorizedRelation relation, Findings outer) {
     return switch (relation) {
       case AuthorizedTable source -> ResultColumn.listColumns(source.table().getSchema());
-      case AuthorizedRelation.View(String sql) ->
-          describeSubquery(bindView(name, sql, FilterBinder.Restriction.NONE, outer.createProbe()));
+      case AuthorizedRelation.View view ->
+          describeSubquery(
+              bindView(name, view, FilterBinder.Restriction.NONE, outer.createProbe()));
     };
   }
 

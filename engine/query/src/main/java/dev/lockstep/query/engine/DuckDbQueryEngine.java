@@ -14,6 +14,7 @@ import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.ViewSignature;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.query.ColumnarResult;
@@ -265,6 +266,17 @@ public final class DuckDbQueryEngine implements QueryEngine {
   public DefinedRollup defineRollup(QueryContext context, String sql) {
     try (Execution execution = components.openExecution(context)) {
       return RollupPlanner.defineRollup(components.compiler(), execution, context, sql);
+    }
+  }
+
+  @Override
+  public ViewSignature createViewSignature(
+      QueryContext context, TableName name, String sql, boolean hasFixedTypes) {
+    try (Execution execution = components.openExecution(context)) {
+      return components
+          .compiler()
+          .createBinder(execution, context)
+          .createSignature(name, sql, hasFixedTypes);
     }
   }
 

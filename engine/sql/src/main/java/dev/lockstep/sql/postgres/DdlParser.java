@@ -141,6 +141,7 @@ final class DdlParser {
     Optional<String> template = context.isInView() ? viewTemplate.get() : Optional.empty();
     return renderMaxLengths(outputs.get())
         + template.map(value -> " POSTGRESQL TEMPLATE " + Cursor.quoteName(value)).orElse("")
+        + (context.isInView() ? " POSTGRESQL TYPES" : "")
         + " AS "
         + sql;
   }

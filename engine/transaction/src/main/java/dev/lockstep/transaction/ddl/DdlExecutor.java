@@ -11,6 +11,7 @@ import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.ViewSignature;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.StatementDescription;
@@ -37,12 +38,14 @@ public final class DdlExecutor {
   private final PolicyDefinitions policies;
   private final RandomGenerator random;
   private final MaterializedViews materializedViews;
+  private final UnsignedViews unsignedViews;
 
   public DdlExecutor(Workspace workspace, RandomGenerator random) {
     this.workspace = workspace;
     this.policies = new PolicyDefinitions(workspace);
     this.random = random;
     this.materializedViews = new MaterializedViews(workspace);
+    this.unsignedViews = new UnsignedViews(workspace);
   }
 
   /** Returns the row count of CREATE TABLE AS, and nothing for other statements. */
@@ -109,6 +112,8 @@ public final class DdlExecutor {
           "dataset '%s' contains %d tables or views; drop them first, or add CASCADE"
               .formatted(dataset.name(), relations.size()));
     }
+    relations.forEach(
+        relation -> unsignedViews.signDependents(new TableName(dataset.name(), relation.name())));
     workspace.getSnapshot().listTables(dataset).forEach(table -> dropTable(BoundTable.of(table)));
     for (Relation relation : relations) {
       if (relation instanceof Relation.View) {
@@ -180,8 +185,15 @@ public final class DdlExecutor {
       if (!schema.equals(table.schema())) {
         MaterializedViews.checkColumnsKept(table, schema);
         policies.checkColumnsKept(table, schema);
+        boolean changesColumns = !schema.columns().equals(table.schema().columns());
+        if (changesColumns) {
+          unsignedViews.signDependents(table.name());
+        }
         workspace.addDefinitionChange(new Change.AlterTable(table.toTarget(), schema));
         table = new BoundTable(table.name(), table.id(), schema);
+        if (changesColumns) {
+          materializedViews.checkViews(table);
+        }
       } else {
         workspace.getReads().recordSchema(table.name());
       }
@@ -200,6 +212,7 @@ public final class DdlExecutor {
       policies.recordPolicyRead(table);
     }
     workspace.getReads().recordClientDefinitionRead(table);
+    unsignedViews.signDependents(table.name());
     workspace.addDefinitionChange(new Change.RenameTable(table.toTarget(), newName));
   }
 
@@ -210,6 +223,7 @@ public final class DdlExecutor {
 
   private void dropTable(BoundTable table) {
     workspace.getReads().recordClientRead(table, RowPredicate.ALL_ROWS);
+    unsignedViews.signDependents(table.name());
     workspace.addDefinitionChange(new Change.DropTable(table.toTarget()));
   }
 
@@ -228,6 +242,10 @@ public final class DdlExecutor {
                     create.query(),
                     String.join(", ", Lists.transform(create.columnNames(), Identifiers::quote)));
     ViewLimits.checkLength(workspace.getSnapshot(), name, sql + create.postgresTemplate());
+    ViewSignature signature =
+        workspace
+            .getEngine()
+            .createViewSignature(workspace.getQueryContext(), name, sql, create.isTranslated());
     String baseTable = create.isMaterialized() ? materializedViews.addRollup(name, sql) : "";
     workspace.addDefinitionChange(
         new Change.PutView(
@@ -237,6 +255,7 @@ public final class DdlExecutor {
             create.postgresTemplate(),
             baseTable,
             existing.isPresent()));
+    workspace.addDefinitionChange(new Change.SignView(name, signature));
     // Binding the view as readers will rejects bad SQL, unreadable tables and cycles.
     describeQuery("SELECT * FROM " + name.toSql());
   }
@@ -313,6 +332,7 @@ public final class DdlExecutor {
                   ? " is not a materialized view; use DROP VIEW"
                   : " is a materialized view; use DROP MATERIALIZED VIEW"));
     }
+    unsignedViews.signDependents(name);
     if (isMaterialized) {
       materializedViews.removeRollup(name, view);
     }

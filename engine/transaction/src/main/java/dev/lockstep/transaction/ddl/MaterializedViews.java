@@ -70,18 +70,41 @@ record MaterializedViews(Workspace workspace) {
     for (Rollup rollup : replaced.schema().rollups()) {
       TableName name = getViewName(replaced, rollup);
       Relation.View view = (Relation.View) workspace.getSnapshot().findRelation(name).orElseThrow();
-      try {
-        var _ = addRollup(name, view.sql());
-      } catch (LockstepException e) {
-        if (e.getCode() != ErrorCode.INVALID_SQL) {
-          throw e;
-        }
-        throw new LockstepException(
-            ErrorCode.INVALID_SQL,
-            "materialized view %s does not fit the new table %s; drop the view first: %s"
-                .formatted(name, replaced.name(), e.getMessage()),
-            e);
+      checkFit(
+          name,
+          "the new table " + replaced.name(),
+          () -> {
+            var _ = addRollup(name, view.sql());
+            bindView(name);
+          });
+    }
+  }
+
+  /** Refuses the new columns of {@code table} if one of its views fails with them. */
+  void checkViews(BoundTable table) {
+    for (Rollup rollup : table.schema().rollups()) {
+      TableName name = getViewName(table, rollup);
+      checkFit(name, "the new columns of " + table.name(), () -> bindView(name));
+    }
+  }
+
+  private void bindView(TableName name) {
+    var _ =
+        workspace.getEngine().describeRelation(UnsignedViews.createBindingContext(workspace), name);
+  }
+
+  private static void checkFit(TableName view, String change, Runnable binder) {
+    try {
+      binder.run();
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.INVALID_SQL) {
+        throw e;
       }
+      throw new LockstepException(
+          ErrorCode.INVALID_SQL,
+          "materialized view %s does not fit %s; drop the view first: %s"
+              .formatted(view, change, e.getMessage()),
+          e);
     }
   }
 

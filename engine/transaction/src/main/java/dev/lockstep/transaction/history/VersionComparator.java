@@ -244,6 +244,10 @@ public record VersionComparator(
     if (!existed && !exists) {
       return Optional.empty();
     }
+    // DDL on its sources gives an old view a signature.
+    if (newRelation instanceof Relation.View view && view.withSignature(null).equals(oldRelation)) {
+      return Optional.empty();
+    }
     Kind kind = !existed ? Kind.CREATED : exists ? Kind.CHANGED : Kind.DROPPED;
     return Optional.of(new RelationDiff(name, kind, true, null, List.of(), 0, 0));
   }

@@ -129,12 +129,14 @@ final class DdlParser {
     List<Integer> maxLengths = parseMaxLengths();
     String template =
         cursor.accept("POSTGRESQL TEMPLATE") ? cursor.readIdentifier("a template") : "";
+    boolean isTranslated = cursor.accept("POSTGRESQL TYPES");
     cursor.expect("AS");
     SqlFragment query =
         isMaterialized ? parseQueryBeforeDataClause() : cursor.readFragment("a query");
     cursor.rejectUnsupported("a materialized view is exact from its creation", "WITH NO DATA");
     cursor.accept("WITH DATA");
-    return new CreateView(view, mode, columnNames, maxLengths, template, query, isMaterialized);
+    return new CreateView(
+        view, mode, columnNames, maxLengths, template, isTranslated, query, isMaterialized);
   }
 
   private SqlFragment parseQueryBeforeDataClause() {

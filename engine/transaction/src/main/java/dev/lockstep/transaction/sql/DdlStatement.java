@@ -75,6 +75,7 @@ public sealed interface DdlStatement extends Statement {
       List<String> columnNames,
       List<Integer> maxLengths,
       String postgresTemplate,
+      boolean isTranslated,
       SqlFragment query,
       boolean isMaterialized)
       implements DdlStatement {}

@@ -1,0 +1,229 @@
+package dev.lockstep.query.bind;
+
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.duckdb.ErrorTranslator;
+import dev.lockstep.duckdb.Execution;
+import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.ViewSignature;
+import dev.lockstep.format.schema.ViewSignature.Field;
+import dev.lockstep.format.schema.ViewSignature.Source;
+import dev.lockstep.format.schema.ViewSignature.Usage;
+import dev.lockstep.query.sql.Scan;
+import dev.lockstep.query.sql.StarPositions;
+import dev.lockstep.query.sql.StatementParser;
+import dev.lockstep.sql.ResultColumn;
+import dev.lockstep.sql.SqlLiterals;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/** Records the columns of a view's sources in its signature, and compares them with it later. */
+final class ViewColumns {
+  /** Makes the name of a column one that no statement can write. */
+  private static final String MASK = ErrorTranslator.INTERNAL_PREFIX + "masked";
+
+  private static final Pattern SPELLING =
+      Pattern.compile(MASK + "|\"query_location(_length)?\":\\d+,?");
+
+  /** Such a union is meant to merge the columns that have one name. */
+  private static final Pattern BY_NAME = Pattern.compile("(?i)\\bBY\\s+NAME\\b");
+
+  /** A source, and the columns that it has gained or lost and that the view may notice. */
+  private record Difference(Source source, List<Field> current, Set<Field> changed) {
+    /** Returns an empty relation with the columns of both times, but names only for one time. */
+    String renderStub(boolean isOriginal) {
+      Set<Field> all = new LinkedHashSet<>(current);
+      all.addAll(changed);
+      return all.stream()
+          .map(
+              field -> {
+                boolean isVisible =
+                    !changed.contains(field) || current.contains(field) != isOriginal;
+                return ExposedRelations.renderNull(
+                    new ResultColumn(field.name() + (isVisible ? "" : MASK), field.type()));
+              })
+          .collect(joining(", ", "(SELECT ", ")"));
+    }
+  }
+
+  private final Execution execution;
+  private final TableName view;
+  private final StatementParser.Parsed parsed;
+  private final Function<TableName, Optional<List<ResultColumn>>> sourceDescriber;
+  private final Set<String> identifiers;
+
+  /** {@code sourceDescriber} returns the current columns of a table or view, if it has any. */
+  ViewColumns(
+      Execution execution,
+      TableName view,
+      StatementParser.Parsed parsed,
+      Function<TableName, Optional<List<ResultColumn>>> sourceDescriber) {
+    this.execution = execution;
+    this.view = view;
+    this.parsed = parsed;
+    this.sourceDescriber = sourceDescriber;
+    this.identifiers =
+        Lexer.tokenize(parsed.sql()).stream()
+            .filter(Token::isIdentifier)
+            .map(token -> Identifiers.normalize(token.getUnquotedText()))
+            .collect(toSet());
+  }
+
+  ViewSignature createSignature(boolean hasFixedTypes) {
+    Map<TableName, Boolean> readsWholeRow = new LinkedHashMap<>();
+    for (Scan scan : parsed.template().scans()) {
+      TableName name = RelationResolver.qualifyName(scan, view.dataset());
+      if (!scan.describe() && !InformationSchema.contains(name)) {
+        readsWholeRow.merge(name, scan.columnNames() == null, Boolean::logicalOr);
+      }
+    }
+    Usage starUsage =
+        readsWholeRow.containsValue(true)
+            ? StarPositions.findUsage(execution, parsed.sql())
+            : Usage.STAR;
+    List<Source> sources = new ArrayList<>();
+    readsWholeRow.forEach(
+        (name, isWhole) -> {
+          Usage usage = isWhole ? starUsage : Usage.NAMES;
+          findColumns(name, usage)
+              .ifPresent(columns -> sources.add(new Source(name, columns, usage)));
+        });
+    return new ViewSignature(sources, hasFixedTypes);
+  }
+
+  private Optional<List<Field>> findColumns(TableName source, Usage usage) {
+    return sourceDescriber
+        .apply(source)
+        .map(
+            columns ->
+                columns.stream()
+                    .map(column -> new Field(Identifiers.normalize(column.name()), column.type()))
+                    .filter(field -> usage != Usage.NAMES || identifiers.contains(field.name()))
+                    .toList());
+  }
+
+  /**
+   * Throws {@code INVALID_SQL} unless the view means what it did for the columns of {@code
+   * signature}.
+   *
+   * @param renderer returns the view's query, given substitutes for some of its sources
+   */
+  void checkSignature(ViewSignature signature, Function<Map<TableName, String>, String> renderer) {
+    List<Difference> differences = new ArrayList<>();
+    for (Source source : signature.sources()) {
+      findColumns(source.name(), source.usage())
+          .filter(current -> !current.equals(source.columns()))
+          .map(current -> compareSource(signature, source, current))
+          .filter(difference -> !difference.changed().isEmpty())
+          .ifPresent(differences::add);
+    }
+    if (differences.isEmpty()) {
+      return;
+    }
+    // A name in the text can belong to another table, so only DuckDB's binder can tell its effect.
+    Optional<String> originalPlan = createPlan(renderer, differences, true);
+    if (originalPlan.isEmpty()
+        || !originalPlan.equals(createPlan(renderer, differences, false))
+        || differences.stream().anyMatch(this::changesKeyword)) {
+      throw createError(
+          differences.stream()
+              .map(
+                  difference ->
+                      "%s has gained, lost or retyped the columns %s"
+                          .formatted(difference.source().name(), listNames(difference.changed())))
+              .collect(joining(", and ")));
+    }
+  }
+
+  private Difference compareSource(ViewSignature signature, Source source, List<Field> current) {
+    List<String> oldNames = Lists.transform(source.columns(), Field::name);
+    List<String> newNames = Lists.transform(current, Field::name);
+    int comparedCount =
+        switch (source.usage()) {
+          case NAMES, STAR -> 0;
+          case LEADING_POSITIONS -> Math.min(oldNames.size(), newNames.size());
+          case ALL_POSITIONS -> Math.max(oldNames.size(), newNames.size());
+        };
+    if (!oldNames.stream()
+        .limit(comparedCount)
+        .toList()
+        .equals(newNames.stream().limit(comparedCount).toList())) {
+      throw createError(
+          "it reads the columns of %s by position, and those have changed"
+              .formatted(source.name()));
+    }
+    Set<String> replacedNames =
+        Sets.symmetricDifference(Set.copyOf(oldNames), Set.copyOf(newNames));
+    Set<Field> changed = new LinkedHashSet<>();
+    for (Field field :
+        Sets.symmetricDifference(
+            new LinkedHashSet<>(source.columns()), new LinkedHashSet<>(current))) {
+      if (replacedNames.contains(field.name())
+          ? mayCollide(signature, source, field.name())
+          : signature.hasFixedTypes()) {
+        changed.add(field);
+      }
+    }
+    return new Difference(source, current, changed);
+  }
+
+  /** Returns whether a column {@code name} of {@code source} can hide something else. */
+  private boolean mayCollide(ViewSignature signature, Source source, String name) {
+    return identifiers.contains(name)
+        || identifiers.contains("natural")
+        || (signature.sources().stream()
+                .filter(other -> !other.equals(source))
+                .anyMatch(other -> Lists.transform(other.columns(), Field::name).contains(name))
+            && !BY_NAME.matcher(parsed.sql()).find());
+  }
+
+  /** A column takes precedence over a session keyword, which the template has already replaced. */
+  private boolean changesKeyword(Difference difference) {
+    return listNames(difference.changed()).stream()
+        .anyMatch(parsed.template().keywords().names()::contains);
+  }
+
+  private static List<String> listNames(Set<Field> fields) {
+    return fields.stream().map(Field::name).distinct().toList();
+  }
+
+  /** Returns empty if the query does not bind. */
+  private Optional<String> createPlan(
+      Function<Map<TableName, String>, String> renderer,
+      List<Difference> differences,
+      boolean isOriginal) {
+    Map<TableName, String> stubs = new LinkedHashMap<>();
+    differences.forEach(each -> stubs.put(each.source().name(), each.renderStub(isOriginal)));
+    String query = SqlLiterals.quote("FROM (" + renderer.apply(stubs) + ")");
+    String plan =
+        String.valueOf(
+            execution
+                .queryAll(
+                    "SELECT json_serialize_plan(%s, optimize := false) AS plan".formatted(query))
+                .getScalar());
+    return Optional.of(SPELLING.matcher(plan).replaceAll(""))
+        .filter(_ -> plan.startsWith("{\"error\":false"));
+  }
+
+  private LockstepException createError(String reason) {
+    return new LockstepException(
+        ErrorCode.INVALID_SQL,
+        "view %s has lost its meaning since its creation, and must be created again: %s"
+            .formatted(view, reason));
+  }
+}

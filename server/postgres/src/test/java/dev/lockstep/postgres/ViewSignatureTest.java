@@ -1,0 +1,286 @@
+package dev.lockstep.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.commit.Attempt;
+import dev.lockstep.commit.Committer;
+import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.commit.request.ConflictChecker;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ReadSet;
+import dev.lockstep.format.root.Relation;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.transaction.Operation;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** After any DDL, a view means what it meant at its creation, or the DDL or the view fails. */
+class ViewSignatureTest extends EndpointTestBase {
+  private static final String LOST_MEANING = "has lost its meaning";
+
+  /** {@code reference} says the same as {@code query}, without aliases and positions. */
+  private record View(String query, String reference, boolean isAggregate) {}
+
+  private static final List<View> VIEWS =
+      List.of(
+          new View(
+              "SELECT k, sum(n) AS total FROM t GROUP BY k",
+              "SELECT t.k, sum(t.n) FROM t GROUP BY 1",
+              true),
+          new View(
+              "SELECT k + 1 AS x, sum(n) AS total FROM t WHERE x > 2 GROUP BY 1",
+              "SELECT t.k + 1, sum(t.n) FROM t WHERE t.k + 1 > 2 GROUP BY 1",
+              true),
+          new View(
+              "SELECT k % 2 AS x, count(*) AS total FROM t GROUP BY x",
+              "SELECT t.k % 2, count(*) FROM t GROUP BY 1", true),
+          new View(
+              "SELECT a, sum(c) AS total FROM t e(a, b, c) GROUP BY a",
+              "SELECT t.k, sum(t.n) FROM t GROUP BY 1",
+              true),
+          new View(
+              "WITH c AS (SELECT k, n, note FROM t) SELECT k, max(n) AS top FROM c GROUP BY k",
+              "SELECT t.k, max(t.n) FROM t GROUP BY 1",
+              true),
+          new View(
+              "SELECT sum(n) / count(*) AS mean FROM t",
+              "SELECT sum(t.n) / count(*) FROM t",
+              false),
+          new View("SELECT sum(n) AS total FROM copy", "SELECT sum(copy.n) FROM copy", false),
+          new View(
+              "SELECT coalesce(n, 0) * 3 AS m FROM copy",
+              "SELECT coalesce(copy.n, 0) * 3 FROM copy",
+              false),
+          new View(
+              "SELECT count(*) AS c FROM u WHERE n IN (SELECT n FROM t)",
+              "SELECT count(*) FROM u WHERE u.n IN (SELECT t.n FROM t)",
+              false),
+          new View(
+              "SELECT count(*) AS c FROM u WHERE EXISTS (SELECT 1 FROM t WHERE k = x)",
+              "SELECT count(*) FROM u WHERE EXISTS (SELECT 1 FROM t WHERE t.k = u.x)",
+              false));
+
+  private static final String RESTORE = "RESTORE";
+
+  private static final List<List<String>> CHANGES =
+      List.of(
+          List.of("ALTER TABLE t ADD COLUMN x integer"),
+          List.of("ALTER TABLE t ADD COLUMN unrelated integer"),
+          List.of("ALTER TABLE t RENAME COLUMN fee TO x"),
+          List.of("ALTER TABLE t DROP COLUMN note"),
+          List.of("ALTER TABLE t DROP COLUMN n"),
+          List.of("ALTER TABLE t ALTER COLUMN n TYPE bigint"),
+          List.of(
+              "ALTER TABLE t DROP COLUMN n",
+              "ALTER TABLE t ADD COLUMN n numeric(10,2)",
+              "UPDATE t SET n = 1.49"),
+          List.of("CREATE OR REPLACE TABLE t AS SELECT * FROM prices"),
+          List.of("CREATE OR REPLACE TABLE t AS SELECT fee, note, k, n FROM t"),
+          List.of("CREATE OR REPLACE TABLE t CLONE prices"),
+          List.of("DROP TABLE t", "CREATE TABLE t CLONE prices"),
+          List.of("ALTER TABLE t RENAME TO old", "ALTER TABLE prices RENAME TO t"),
+          List.of("CREATE OR REPLACE VIEW copy AS SELECT k, n FROM prices"),
+          List.of("DROP VIEW copy", "CREATE VIEW copy AS SELECT k, n FROM prices"),
+          List.of(RESTORE));
+
+  static LongStream listSeeds() {
+    long firstSeed = Long.getLong("lockstep.firstSeed", 1);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("lockstep.seedCount", 2));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsItsMeaningOrFails(long seed) throws SQLException {
+    Random random = new Random(seed);
+    int answerCount = 0;
+    for (List<String> change : CHANGES) {
+      closeConnection();
+      createDataset();
+      long priceVersion = createTables();
+      List<Boolean> ports = new ArrayList<>();
+      List<Boolean> kinds = new ArrayList<>();
+      boolean allowsMaterialization = random.nextInt(3) == 0;
+      for (View view : VIEWS) {
+        String name = "v" + ports.size();
+        ports.add(random.nextBoolean());
+        kinds.add(allowsMaterialization && view.isAggregate() && random.nextBoolean());
+        executeOnPort(
+            ports.getLast(),
+            "CREATE %s VIEW %s AS %s"
+                .formatted(kinds.getLast() ? "MATERIALIZED" : "", name, view.query()));
+        if (random.nextBoolean()) {
+          removeSignature(name);
+        }
+        assertThat(findRows(true, "SELECT * FROM " + name)).isPresent();
+      }
+      applyUntilRefused(change, random.nextInt(3) == 0, priceVersion);
+      for (int index = 0; index < VIEWS.size(); index++) {
+        boolean isTranslated = ports.get(index);
+        Optional<List<String>> rows = findRows(isTranslated, "SELECT * FROM v" + index);
+        String description =
+            "%s; %s; isTranslated=%s".formatted(VIEWS.get(index), change, isTranslated);
+        assertThat(findRows(!isTranslated, "SELECT * FROM v" + index).isPresent())
+            .as(description)
+            .isEqualTo(rows.isPresent());
+        if (rows.isPresent() || kinds.get(index)) {
+          assertThat(rows)
+              .as(description)
+              .isPresent()
+              .isEqualTo(findRows(isTranslated, VIEWS.get(index).reference()));
+          answerCount++;
+        }
+      }
+    }
+    assertThat(answerCount).isGreaterThan(CHANGES.size() * VIEWS.size() / 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT * FROM t WHERE k = 1 | ALTER TABLE t ADD COLUMN x integer | 1,a,10,3,null",
+        "SELECT * FROM t WHERE k = 1 | ALTER TABLE t DROP COLUMN note | 1,10,3",
+        "SELECT sum(n) FROM t | CREATE OR REPLACE TABLE t CLONE prices | 60.60",
+        "SELECT max(u.x) FROM t JOIN u ON t.k = u.x | ALTER TABLE t ADD COLUMN x integer | 1",
+        "SELECT max(t.n) FROM t JOIN u ON t.k = u.x | ALTER TABLE u DROP COLUMN n | 10",
+        "SELECT max(k) AS x FROM t ORDER BY x | ALTER TABLE t ADD COLUMN x integer | 3",
+        "SELECT x FROM u WHERE x IN (SELECT k FROM t) AND x < 2 | ALTER TABLE t ADD COLUMN x integer | 1",
+        "SELECT count(*) FROM (FROM t UNION ALL FROM t) | ALTER TABLE t ADD COLUMN x integer | 6",
+        "SELECT max(x) FROM (FROM t UNION ALL BY NAME FROM u) | ALTER TABLE t ADD COLUMN y integer | 7",
+        "FROM t UNION ALL BY NAME FROM u ORDER BY x LIMIT 1 | ALTER TABLE u ADD COLUMN fee integer | null,null,10,null,1",
+        "SELECT max(c) FROM t e(a, b, c) | ALTER TABLE t DROP COLUMN fee | 30"
+      })
+  void followsAChangeThatKeepsItsMeaning(String query, String change, String expectedRow)
+      throws SQLException {
+    createTables();
+    executeInEngine("CREATE VIEW v AS " + query);
+    executeInEngine(change);
+
+    assertThat(queryInEngine("FROM v")).containsExactly(expectedRow.replace(',', '|'));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT *, 1 AS x FROM t",
+        "SELECT count(*) FROM t NATURAL JOIN u",
+        "SELECT * FROM t, u",
+        "SELECT e FROM (SELECT *, 1 FROM t) s(a, b, c, d, e)",
+        "SELECT *, -k FROM t ORDER BY 5 LIMIT 1",
+        "SELECT #5 FROM t, u"
+      })
+  void failsIfANewColumnTakesAnotherOnesNameOrPosition(String query) throws SQLException {
+    createTables();
+    executeInEngine("CREATE VIEW v AS " + query);
+    assertThat(queryInEngine("FROM v")).isNotEmpty();
+    executeInEngine("ALTER TABLE t ADD COLUMN x integer");
+
+    assertThatThrownBy(() -> queryInEngine("FROM v")).hasMessageContaining(LOST_MEANING);
+  }
+
+  @Test
+  void sharesNoPlanWithAViewThatWasCreatedForTheNewColumns() throws SQLException {
+    createTables();
+    String query = " AS SELECT k + 1 AS x FROM t WHERE x > 2";
+    executeInEngine("CREATE VIEW older" + query);
+    executeInEngine("ALTER TABLE t ADD COLUMN x integer");
+    executeInEngine("CREATE VIEW newer" + query);
+
+    assertThat(queryInEngine("SELECT count(*) FROM newer v")).containsExactly("0");
+    assertThatThrownBy(() -> queryInEngine("SELECT count(*) FROM older v"))
+        .hasMessageContaining(LOST_MEANING);
+  }
+
+  @Test
+  void checksAnOldViewOfAnotherDatasetAndLetsItBeReplaced() throws SQLException {
+    createTables();
+    String source = dataset;
+    closeConnection();
+    createDataset();
+    String definition = "CREATE OR REPLACE VIEW v AS SELECT sum(n) FROM %s.t".formatted(source);
+    execute(definition);
+    removeSignature("v");
+    execute("DROP SCHEMA %s CASCADE".formatted(source));
+    execute("CREATE SCHEMA " + source);
+    execute("CREATE TABLE %s.t AS SELECT 10.49 AS n".formatted(source));
+
+    assertThatThrownBy(() -> query("TABLE v")).hasMessageContaining(LOST_MEANING);
+    execute(definition);
+    assertThat(query("SELECT sum::float8 FROM v")).containsExactly("10.49");
+  }
+
+  /** Returns a version at which {@code t} had the columns of {@code prices}. */
+  private long createTables() {
+    executeInEngine(
+        "CREATE TABLE prices AS SELECT k, note, (n * 1.01)::DECIMAL(10,2) AS n, fee"
+            + " FROM (VALUES (1, 'a', 10, 3), (2, 'b', 20, 2), (3, 'c', 30, 1)) v(k, note, n, fee)");
+    executeInEngine("CREATE TABLE t CLONE prices");
+    long version = readSnapshot(snapshot -> snapshot.getVersion());
+    executeInEngine("CREATE OR REPLACE TABLE t AS SELECT * REPLACE (n::INTEGER AS n) FROM t");
+    executeInEngine("CREATE TABLE u AS FROM (VALUES (1, 10), (7, 70)) v(x, n)");
+    executeInEngine("CREATE VIEW copy AS SELECT k, n FROM t");
+    return version;
+  }
+
+  /** Stores the view as release 0.3.0 did. */
+  private void removeSignature(String name) {
+    TableName path = new TableName(dataset, name);
+    var view = (Relation.View) readSnapshot(snapshot -> snapshot.findRelation(path).orElseThrow());
+    Change change =
+        new Change.PutView(
+            path, view.sql(), view.maxLengths(), view.postgresTemplate(), view.baseTable(), true);
+    Committer committer = endpoint.node().getServices().commits().getCommitter();
+    try (Attempt attempt = committer.openMaintenanceAttempt()) {
+      assertThat(
+              committer.submit(
+                  attempt,
+                  new ChangeSet(List.of(change), ReadSet.EMPTY, ""),
+                  ConflictChecker.CONSERVATIVE))
+          .isInstanceOf(Outcome.Committed.class);
+    }
+  }
+
+  private void applyUntilRefused(List<String> change, boolean isTranslated, long restoredVersion) {
+    try {
+      for (String sql : change) {
+        if (sql.equals(RESTORE)) {
+          var _ =
+              commitOperation(
+                  new Operation.Restore(List.of(new TableName(dataset, "t")), restoredVersion));
+        } else {
+          executeOnPort(isTranslated, sql);
+        }
+      }
+    } catch (SQLException | LockstepException e) {
+      assertThat(e).hasMessageContaining("drop the view first");
+    }
+  }
+
+  /** Returns the sorted rows, or empty if the query is invalid. */
+  private Optional<List<String>> findRows(boolean isTranslated, String sql) {
+    try {
+      return Optional.of(
+          (isTranslated ? query(sql) : queryInEngine(sql)).stream().sorted().toList());
+    } catch (SQLException e) {
+      assertThat(e.getSQLState()).as(e.getMessage()).startsWith("42");
+    } catch (LockstepException e) {
+      assertThat(e.getCode())
+          .as(e.getMessage())
+          .isIn(ErrorCode.INVALID_SQL, ErrorCode.TABLE_NOT_FOUND);
+    }
+    return Optional.empty();
+  }
+}
