@@ -86,18 +86,23 @@ final class Batch {
   }
 
   /**
-   * Deletes first, and then writes the rows that follow the last tombstone of their key. That
-   * equals applying {@code writes} in order, also with LATEST BY, and makes one file.
+   * Writes the rows that precede the last tombstone of their key, so that a node validates them,
+   * then deletes, and then writes the other rows. That equals applying {@code writes} in order,
+   * also with LATEST BY.
    */
   private static void addWrites(TargetTable table, List<TableWrite> writes, Changes changes) {
     Set<List<Object>> deletedKeys = new HashSet<>();
     List<RawValue> rows = new ArrayList<>(writes.size());
+    List<RawValue> deletedRows = new ArrayList<>();
     for (TableWrite write : Lists.reverse(writes)) {
       if (write.row() == null) {
         deletedKeys.add(write.key());
-      } else if (!deletedKeys.contains(write.key())) {
-        rows.add(new RawValue(write.row()));
+      } else {
+        (deletedKeys.contains(write.key()) ? deletedRows : rows).add(new RawValue(write.row()));
       }
+    }
+    if (!deletedRows.isEmpty()) {
+      changes.upsertRows(table.getName().toSql(), Lists.reverse(deletedRows));
     }
     Iterables.partition(deletedKeys, MAX_KEYS_PER_DELETE)
         .forEach(keys -> addDelete(table, keys, changes));

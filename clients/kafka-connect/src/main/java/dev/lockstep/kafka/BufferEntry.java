@@ -9,13 +9,16 @@ import org.jspecify.annotations.Nullable;
 
 /** An uncommitted step of a partition to {@code nextOffset}. */
 record BufferEntry(TopicPartition partition, long nextOffset, Content content) {
+  /** An exception with its causes and stack traces. */
+  private static final int ERROR_BYTES = 8 << 10;
+
   sealed interface Content {}
 
   /**
    * The effect of a record.
    *
    * @param addColumnStatements the DDL that must precede {@code writes}
-   * @param source kept only if there is a dead-letter queue
+   * @param source kept only if {@link BatchPolicy#claimSource} says so
    */
   record Encoded(
       List<TableWrite> writes, List<String> addColumnStatements, @Nullable SinkRecord source)
@@ -31,6 +34,9 @@ record BufferEntry(TopicPartition partition, long nextOffset, Content content) {
   record Fatal(DataException error) implements Content {}
 
   long estimateBytes() {
+    if (content instanceof Fatal fatal) {
+      return ERROR_BYTES + 2L * String.valueOf(fatal.error().getMessage()).length();
+    }
     long byteCount = 0;
     if (content instanceof Encoded encoded) {
       for (TableWrite write : encoded.writes()) {

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.CharArrayWriter;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class ConnectValues {
   /** The logical type of a string that holds JSON text. */
   private static final String DEBEZIUM_JSON = "io.debezium.data.Json";
+
+  /** The greatest Time that Connect allows. */
+  private static final Instant END_OF_DAY = Instant.EPOCH.plus(Duration.ofDays(1));
 
   static final long MAX_EXACT_DOUBLE = 1L << 53;
   private static final int MAX_EXACT_FLOAT = 1 << 24;
@@ -49,7 +54,9 @@ final class ConnectValues {
       return switch (getLogicalName(schema)) {
         case Date.LOGICAL_NAME -> LocalDate.ofInstant(instant, ZoneOffset.UTC);
         case Time.LOGICAL_NAME ->
-            DateTimeFormatter.ISO_LOCAL_TIME.format(instant.atOffset(ZoneOffset.UTC));
+            instant.equals(END_OF_DAY)
+                ? "24:00:00"
+                : DateTimeFormatter.ISO_LOCAL_TIME.format(instant.atOffset(ZoneOffset.UTC));
         default -> instant;
       };
     }
@@ -83,7 +90,11 @@ final class ConnectValues {
     }
     Object value = normalizeValue(schema, connectValue);
     String type = column.type();
-    if (type.equals("JSON") && value instanceof JsonText json) {
+    if (isNonFinite(value) && !type.equals("DOUBLE") && !type.equals("FLOAT")) {
+      // JSON has only text for it, which the column would store or parse.
+      throw new DataException(
+          "column '%s': %s is not a valid %s".formatted(column.name(), value, type));
+    } else if (type.equals("JSON") && value instanceof JsonText json) {
       output.writeString(json.text());
     } else if (type.equals("JSON") && !getLogicalName(schema).equals(DEBEZIUM_JSON)) {
       // A node parses a string for this column, so the string "1" needs a second pair of quotes.
@@ -103,9 +114,16 @@ final class ConnectValues {
           "column '%s': a DOUBLE cannot hold the integer %s".formatted(column.name(), value));
     } else if (isLargeFloat(value) && (type.contains("INT") || type.startsWith("DECIMAL"))) {
       throw createLostDigitsError(column, value);
+    } else if (value instanceof Float number && type.equals("DOUBLE")) {
+      output.writeNumber(number.doubleValue()); // The shortest text of a float is another double.
     } else {
       writeValue(schema, value, output);
     }
+  }
+
+  private static boolean isNonFinite(Object value) {
+    return (value instanceof Float || value instanceof Double)
+        && !Double.isFinite(((Number) value).doubleValue());
   }
 
   /** Returns whether {@code value} is a float whose neighboring integers its type cannot hold. */
@@ -124,9 +142,14 @@ final class ConnectValues {
   /** Returns whether {@code value} is an integer that a DOUBLE cannot hold. */
   private static boolean isRoundedByDouble(Object value) {
     if (value instanceof JsonText json && !json.isFloatingPoint()) {
-      double nearest = Double.parseDouble(json.text());
-      return Double.isInfinite(nearest)
-          || new BigDecimal(nearest).compareTo(new BigDecimal(json.text())) != 0;
+      return isRoundedByDouble(new BigInteger(json.text()));
+    }
+    if (value instanceof BigDecimal decimal && decimal.stripTrailingZeros().scale() <= 0) {
+      return isRoundedByDouble(decimal.toBigInteger());
+    }
+    if (value instanceof BigInteger integer) {
+      double nearest = integer.doubleValue();
+      return Double.isInfinite(nearest) || !new BigDecimal(nearest).toBigInteger().equals(integer);
     }
     return value instanceof Long number && !isExactDouble(number);
   }

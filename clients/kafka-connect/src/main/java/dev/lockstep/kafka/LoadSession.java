@@ -37,9 +37,14 @@ final class LoadSession implements AutoCloseable {
   /** One commits, and one checks the logs meanwhile. */
   private static final int THREAD_COUNT = 2;
 
+  private static final int MAX_REPORT_ATTEMPTS = 3;
+
   private static final Duration BUSY_POLL_TIMEOUT = Duration.ofMillis(10);
   private static final Duration IDLE_POLL_TIMEOUT = Duration.ofMillis(500);
   private static final Duration FULL_BUFFER_TIMEOUT = Duration.ofMillis(500);
+
+  /** Below the 5 s that Connect gives a task to stop. */
+  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(3);
 
   /** The errors that one record, or the size of a batch, can cause. */
   private static final Set<ErrorCode> RECORD_ERROR_CODES =
@@ -50,6 +55,7 @@ final class LoadSession implements AutoCloseable {
   private final TaskServices services;
   private final MonotonicClock clock;
   private final StreamPositions positions;
+  private final BatchPolicy policy;
   private final TableCache tables;
   private final RecordEncoder encoder;
   private final @Nullable ErrantRecordReporter reporter;
@@ -72,18 +78,18 @@ final class LoadSession implements AutoCloseable {
   private long idleCheckNanos;
   private boolean hasCommitted;
 
-  /** Halved after a refusal and doubled after a commit, which isolates an invalid record. */
-  private int maxRecordCount = Batch.MAX_RECORD_COUNT;
+  /** The first entries of the buffer, up to the last one that keeps its consumed record. */
+  private int sourceEntryCount;
 
-  LoadSession(TaskServices services, StreamPositions positions) {
+  LoadSession(TaskServices services, StreamPositions positions, BatchPolicy policy) {
+    this.policy = policy;
     this.services = services;
     this.clock = services.clock();
     this.positions = positions;
     this.tables = new TableCache(services.client());
     this.reporter =
         services.config().toleratesErrors() ? services.context().errantRecordReporter() : null;
-    this.encoder =
-        new RecordEncoder(services.config(), tables, /* keepsSource= */ reporter != null);
+    this.encoder = new RecordEncoder(services.config(), tables);
     this.idleCheckNanos = clock.getNanos();
     this.commitStartNanos = idleCheckNanos;
     this.offsetsAtIdleCheck = Map.copyOf(positions.getOffsets());
@@ -109,20 +115,37 @@ final class LoadSession implements AutoCloseable {
           : commit.version.isDone())) {
         return;
       }
-      runningCommit = null;
       finishCommit(commit);
     }
     if (clock.hasElapsed(idleCheckNanos, IDLE_CHECK_INTERVAL)) {
       checkIdlePartitions();
     }
-    if (buffer.size() >= maxRecordCount
+    if (buffer.size() >= policy.getMaxRecordCount()
+        || sourceEntryCount > 0
         || bufferedBytes >= Batch.MAX_BYTES
         || (!buffer.isEmpty()
             && clock.hasElapsed(commitStartNanos, services.config().getCommitInterval()))) {
-      Batch batch = new Batch(buffer, maxRecordCount);
-      commitStartNanos = clock.getNanos();
-      runningCommit = new RunningCommit(batch, executor.submit(() -> commitBatch(batch)));
+      runningCommit = startCommit();
     }
+  }
+
+  /** Commits the buffer until it is empty or {@link #FLUSH_TIMEOUT} has passed. */
+  void flushBuffer() {
+    long startNanos = clock.getNanos();
+    while (!buffer.isEmpty() && !clock.hasElapsed(startNanos, FLUSH_TIMEOUT)) {
+      RunningCommit commit = runningCommit != null ? runningCommit : startCommit();
+      Duration remaining = FLUSH_TIMEOUT.minusNanos(clock.getNanos() - startNanos);
+      if (!FutureResults.awaitCompletion(commit.version, remaining)) {
+        return;
+      }
+      finishCommit(commit);
+    }
+  }
+
+  private RunningCommit startCommit() {
+    Batch batch = new Batch(buffer, policy.getMaxRecordCount());
+    commitStartNanos = clock.getNanos();
+    return new RunningCommit(batch, executor.submit(() -> commitBatch(batch)));
   }
 
   private void addRecord(SinkRecord record) {
@@ -142,7 +165,9 @@ final class LoadSession implements AutoCloseable {
     }
     BufferEntry.Content content;
     try {
-      content = encoder.encodeRecord(record);
+      boolean keepsSource = reporter != null && policy.claimSource(partition, offset);
+      content = encoder.encodeRecord(record, keepsSource);
+      sourceEntryCount = keepsSource ? buffer.size() + 1 : sourceEntryCount;
     } catch (DataException e) {
       content = rejectRecord(record, partition, offset, e);
     }
@@ -156,9 +181,21 @@ final class LoadSession implements AutoCloseable {
             "the record at offset=%d of %s is invalid: %s"
                 .formatted(offset, partition, cause.getMessage()),
             cause);
-    return reporter == null
-        ? new BufferEntry.Fatal(error)
-        : new BufferEntry.Reported(reporter.report(requireNonNull(record), error));
+    if (reporter == null) {
+      return new BufferEntry.Fatal(error);
+    }
+    // Connect reports success at once for a send that has failed at once. A send that succeeds is
+    // still pending, unless this thread was paused.
+    for (int attempt = 0; attempt < MAX_REPORT_ATTEMPTS; attempt++) {
+      Future<?> acknowledgement = reporter.report(requireNonNull(record), error);
+      if (!acknowledgement.isDone() || !services.config().hasDeadLetterQueue()) {
+        return new BufferEntry.Reported(acknowledgement);
+      }
+    }
+    return new BufferEntry.Fatal(
+        new DataException(
+            error.getMessage() + "; the dead-letter queue has refused it, see the worker's log",
+            cause));
   }
 
   /** Declares that {@code partition} has no further record to load before {@code offset}. */
@@ -188,6 +225,7 @@ final class LoadSession implements AutoCloseable {
   }
 
   private void finishCommit(RunningCommit commit) {
+    runningCommit = null;
     Batch batch = commit.batch;
     try {
       FutureResults.awaitResult(commit.version);
@@ -199,7 +237,8 @@ final class LoadSession implements AutoCloseable {
     positions.recordCommit(batch.getNextOffsets());
     buffer.subList(0, batch.getEntryCount()).clear();
     bufferedBytes -= batch.getByteCount();
-    maxRecordCount = Math.min(Batch.MAX_RECORD_COUNT, 2 * maxRecordCount);
+    sourceEntryCount = Math.max(0, sourceEntryCount - batch.getEntryCount());
+    policy.recordCommit();
     if (batch.addsColumns()) {
       throw new RetriableException("a record has added columns");
     }
@@ -207,12 +246,15 @@ final class LoadSession implements AutoCloseable {
 
   private void handleRefusal(Batch batch, LockstepException error) {
     if (isRecoverable(error)) {
+      if (error.getCode() != ErrorCode.CONFLICT) {
+        policy.recordFailure(batch);
+      }
       throw error;
     }
     boolean isRecordError =
         RECORD_ERROR_CODES.contains(error.getCode()) && batch.getRecordCount() > 0;
     if (isRecordError && batch.getRecordCount() > 1) {
-      maxRecordCount = batch.getRecordCount() / 2;
+      policy.recordFailure(batch);
       return;
     }
     tables.expireChecks();
@@ -223,10 +265,16 @@ final class LoadSession implements AutoCloseable {
     for (int index = 0; index < batch.getEntryCount(); index++) {
       BufferEntry entry = buffer.get(index);
       if (entry.content() instanceof BufferEntry.Encoded encoded) {
-        bufferedBytes -= entry.estimateBytes();
-        var content =
-            rejectRecord(encoded.source(), entry.partition(), entry.nextOffset() - 1, error);
+        long offset = entry.nextOffset() - 1;
+        policy.recordRefusal(entry.partition(), offset);
+        if (reporter != null && encoded.source() == null) {
+          throw new RetriableException(
+              "the invalid record at offset=%d of %s is consumed again for its dead letter"
+                  .formatted(offset, entry.partition()));
+        }
+        var content = rejectRecord(encoded.source(), entry.partition(), offset, error);
         buffer.set(index, new BufferEntry(entry.partition(), entry.nextOffset(), content));
+        bufferedBytes += buffer.get(index).estimateBytes() - entry.estimateBytes();
       }
     }
   }
@@ -258,7 +306,9 @@ final class LoadSession implements AutoCloseable {
   }
 
   boolean isFull() {
-    return buffer.size() >= 2 * Batch.MAX_RECORD_COUNT || bufferedBytes >= 2L * Batch.MAX_BYTES;
+    return sourceEntryCount > 0
+        || buffer.size() >= 2 * Batch.MAX_RECORD_COUNT
+        || bufferedBytes >= 2L * Batch.MAX_BYTES;
   }
 
   Duration getPollTimeout() {

@@ -37,7 +37,7 @@ public final class LockstepSinkTask extends SinkTask {
 
   @Override
   public void open(Collection<TopicPartition> partitions) {
-    requireNonNull(loader).discardSession();
+    requireNonNull(loader).openPartitions();
   }
 
   @Override
@@ -53,7 +53,7 @@ public final class LockstepSinkTask extends SinkTask {
 
   @Override
   public void close(Collection<TopicPartition> partitions) {
-    requireNonNull(loader).discardSession();
+    requireNonNull(loader).closePartitions();
   }
 
   @Override

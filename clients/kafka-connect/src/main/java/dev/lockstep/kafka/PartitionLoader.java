@@ -30,6 +30,7 @@ final class PartitionLoader implements AutoCloseable {
 
   private final TaskServices services;
   private final SinkTaskContext context;
+  private final BatchPolicy policy = new BatchPolicy();
   private final Random random = new Random();
   private @Nullable LoadSession session;
   private int failureCount;
@@ -46,25 +47,57 @@ final class PartitionLoader implements AutoCloseable {
   }
 
   /**
+   * Seeks, or else pauses, before the worker fetches. It would otherwise convert the records at the
+   * group's offset, and fail on one that the stored position has passed.
+   */
+  void openPartitions() {
+    runStep(this::startSession);
+  }
+
+  /** Commits the buffer, so that the position is near a record on which a converter has failed. */
+  void closePartitions() {
+    try {
+      if (session != null) {
+        session.flushBuffer();
+      }
+    } catch (RuntimeException e) {
+      LOG.warn("the next task continues from the stored positions: {}", e.getMessage());
+    } finally {
+      discardSession();
+    }
+  }
+
+  /**
    * Never throws {@link RetriableException}: the worker would deliver {@code records} again, even
    * after a seek, and the records before them would look like a gap in the offsets.
    */
   void loadRecords(Collection<SinkRecord> records) {
     isSeekPending = false;
+    runStep(
+        () -> {
+          if (session != null && session.getPartitions().equals(context.assignment())) {
+            session.loadRecords(records);
+          } else {
+            // The records precede the seek, so they are dropped.
+            startSession();
+          }
+        });
+  }
+
+  private void runStep(Runnable step) {
     try {
-      if (session != null && session.getPartitions().equals(context.assignment())) {
-        session.loadRecords(records);
-      } else {
-        // The records precede the seek, so they are dropped.
-        startSession();
-      }
+      step.run();
     } catch (RetriableException | org.apache.kafka.common.errors.RetriableException e) {
       recordFailure(e);
     } catch (LockstepException e) {
       if (!LoadSession.isRecoverable(e)) {
+        discardSession();
         throw new ConnectException(e.getCode() + ": " + e.getMessage(), e);
       }
       recordFailure(e);
+    } catch (RuntimeException | Error e) {
+      discardSession();
+      throw e;
     }
     setPaused(session == null || session.isFull());
     context.timeout(
@@ -77,7 +110,7 @@ final class PartitionLoader implements AutoCloseable {
     StreamPositions positions = new StreamPositions(services, context.assignment());
     context.offset(positions.getOffsets());
     isSeekPending = true;
-    session = new LoadSession(services, positions);
+    session = new LoadSession(services, positions, policy);
   }
 
   private void recordFailure(RuntimeException failure) {

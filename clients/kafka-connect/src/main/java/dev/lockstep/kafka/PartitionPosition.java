@@ -101,6 +101,9 @@ final class PartitionPosition {
     if (storedEpoch.equals(OptionalInt.of(initialRange.leaderEpoch()))) {
       return new EpochHistory(initialRange.leaderEpoch());
     }
+    if (storedEpoch.isEmpty()) {
+      checkMovedPosition(logs);
+    }
     EpochHistory fetched = EpochHistory.fetchHistory(logs, partition, initialRange, getOffset());
     int epoch = fetched.getEpochBefore(getOffset());
     int expectedEpoch = storedEpoch.orElse(epoch);
@@ -113,18 +116,38 @@ final class PartitionPosition {
             ? "later epochs start at offset="
                 + logs.fetchEpochEnd(partition, expectedEpoch).endOffset()
             : "the log of an earlier leader has returned";
-    throw new ConnectException(
-        "the log of %s was truncated, for example by an unclean leader election: the record before position=%d had leaderEpoch=%d and now has leaderEpoch=%d; %s. To load the replacing records, run 'lockstep position set %s %s OFFSET'; to skip them, run 'lockstep position delete %s %s'. Then restart the task"
-            .formatted(
-                partition,
-                getOffset(),
-                expectedEpoch,
-                epoch,
-                divergence,
-                dataset,
-                stream,
-                dataset,
-                epochPrefix + expectedEpoch));
+    throw createTruncationError(
+        "the record before position=%d had leaderEpoch=%d and now has leaderEpoch=%d; %s"
+            .formatted(getOffset(), expectedEpoch, epoch, divergence),
+        expectedEpoch);
+  }
+
+  private ConnectException createTruncationError(String evidence, int storedEpoch) {
+    return new ConnectException(
+        "the log of %s was truncated, for example by an unclean leader election: %s. To load the replacing records, run 'lockstep position set %s %s OFFSET'; to skip them, run 'lockstep position delete %s %s'. Then restart the task"
+            .formatted(partition, evidence, dataset, stream, dataset, epochPrefix + storedEpoch));
+  }
+
+  /** An obsolete epoch stream still shows whether records before the position were replaced. */
+  private void checkMovedPosition(TopicLogs logs) {
+    epochPositions.forEach(
+        (name, epochPosition) -> {
+          int epoch = name.startsWith(epochPrefix) ? parseEpoch(name) : Integer.MAX_VALUE;
+          if (epoch >= initialRange.leaderEpoch()) {
+            return;
+          }
+          long endOffset = logs.fetchEpochEnd(partition, epoch).endOffset();
+          if (endOffset < Math.min(epochPosition, getOffset())) {
+            throw createTruncationError(
+                "the records from offset=%d to position=%d no longer have leaderEpoch=%d"
+                    .formatted(endOffset, getOffset(), epoch),
+                epoch);
+          }
+        });
+  }
+
+  private int parseEpoch(String epochStream) {
+    return Integer.parseInt(epochStream.substring(epochPrefix.length()));
   }
 
   private OptionalInt findStoredEpoch() {
@@ -132,7 +155,7 @@ final class PartitionPosition {
         .filter(
             entry ->
                 entry.getKey().startsWith(epochPrefix) && entry.getValue().equals(storedPosition))
-        .mapToInt(entry -> Integer.parseInt(entry.getKey().substring(epochPrefix.length())))
+        .mapToInt(entry -> parseEpoch(entry.getKey()))
         .min();
   }
 

@@ -5,11 +5,13 @@ import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.google.common.base.Ascii;
 import java.io.CharArrayWriter;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
@@ -29,7 +31,6 @@ final class RecordEncoder {
 
   private final SinkConfig config;
   private final TableCache tables;
-  private final boolean keepsSource;
   private final @Nullable String routeField;
   private final Map<String, Route> routes = new HashMap<>();
   private final CharArrayWriter rowText = new CharArrayWriter();
@@ -37,15 +38,14 @@ final class RecordEncoder {
   /** Null while a row is incomplete, so that a failure leaves no open object behind. */
   private @Nullable JsonGenerator idleGenerator;
 
-  RecordEncoder(SinkConfig config, TableCache tables, boolean keepsSource) {
+  RecordEncoder(SinkConfig config, TableCache tables) {
     this.config = config;
     this.tables = tables;
-    this.keepsSource = keepsSource;
     this.routeField = config.getRouteField();
   }
 
   /** Throws {@link DataException} if {@code record} is invalid for any of its tables. */
-  BufferEntry.Encoded encodeRecord(SinkRecord record) {
+  BufferEntry.Encoded encodeRecord(SinkRecord record, boolean keepsSource) {
     List<RecordField> fields =
         record.value() == null
             ? List.of()
@@ -84,18 +84,28 @@ final class RecordEncoder {
       return record.topic();
     }
     RecordField field = RecordField.findField(fields, routeField);
-    if (field == null && hasKeyFields(record)) {
-      field =
-          RecordField.findField(
-              RecordField.listFields(record.keySchema(), record.key()), routeField);
+    if (field == null) {
+      field = RecordField.findField(parseKeyFields(record).orElse(List.of()), routeField);
     }
     return field == null || field.value() == null ? record.topic() : field.value().toString();
   }
 
-  private static boolean hasKeyFields(SinkRecord record) {
-    return record.key() instanceof Struct
-        || record.key() instanceof Map
-        || (record.key() instanceof String text && JSON_OBJECT_START.matcher(text).lookingAt());
+  /** Returns empty for a scalar key. Bytes are one unless they are a valid JSON object. */
+  private static Optional<List<RecordField>> parseKeyFields(SinkRecord record) {
+    Object key = record.key();
+    if (key instanceof byte[] bytes
+        && JSON_OBJECT_START.matcher(new String(bytes, StandardCharsets.ISO_8859_1)).lookingAt()) {
+      try {
+        return Optional.of(RecordField.listFields(null, bytes));
+      } catch (DataException e) {
+        return Optional.empty();
+      }
+    }
+    return key instanceof Struct
+            || key instanceof Map
+            || (key instanceof String text && JSON_OBJECT_START.matcher(text).lookingAt())
+        ? Optional.of(RecordField.listFields(record.keySchema(), key))
+        : Optional.empty();
   }
 
   private Route loadRoute(String name) {
@@ -168,7 +178,7 @@ final class RecordEncoder {
     for (TargetTable.Column column : table.getKeyColumns()) {
       RecordField field = RecordField.findField(fields, column.name());
       if (field == null) {
-        field = RecordField.findField(listKeyFields(record, route), column.name());
+        field = findKeyField(record, route, column);
       }
       if (field == null || field.value() == null) {
         throw new DataException(
@@ -179,14 +189,19 @@ final class RecordEncoder {
     return List.of(key);
   }
 
-  /** A scalar key has no name, so it is used only if one column can be meant. */
-  private static List<RecordField> listKeyFields(SinkRecord record, Route route) {
-    if (hasKeyFields(record)) {
-      return RecordField.listFields(record.keySchema(), record.key());
-    }
-    return route.keyColumnNames.size() == 1
-        ? List.of(new RecordField(route.keyColumnNames.get(0), record.keySchema(), record.key()))
-        : List.of();
+  /**
+   * A scalar key has no name, so it is used only if one column can be meant. JSON bytes without the
+   * field of a BLOB column are such a key.
+   */
+  private static @Nullable RecordField findKeyField(
+      SinkRecord record, Route route, TargetTable.Column column) {
+    Optional<List<RecordField>> fields = parseKeyFields(record);
+    RecordField field = RecordField.findField(fields.orElse(List.of()), column.name());
+    boolean isScalar =
+        fields.isEmpty() || (record.key() instanceof byte[] && column.type().equals("BLOB"));
+    return field == null && isScalar && route.keyColumnNames.size() == 1
+        ? new RecordField(column.name(), record.keySchema(), record.key())
+        : field;
   }
 
   /** Escapes let a node see, and refuse, an unpaired surrogate, which UTF-8 cannot carry. */

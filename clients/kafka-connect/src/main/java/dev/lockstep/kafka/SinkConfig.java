@@ -171,6 +171,10 @@ final class SinkConfig extends AbstractConfig {
     return Ascii.equalsIgnoreCase(originalsStrings().getOrDefault("errors.tolerance", ""), "all");
   }
 
+  boolean hasDeadLetterQueue() {
+    return !originalsStrings().getOrDefault("errors.deadletterqueue.topic.name", "").isBlank();
+  }
+
   /** Returns the settings of the sink's own Kafka clients. Connect does not reveal the worker's. */
   Map<String, Object> getKafkaProperties() {
     Map<String, Object> properties = new HashMap<>(originalsWithPrefix(CONSUMER_PREFIX));

@@ -1,5 +1,6 @@
 package dev.lockstep.kafka;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,13 @@ import org.jspecify.annotations.Nullable;
  */
 record TableWrite(TargetTable table, List<Object> key, @Nullable String row) {
   int estimateBytes() {
-    return (row == null ? key.toString() : row).length();
+    if (row != null) {
+      return row.length();
+    }
+    return key.stream()
+        .mapToInt(
+            value ->
+                value instanceof ByteBuffer bytes ? bytes.remaining() : value.toString().length())
+        .sum();
   }
 }

@@ -105,6 +105,57 @@ class DeliveryTest extends SinkTestBase {
         .containsExactly(List.of(recordCount, recordCount));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void retainsAtMostOnePollOfConsumedRecords(boolean followsRefusal) throws Exception {
+    AtomicBoolean holdsCommits = new AtomicBoolean();
+    CountDownLatch released = new CountDownLatch(1);
+    try (FaultyProxy proxy =
+        new FaultyProxy(
+            cluster.file.getNodeUrls().getFirst(),
+            (request, _) -> {
+              if (holdsCommits.get() && request.equals("POST /v1/commits")) {
+                Uninterruptibles.awaitUninterruptibly(released);
+              }
+              return false;
+            })) {
+      FakeWorker worker = startWorker(DEAD_LETTER_QUEUE, "lockstep.url=" + proxy.getUrl());
+      addEvents(followsRefusal ? "text" : 0);
+      worker.loadAllRecords();
+      holdsCommits.set(true);
+      for (int pollCount = 0; pollCount < 4; pollCount++) {
+        addEvents(LongStream.range(0, 100).boxed().toArray());
+        worker.pollOnce();
+      }
+      System.gc();
+      long retainedCount =
+          worker.deliveredRecords.stream().filter(record -> !record.refersTo(null)).count();
+      released.countDown();
+      worker.loadAllRecords();
+
+      assertThat(retainedCount).isLessThanOrEqualTo(followsRefusal ? 101 : 0);
+      assertThat(worker.deadLetters).hasSize(followsRefusal ? 1 : 0);
+      assertThat(readIds()).hasSize(followsRefusal ? 400 : 401);
+    }
+  }
+
+  @Test
+  void refusesLogThatWasTruncatedAfterPositionMoved() throws Exception {
+    addEvents(1, 2, 3, 4);
+    startWorker().loadAllRecords();
+    dataset.movePosition(3L);
+    log.electLeader(1);
+    addEvents(5, 6, 7, 8);
+
+    assertThatThrownBy(startWorker()::loadAllRecords)
+        .hasMessageContainingAll("was truncated", "from offset=1 to position=3");
+    assertThat(readIds()).containsExactly(1L, 2L, 3L, 4L);
+
+    dataset.movePosition(1L);
+    startWorker().loadAllRecords();
+    assertThat(readIds()).containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L);
+  }
+
   @Test
   void continuesAfterOutageBeyondRetryTimeout() throws Exception {
     AtomicBoolean dropsResponses = new AtomicBoolean();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import dev.lockstep.client.LockstepHttpClient;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +31,9 @@ final class FakeWorker implements SinkTaskContext {
 
   /** The error of each record in the dead-letter queue, by offset. */
   final Map<Long, String> deadLetters = new HashMap<>();
+
+  /** Copies of the log's records, which only the task can keep reachable. */
+  final List<WeakReference<SinkRecord>> deliveredRecords = new ArrayList<>();
 
   CompletableFuture<Void> deadLetterAcknowledgement = CompletableFuture.completedFuture(null);
 
@@ -67,11 +71,28 @@ final class FakeWorker implements SinkTaskContext {
                         ? log.startOffset
                         : offset);
             int end = Math.min(log.records.size(), start + MAX_POLL_RECORDS);
-            log.records.subList(start, end).stream().filter(Objects::nonNull).forEach(records::add);
+            log.records.subList(start, end).stream()
+                .filter(Objects::nonNull)
+                .map(this::copyRecord)
+                .forEach(records::add);
             consumedOffsets.put(partition, (long) end);
           }
         });
     loader.loadRecords(records);
+  }
+
+  private SinkRecord copyRecord(SinkRecord record) {
+    SinkRecord copy =
+        record.newRecord(
+            record.topic(),
+            record.kafkaPartition(),
+            record.keySchema(),
+            record.key(),
+            record.valueSchema(),
+            record.value(),
+            record.timestamp());
+    deliveredRecords.add(new WeakReference<>(copy));
+    return copy;
   }
 
   Map<TopicPartition, Long> exchangeOffsets() {

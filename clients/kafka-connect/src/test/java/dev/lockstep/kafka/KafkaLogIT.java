@@ -16,6 +16,8 @@ import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Checks what the fake topics and the fake worker assume about Kafka and Connect. */
 class KafkaLogIT extends KafkaTestBase {
@@ -175,6 +177,61 @@ class KafkaLogIT extends KafkaTestBase {
     TestCluster.waitUntil("position=4", () -> dataset.listPositions().containsValue(4L));
     assertThat(dataset.queryColumn("FROM ds.events ORDER BY id"))
         .containsExactly(1L, 2L, 3L, 4L, 5L, 6L);
+  }
+
+  @Test
+  void continuesFromAPositionAfterARecordThatTheConverterRefuses() throws Exception {
+    // With one record in a poll, the sink gets every record before the malformed one.
+    TestCluster.Dataset dataset = failOnMalformedRecord("consumer.override.max.poll.records=1");
+    TestCluster.waitUntil("position=2", () -> dataset.listPositions().containsValue(2L));
+
+    dataset.movePosition(3L);
+    var _ = kafka.sendRequest(0, "POST", "/connectors/" + dataset.name + "/tasks/0/restart", "");
+
+    TestCluster.waitUntil("position=4", () -> dataset.listPositions().containsValue(4L));
+    assertThat(dataset.queryColumn("FROM ds.events ORDER BY id")).containsExactly(0L, 1L, 3L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/kafka-converter-error-leaves-earlier-position.md",
+      withExceptions = AssertionFailedError.class)
+  void stopsExactlyAtARecordThatTheConverterRefuses() throws Exception {
+    assertThat(failOnMalformedRecord().countRows("events")).isEqualTo(2);
+  }
+
+  /** The record at offset 2 is malformed. */
+  private TestCluster.Dataset failOnMalformedRecord(String... settings) throws Exception {
+    TestCluster.Dataset dataset = cluster.createDataset("events (id BIGINT)");
+    kafka.createTopic(dataset.name, 1);
+    sendValues(dataset.name, "{\"id\":0}", "{\"id\":1}", "{\"id\":2", "{\"id\":3}");
+    Map<String, String> config = dataset.createConnectorConfig(settings);
+    config.put("lockstep.tables", dataset.name + "=events");
+    config.put("value.converter", "org.apache.kafka.connect.json.JsonConverter");
+    config.put("value.converter.schemas.enable", "false");
+    kafka.createConnector(config);
+    awaitTaskFailure(dataset.name, "Tolerance exceeded");
+    return dataset;
+  }
+
+  @Test
+  void stopsAtAnInvalidRecordThatTheDeadLetterQueueRefuses() throws Exception {
+    TestCluster.Dataset dataset = cluster.createDataset("events (id BIGINT)");
+    kafka.createTopic(dataset.name, 1);
+    // Kafka takes it, but not with the headers of a dead letter.
+    sendValues(dataset.name, "{\"id\":0}", "x".repeat(1_047_500), "{\"id\":2}");
+
+    kafka.createConnector(
+        dataset.createConnectorConfig(
+            "lockstep.tables=" + dataset.name + "=events",
+            "errors.tolerance=all",
+            "errors.deadletterqueue.topic.name=refused",
+            "errors.deadletterqueue.topic.replication.factor=1",
+            "errors.deadletterqueue.context.headers.enable=true"));
+
+    awaitTaskFailure(dataset.name, "the dead-letter queue has refused it");
+    assertThat(dataset.listPositions().values()).containsExactly(1L);
+    assertThat(dataset.queryColumn("FROM ds.events")).containsExactly(0L);
   }
 
   private void sendValues(String topic, String... values) throws Exception {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Iterables;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Collections;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.config.ConfigException;
@@ -32,6 +34,65 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordMappingTest extends SinkTestBase {
   private static final String ADD_COLUMNS = "lockstep.add-columns=true";
+
+  @Test
+  void reportsInvalidRecordThatATombstoneFollows() throws Exception {
+    dataset = cluster.createDataset("last (id INT PRIMARY KEY, time BIGINT)", "history (id INT)");
+    topics.addRecord("topic", 1, "{'id': 1, 'time': 'text'}");
+    topics.addRecord("topic", 1, null);
+    FakeWorker worker = startWorker(DEAD_LETTER_QUEUE, "lockstep.tables=topic=last,topic=history");
+
+    worker.loadAllRecords();
+
+    assertThat(worker.deadLetters).containsOnlyKeys(0L);
+    assertThat(dataset.countRows("history")).isZero();
+  }
+
+  @Test
+  void readsTheFieldsOfAKeyThatIsJsonAsBytes() throws Exception {
+    dataset =
+        cluster.createDataset(
+            "trucks (id INT PRIMARY KEY, name VARCHAR)",
+            "trailers (id INT PRIMARY KEY, name VARCHAR)");
+    Function<String, byte[]> encodeKey =
+        text -> text.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+    topics.addRecord("topic", encodeKey.apply("{'id': 7}"), "{'id': 7, 'name': 'truck'}");
+    topics.addRecord(
+        "topic", encodeKey.apply("{'kind': 'trailer', 'id': 7}"), "{'id': 7, 'name': 'trailer'}");
+    topics.addRecord("topic", encodeKey.apply("{'id': 8}"), "{'id': 8}");
+    topics.addRecord("topic", encodeKey.apply("{'id': 8}"), null);
+
+    startWorker("lockstep.route-field=kind", "lockstep.tables=topic=trucks,trailer=trailers")
+        .loadAllRecords();
+
+    assertThat(dataset.queryColumn("SELECT name FROM ds.trucks")).containsExactly("truck");
+    assertThat(dataset.queryColumn("SELECT name FROM ds.trailers")).containsExactly("trailer");
+  }
+
+  @Test
+  void changesNoNumberOrTimeOfASchema() throws Exception {
+    dataset = cluster.createDataset("events (number DOUBLE, text VARCHAR)");
+    topics.addRecord("events", null, Map.of("number", new BigDecimal("9007199254740993")));
+    topics.addRecord("events", null, Map.of("text", Float.POSITIVE_INFINITY));
+    Schema schema =
+        SchemaBuilder.struct()
+            .field("number", Schema.FLOAT32_SCHEMA)
+            .field("text", Time.SCHEMA)
+            .build();
+    topics.addRecord(
+        "events",
+        null,
+        new Struct(schema)
+            .put("number", 123456792f)
+            .put("text", Time.toLogical(Time.SCHEMA, 86_400_000)));
+    FakeWorker worker = startWorker(DEAD_LETTER_QUEUE);
+
+    worker.loadAllRecords();
+
+    assertThat(worker.deadLetters).containsOnlyKeys(0L, 1L);
+    assertThat(dataset.queryRows("SELECT number::BIGINT, text FROM ds.events"))
+        .containsExactly(List.of(123456792L, "24:00:00"));
+  }
 
   @Test
   void appliesUpsertsAndTombstonesInOrder() throws Exception {

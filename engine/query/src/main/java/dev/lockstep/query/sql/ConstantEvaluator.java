@@ -19,6 +19,7 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -37,6 +38,7 @@ public final class ConstantEvaluator {
       Pattern.compile(
           "CAST\\('(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})' AS UUID\\)",
           Pattern.CASE_INSENSITIVE);
+  private static final Pattern BLOB_LITERAL = Pattern.compile("unhex\\('(\\p{XDigit}*)'\\)");
   private static final Pattern TEMPORAL_CAST =
       Pattern.compile(
           "CAST\\('(?<date>[1-9]\\d{3}-\\d\\d-\\d\\d)(?:[ T](?<time>\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,6})?)?)"
@@ -72,6 +74,10 @@ public final class ConstantEvaluator {
     if (uuid.matches()) {
       return Optional.of(
           Constant.of(TypeKind.UUID, UUID.fromString(requireNonNull(uuid.group(1)))));
+    }
+    Matcher blob = BLOB_LITERAL.matcher(sql);
+    if (blob.matches() && requireNonNull(blob.group(1)).length() % 2 == 0) {
+      return Optional.of(Constant.of(TypeKind.BLOB, HexFormat.of().parseHex(blob.group(1))));
     }
     return parseNumberCast(sql).or(() -> parseTemporal(sql));
   }

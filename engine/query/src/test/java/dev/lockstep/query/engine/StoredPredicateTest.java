@@ -108,6 +108,14 @@ class StoredPredicateTest extends EngineTestBase {
   }
 
   @Test
+  void storesALongListOfBlobs() {
+    warehouse.createTable("f.t", "id BLOB");
+    List<String> blobs = IntStream.range(0, 1_000).mapToObj("unhex('%04x')"::formatted).toList();
+
+    assertThat(bindPredicate("id IN (" + String.join(", ", blobs) + ")")).isPresent();
+  }
+
+  @Test
   void translatesADayAndAPrefixToRanges() {
     warehouse.createTable("f.t", "ts TIMESTAMPTZ, name VARCHAR");
     assertThat(bindPredicate("f.t.TS::DATE = '1970-01-01'").orElseThrow().filter())
