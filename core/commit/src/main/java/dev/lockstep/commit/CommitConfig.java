@@ -1,5 +1,6 @@
 package dev.lockstep.commit;
 
+import dev.lockstep.commit.election.ClusterPeers;
 import dev.lockstep.commit.election.NodeIdentity;
 import dev.lockstep.commit.outcome.OutcomePolicy;
 import dev.lockstep.commit.request.SequencerTransport;
@@ -16,6 +17,7 @@ import dev.lockstep.commit.witness.WitnessTransport;
 public record CommitConfig(
     NodeIdentity identity,
     SequencerTransport transport,
+    ClusterPeers peers,
     WitnessTransport witnesses,
     SequencerHooks hooks,
     boolean hasSequencerDuty,
@@ -26,6 +28,7 @@ public record CommitConfig(
     return new CommitConfig(
         identity,
         transport,
+        ClusterPeers.NONE,
         WitnessTransport.NONE,
         SequencerHooks.DEFAULT,
         true,
@@ -38,28 +41,61 @@ public record CommitConfig(
     return of(new NodeIdentity("local", "local"), SequencerTransport.NONE);
   }
 
+  public CommitConfig withPeers(ClusterPeers newPeers) {
+    return new CommitConfig(
+        identity,
+        transport,
+        newPeers,
+        witnesses,
+        hooks,
+        hasSequencerDuty,
+        outcomePolicy,
+        scheduler);
+  }
+
   public CommitConfig withWitnesses(WitnessTransport newWitnesses) {
     return new CommitConfig(
-        identity, transport, newWitnesses, hooks, hasSequencerDuty, outcomePolicy, scheduler);
+        identity,
+        transport,
+        peers,
+        newWitnesses,
+        hooks,
+        hasSequencerDuty,
+        outcomePolicy,
+        scheduler);
   }
 
   public CommitConfig withHooks(SequencerHooks newHooks) {
     return new CommitConfig(
-        identity, transport, witnesses, newHooks, hasSequencerDuty, outcomePolicy, scheduler);
+        identity,
+        transport,
+        peers,
+        witnesses,
+        newHooks,
+        hasSequencerDuty,
+        outcomePolicy,
+        scheduler);
   }
 
   public CommitConfig withSequencerDuty(boolean hasDuty) {
     return new CommitConfig(
-        identity, transport, witnesses, hooks, hasDuty, outcomePolicy, scheduler);
+        identity, transport, peers, witnesses, hooks, hasDuty, outcomePolicy, scheduler);
   }
 
   public CommitConfig withOutcomePolicy(OutcomePolicy newPolicy) {
     return new CommitConfig(
-        identity, transport, witnesses, hooks, hasSequencerDuty, newPolicy, scheduler);
+        identity, transport, peers, witnesses, hooks, hasSequencerDuty, newPolicy, scheduler);
   }
 
   public CommitConfig withScheduler(Scheduler newScheduler) {
     return new CommitConfig(
-        identity, transport, witnesses, hooks, hasSequencerDuty, outcomePolicy, newScheduler);
+        identity,
+        transport,
+        peers,
+        witnesses,
+        hooks,
+        hasSequencerDuty,
+        outcomePolicy,
+        newScheduler);
   }
 }

@@ -83,7 +83,8 @@ public final class CommitService implements AutoCloseable {
                 config.outcomePolicy(),
                 config.hooks().withListener(listener)),
             locator,
-            config.transport());
+            config.transport(),
+            config.peers());
     SequencerTransport transport =
         (address, request) ->
             address.equals(identity.address())

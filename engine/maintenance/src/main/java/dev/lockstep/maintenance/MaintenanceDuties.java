@@ -7,6 +7,7 @@ import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Predicate;
 
@@ -44,6 +45,14 @@ public interface MaintenanceDuties {
   default Predicate<String> createTableFilter(String dataset) {
     boolean isOwned = ownsDataset(dataset);
     return _ -> isOwned;
+  }
+
+  /**
+   * Returns a test for the tables of {@code dataset} that this node compacts if their compactor
+   * makes no progress. Empty if there are none.
+   */
+  default Optional<Predicate<String>> createSubstituteFilter(String dataset) {
+    return Optional.empty();
   }
 
   /** Returns whether this node has no other duty, for which compaction must leave cores. */

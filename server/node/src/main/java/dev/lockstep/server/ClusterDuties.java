@@ -58,6 +58,13 @@ record ClusterDuties(Membership membership, FilePusher filePusher, RpcClient rpc
         .createCompactorPredicate(membership.getSelf(), dataset, this::isAvailable);
   }
 
+  @Override
+  public Optional<Predicate<String>> createSubstituteFilter(String dataset) {
+    return membership
+        .getView()
+        .createSubstitutePredicate(membership.getSelf(), dataset, this::isAvailable);
+  }
+
   boolean compactsTable(TableName table) {
     return mayOwnDatasets()
         && createTableFilter(Identifiers.normalize(table.dataset())).test(table.name());

@@ -1,5 +1,6 @@
 package dev.lockstep.server;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
@@ -15,6 +16,8 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +30,7 @@ public final class Node implements AutoCloseable {
   private final NodeServices services;
   private final List<Route> routes;
   private final ShutdownSequence shutdown;
+  private final List<Runnable> portDrains = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
 
   private Node(
@@ -58,6 +62,8 @@ public final class Node implements AutoCloseable {
         services.admission(),
         services.metrics());
 
+    WarmUp warmUp =
+        shutdown.add(new WarmUp(config, services, warmUpClients, MonotonicClock.SYSTEM));
     // These run first on shutdown: the node leaves the cluster, then finishes its requests.
     shutdown.add(this::drainRequests);
     boolean warmsUp = config.tuning().isEnabled(Optimization.WARM_UP);
@@ -67,13 +73,16 @@ public final class Node implements AutoCloseable {
           .getWarmer()
           .beginStart(Deadline.createAfter(MonotonicClock.SYSTEM, WarmUp.READINESS_TIMEOUT));
       services.membership().requestStandby();
+      CompletableFuture.delayedExecutor(WarmUp.READINESS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          .execute(services.membership()::endStandby);
     }
     shutdown.add(services.membership()).start(services.commits()::isSequencer);
     shutdown
         .add(assembly.createRestoreWatch(services.commits().getHeadTracker(), this::stopServing))
         .start();
     if (warmsUp) {
-      shutdown.add(WarmUp.start(config, services, warmUpClients, MonotonicClock.SYSTEM));
+      warmUp.start();
+      shutdown.add(warmUp::requestStop);
       shutdown.add(HeapPrefault.start());
     }
     shutdown.add(assembly.createStoreWatch(this::stopServing)).start();
@@ -129,6 +138,11 @@ public final class Node implements AutoCloseable {
     return routes;
   }
 
+  /** Makes {@link #close} run the drain of another port while it waits for its own requests. */
+  public void addPortDrain(Runnable drain) {
+    portDrains.add(drain);
+  }
+
   /** Drains the node and stops it. Later calls do nothing. */
   @Override
   public void close() {
@@ -151,9 +165,11 @@ public final class Node implements AutoCloseable {
   }
 
   private void drainRequests() {
+    List<Thread> drains = portDrains.stream().map(Thread::startVirtualThread).toList();
     if (!services.admission().awaitRequests(DRAIN_TIMEOUT)) {
       LOG.warn(
           "stopping with {} requests in progress", services.admission().getActiveRequestCount());
     }
+    drains.forEach(Uninterruptibles::joinUninterruptibly);
   }
 }

@@ -3,6 +3,8 @@ package dev.lockstep.server;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lockstep.catalog.Catalog;
+import dev.lockstep.cluster.ImpairmentCheck;
+import dev.lockstep.cluster.ReachabilityCheck;
 import dev.lockstep.cluster.SequencerRpc;
 import dev.lockstep.cluster.SharedStoreCheck;
 import dev.lockstep.cluster.feed.FeedFollower;
@@ -19,7 +21,6 @@ import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.cluster.routing.QueryRouter;
-import dev.lockstep.cluster.rpc.PeerUnavailableException;
 import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.cluster.rpc.RpcSecurity;
 import dev.lockstep.cluster.rpc.RpcServer;
@@ -115,6 +116,7 @@ final class NodeAssembly {
   private final RpcClient rpcClient;
   private final Pusher pusher;
   private final Membership membership;
+  private final ReachabilityCheck reachability;
   private final SharedStoreCheck storeCheck;
   private final StoreMoveCheck moveCheck;
   private final FilePusher filePusher;
@@ -163,6 +165,8 @@ final class NodeAssembly {
             config.duties(),
             config.resources().queryThreadCount());
     membership = new Membership(self, backends.catalog(), rpcServer, rpcClient, CLOCK);
+    reachability =
+        new ReachabilityCheck(self.rpcAddress(), backends.catalog(), rpcServer, rpcClient);
     storeCheck = new SharedStoreCheck(backends.store(), rpcServer, rpcClient, self.rpcAddress());
     filePusher = new FilePusher(getViewFor(Optimization.FILE_PUSH), pusher, CLOCK);
     feedPublisher = new FeedPublisher(getViewFor(Optimization.CHANGE_FEED), pusher, filePusher);
@@ -220,7 +224,8 @@ final class NodeAssembly {
   }
 
   NodeServices startServices() throws IOException {
-    checkAdvertisedAddress();
+    shutdown.add(reachability).start();
+    shutdown.add(new ImpairmentCheck(membership, backends.store(), rpcClient)).start();
     Catalog catalog = backends.catalog();
     // The sequencer's recovery needs the resolver, which needs the commit service.
     CompletableFuture<ConflictChecker> recoveryChecker = new CompletableFuture<>();
@@ -280,6 +285,7 @@ final class NodeAssembly {
         maintenance,
         startBackups(maintenance, tokens, duties),
         membership,
+        reachability,
         backends,
         metrics,
         uploadDirectory);
@@ -438,6 +444,7 @@ final class NodeAssembly {
     CommitConfig commitConfig =
         CommitConfig.of(
                 identity, storeCheck.guardTransport(SequencerRpc.createTransport(rpcClient)))
+            .withPeers(reachability)
             .withWitnesses(backends.witnesses())
             .withHooks(hooks)
             .withSequencerDuty(config.duties().contains(Duty.SEQUENCER));
@@ -489,15 +496,6 @@ final class NodeAssembly {
     return isEnabled(Optimization.CHANGE_FEED)
         ? membership.findRemoteSequencer()
         : Optional.empty();
-  }
-
-  /** Reveals a wrong address or certificate, and loads Netty before a peer is waiting for it. */
-  private void checkAdvertisedAddress() {
-    try {
-      rpcClient.checkReachable(membership.getSelf().rpcAddress(), SELF_CHECK_TIMEOUT);
-    } catch (PeerUnavailableException e) {
-      LOG.warn("this node cannot reach itself; check advertised-host and TLS: {}", e.getMessage());
-    }
   }
 
   private TransactionConfig createTransactionConfig() throws IOException {

@@ -3,6 +3,7 @@ package dev.lockstep.server;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.Committer;
+import dev.lockstep.commit.election.ClusterPeers;
 import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.maintenance.Maintenance;
@@ -49,6 +50,7 @@ public record NodeServices(
     Maintenance maintenance,
     BackupService backups,
     Membership membership,
+    ClusterPeers peers,
     Backends backends,
     NodeMetrics metrics,
     Path uploadDirectory) {

@@ -103,14 +103,14 @@ final class WarmUp implements AutoCloseable {
     this.warmer = services.queries().getWarmer();
   }
 
-  static WarmUp start(
-      NodeConfig config,
-      NodeServices services,
-      Function<NodeServices, SyntheticClient> otherClients,
-      MonotonicClock clock) {
-    WarmUp warmUp = new WarmUp(config, services, otherClients, clock);
-    warmUp.thread.start();
-    return warmUp;
+  void start() {
+    thread.start();
+  }
+
+  /** Returns at once, so that the node can leave the cluster before it calls {@link #close}. */
+  void requestStop() {
+    stopSignal.countDown();
+    warmer.cancelQueries();
   }
 
   private void run() {
@@ -299,7 +299,7 @@ final class WarmUp implements AutoCloseable {
 
   @Override
   public void close() {
-    stopSignal.countDown();
+    requestStop();
     Uninterruptibles.joinUninterruptibly(thread);
   }
 }

@@ -15,9 +15,13 @@ import dev.lockstep.common.MonotonicClock;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,6 +60,37 @@ class ClusterDutiesTest {
 
       TestCluster.waitUntil(() -> clusterDuties.ownsDataset(dataset));
       assertThat(self.getView().getMembers()).hasSize(2);
+    }
+  }
+
+  @Test
+  void movesAllMaintenanceFromTheOnlyNodeThatCannotReachTheStore(@TempDir Path directory) {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      TestClient faulty = cluster.startNode(Duty.values());
+      TestClient healthy = cluster.startNode(Duty.QUERY, Duty.MAINTENANCE);
+      TestCluster.waitForMembers(2, faulty, healthy);
+      Membership membership = cluster.getNode(1).getServices().membership();
+      BooleanSupplier isCollector =
+          () -> membership.getView().findCollector().orElseThrow().equals(membership.getSelf());
+      assertThat(isCollector.getAsBoolean()).isFalse();
+
+      cluster.failStoreLookups(Set.of(0));
+      TestCluster.waitUntil(isCollector);
+      for (int index = 0; index < 20; index++) {
+        assertThat(membership.getView().listCompactors("d" + index, _ -> true))
+            .containsExactly(membership.getSelf());
+      }
+      TestCluster.waitUntil(() -> faulty.get("/ready").getText().contains("but others can"));
+
+      cluster.failStoreLookups(Set.of(0, 1));
+      TestCluster.waitUntil(() -> !isCollector.getAsBoolean());
+      TestCluster.waitUntil(() -> faulty.get("/ready").getStatus() == 200);
+      healthy.get("/ready").expectOk();
+
+      cluster.failStoreLookups(Set.of(1));
+      TestCluster.waitUntil(() -> healthy.get("/ready").getStatus() == 503);
+      cluster.failStoreLookups(Set.of());
+      TestCluster.waitUntil(() -> healthy.get("/ready").getStatus() == 200);
     }
   }
 

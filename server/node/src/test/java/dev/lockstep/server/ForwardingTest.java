@@ -177,7 +177,10 @@ class ForwardingTest extends SingleNodeTest {
   void doesNotRepeatANewLiteralOfAKnownShapeWhoseNodeDied() {
     String sql = "SELECT repeat('a', %d) FROM " + events;
     client.query(sql.formatted(1)).expectOk();
-    behaviors.addAll(List.of(Behavior.ANSWER, Behavior.CRASH, Behavior.DRAIN));
+    // No replica seems silent, so only the second page, whose latency is known, can be hedged.
+    maxRpcNanos = MonotonicClock.SYSTEM.getNanos();
+    // The other replica then gets that page twice: as a hedge, and after the crash.
+    behaviors.addAll(List.of(Behavior.ANSWER, Behavior.CRASH, Behavior.DRAIN, Behavior.DRAIN));
     runQuery(sql.formatted(1));
 
     assertThatThrownBy(() -> runQuery(sql.formatted(2))).hasMessageContaining("not repeated");

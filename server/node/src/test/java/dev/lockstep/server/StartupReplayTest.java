@@ -3,10 +3,15 @@ package dev.lockstep.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.commit.runtime.Deadline;
+import dev.lockstep.format.pack.PackTrailer;
+import dev.lockstep.server.proto.ForwardedQuery;
+import dev.lockstep.server.proto.WorkingSet;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -56,6 +61,35 @@ class StartupReplayTest {
       second.query("SELECT sum(id) FROM d.t WHERE id > 2").expectOk();
       assertThat(engine.getMetrics().planCount()).isEqualTo(expectedMetrics.planCount());
       assertThat(engine.getMetrics().cacheMissCount()).isEqualTo(expectedMetrics.cacheMissCount());
+    }
+  }
+
+  @Test
+  void cancelsAReplayedPageWhoseStatementsEachMeetTheirTimeout(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      cluster.setTuning(new NodeConfig.Tuning(Set.of(), Duration.ofMinutes(1)));
+      TestClient first = cluster.startNode();
+      first.commitSql("CREATE SCHEMA d", "CREATE TABLE d.t AS SELECT 7::BIGINT AS id").expectOk();
+      ObjectStore store = cluster.getStoreCounter(0);
+      TestCluster.waitUntil(
+          () ->
+              first.query("SELECT max(md5((a.id * b.id)::TEXT)) FROM d.t a, d.t b").getStatus()
+                      == 200
+                  && !listKeys(store).isEmpty());
+      first.commitSql("INSERT INTO d.t FROM range(2500)").expectOk();
+      cluster.getNode(0).close();
+      String key = listKeys(store).getFirst();
+      WorkingSet.Builder set =
+          WorkingSet.parseFrom(PackTrailer.read(key, store.getObject(key))).toBuilder();
+      ForwardedQuery.Builder page = set.getQueriesBuilder(0).getQueryBuilder();
+      page.addAllStatements(Collections.nCopies(250, page.getStatements(0)));
+      store.putIfAbsent(key.replace("/0", "/1"), PackTrailer.encode(set.build().toByteString()));
+
+      TestClient second = cluster.startNode();
+
+      TestCluster.waitUntil(() -> second.readMetric("lockstep_running_queries") == 1);
+      TestCluster.waitUntil(() -> second.readMetric("lockstep_running_queries") == 0);
     }
   }
 

@@ -8,6 +8,8 @@ import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
 import dev.lockstep.commit.witness.LocalWitness;
 import dev.lockstep.commit.witness.WitnessTransport;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.TlsFiles;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.maintenance.backup.BackupLocations;
@@ -23,7 +25,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +64,7 @@ public final class TestCluster implements AutoCloseable {
   private final List<Node> nodes = new ArrayList<>();
   private final List<CountingObjectStore> storeCounters = new ArrayList<>();
   private final List<RouteGroup> routeGroups = new ArrayList<>();
+  private final Set<Integer> indexesWithFailingLookups = ConcurrentHashMap.newKeySet();
   private final Path directory;
   private NodeConfig.Tuning tuning = NodeConfig.Tuning.EMBEDDED;
   private boolean joinsOnStandby;
@@ -108,7 +113,18 @@ public final class TestCluster implements AutoCloseable {
   TestClient startNode(@Nullable TlsFiles tls, HttpClient client, Duty... duties) {
     Set<Duty> dutySet =
         duties.length == 0 ? EnumSet.complementOf(EnumSet.of(Duty.MAINTENANCE)) : Set.of(duties);
-    CountingObjectStore counter = new CountingObjectStore(store);
+    int nodeIndex = nodes.size();
+    CountingObjectStore counter =
+        new CountingObjectStore(
+            new ForwardingObjectStore(store) {
+              @Override
+              public OptionalLong findSize(String key) {
+                if (indexesWithFailingLookups.contains(nodeIndex)) {
+                  throw new LockstepException(ErrorCode.UNAVAILABLE, "the store is unreachable");
+                }
+                return super.findSize(key);
+              }
+            });
     NodeConfig config =
         createConfig(
             "node-" + nodes.size(),
@@ -157,6 +173,12 @@ public final class TestCluster implements AutoCloseable {
   /** Makes the nodes that start from now on serve {@code group}. */
   void addRoutes(RouteGroup group) {
     routeGroups.add(group);
+  }
+
+  /** Makes the store's size lookups fail on exactly the nodes with {@code nodeIndexes}. */
+  void failStoreLookups(Set<Integer> nodeIndexes) {
+    indexesWithFailingLookups.retainAll(nodeIndexes);
+    indexesWithFailingLookups.addAll(nodeIndexes);
   }
 
   /** Sets the tuning of the nodes that start from now on. */

@@ -43,12 +43,13 @@ class WarmUpTest {
       TestClient joining = cluster.startNode(Duty.QUERY);
       TestCluster.waitForMembers(2, active, joining);
       BlockingClock clock = new BlockingClock();
-      try (WarmUp _ =
-          WarmUp.start(
+      try (WarmUp warmUp =
+          new WarmUp(
               TestCluster.createConfig("node-1", directory, Set.of(Duty.QUERY), null),
               cluster.getNode(1).getServices(),
               _ -> SyntheticClient.NONE,
               clock)) {
+        warmUp.start();
         try {
           assertThat(listAnsweringNodes(joining)).containsOnly("node-0");
           assertThat(clock.blocked).succeedsWithin(Duration.ofMinutes(5));

@@ -47,8 +47,6 @@ final class ClientConnection {
   private final CompletableFuture<Boolean> startup = new CompletableFuture<>();
   private final InputShutdown inputShutdown = new InputShutdown(this::shutDownInput);
 
-  private volatile boolean isDraining;
-
   /** The socket itself, or the TLS layer over it. */
   private Socket transport;
 
@@ -137,7 +135,7 @@ final class ClientConnection {
       throw SqlState.INVALID_AUTHORIZATION_SPECIFICATION.createError(
           "this node requires TLS; connect with sslmode=verify-full");
     }
-    ClientInput input = new ClientInput(transport, () -> isDraining);
+    ClientInput input = new ClientInput(transport, inputShutdown);
     MessageReader reader =
         new MessageReader(input, input::isOpen, services.admission().getMemoryBudget());
     MessageWriter writer =
@@ -178,7 +176,6 @@ final class ClientConnection {
   }
 
   private void shutDownInput() {
-    isDraining = true;
     try {
       socket.shutdownInput();
     } catch (IOException e) {

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres;
 
+import dev.lockstep.postgres.wire.InputShutdown;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -7,7 +8,6 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
 
 /**
  * The buffered input of a session. While a statement runs, another thread can find out whether the
@@ -16,15 +16,15 @@ import java.util.function.BooleanSupplier;
 final class ClientInput extends InputStream {
   private static final int BUFFER_BYTES = 16 << 10;
 
-  private final BooleanSupplier isDraining;
+  private final InputShutdown shutdown;
   private final Socket transport;
   private final BufferedInputStream input;
   private final Semaphore permit = new Semaphore(1);
   private volatile int readTimeoutMillis;
   private volatile boolean isOpen = true;
 
-  ClientInput(Socket transport, BooleanSupplier isDraining) throws IOException {
-    this.isDraining = isDraining;
+  ClientInput(Socket transport, InputShutdown shutdown) throws IOException {
+    this.shutdown = shutdown;
     this.transport = transport;
     this.input = new BufferedInputStream(transport.getInputStream(), BUFFER_BYTES);
   }
@@ -56,10 +56,9 @@ final class ClientInput extends InputStream {
     // A session that is reading notices the end itself.
     if (isOpen && permit.tryAcquire()) {
       try {
-        // A draining node shuts the input down, and lets running statements finish.
-        isOpen = !findEnd() || isDraining.getAsBoolean();
-      } catch (IOException _) {
-        isOpen = isDraining.getAsBoolean();
+        // A draining node shuts the input down, and lets running statements finish. TLS 1.2 has no
+        // half-close, so a read of that end would close the output too.
+        shutdown.runUnlessShutDown(() -> isOpen = !findEnd());
       } finally {
         permit.release();
       }
@@ -67,7 +66,15 @@ final class ClientInput extends InputStream {
     return isOpen;
   }
 
-  private boolean findEnd() throws IOException {
+  private boolean findEnd() {
+    try {
+      return readAhead();
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
+  private boolean readAhead() throws IOException {
     transport.setSoTimeout(1);
     input.mark(BUFFER_BYTES);
     try {

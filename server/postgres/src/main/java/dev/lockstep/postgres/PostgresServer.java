@@ -65,7 +65,10 @@ public final class PostgresServer implements AutoCloseable {
     }
   }
 
-  /** Starts accepting connections. Close this server before the node that owns {@code services}. */
+  /**
+   * Starts accepting connections. Close this server before the node that owns {@code services}, or
+   * in its drain.
+   */
   public void serve(NodeServices services) {
     services
         .metrics()
@@ -112,11 +115,11 @@ public final class PostgresServer implements AutoCloseable {
             });
   }
 
-  /** Lets running statements finish, rolls back open transactions and closes all connections. */
   CatalogCache getCatalogCache() {
     return catalogCache;
   }
 
+  /** Lets running statements finish, rolls back open transactions and closes all connections. */
   @Override
   public void close() {
     try {

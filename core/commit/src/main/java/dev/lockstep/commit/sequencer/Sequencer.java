@@ -1,6 +1,7 @@
 package dev.lockstep.commit.sequencer;
 
 import dev.lockstep.commit.election.Candidate;
+import dev.lockstep.commit.election.ClusterPeers;
 import dev.lockstep.commit.election.Heartbeat;
 import dev.lockstep.commit.election.Lease;
 import dev.lockstep.commit.election.LeaseLocator;
@@ -37,12 +38,15 @@ public final class Sequencer implements SequencerService, AutoCloseable {
   /** Longer than the heartbeat timeout, so that a node that reaches the store takes over. */
   private static final Duration DELAY_AFTER_FAILED_START = Duration.ofSeconds(3);
 
+  private final NodeIdentity identity;
+  private final ClusterPeers peers;
   private final SequencerContext context;
   private final Scheduler scheduler;
   private final Candidate candidate;
   private final FilterCache filterCache;
   private final StoreProbe storeProbe;
   private final SequencerMonitor monitor;
+  private final SequencerObserver observer;
   private final SequencerTransport transport;
   private final StandbyWarmer warmer;
   private final Signal dutyChanged;
@@ -58,7 +62,10 @@ public final class Sequencer implements SequencerService, AutoCloseable {
       NodeIdentity identity,
       SequencerContext context,
       LeaseLocator locator,
-      SequencerTransport transport) {
+      SequencerTransport transport,
+      ClusterPeers peers) {
+    this.identity = identity;
+    this.peers = peers;
     this.context = context;
     this.scheduler = context.scheduler();
     this.dutyChanged = new Signal(scheduler);
@@ -75,7 +82,8 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     this.transport = transport;
     this.warmer = new StandbyWarmer(context, filterCache);
     this.storeProbe = new StoreProbe(context.store(), scheduler);
-    this.monitor = new SequencerMonitor(identity, candidate, locator, transport, storeProbe);
+    this.monitor = new SequencerMonitor(identity, candidate, locator, transport, storeProbe, peers);
+    this.observer = new SequencerObserver(identity, locator, transport, scheduler);
   }
 
   /** Starts to compete for the epoch. Until then, every request is answered with "retry". */
@@ -206,7 +214,9 @@ public final class Sequencer implements SequencerService, AutoCloseable {
   private boolean isEpochFailing(long epoch) {
     TermStore store = termStore;
     if (store == null || store.getEpoch() != epoch) {
-      return monitor.getSuspectedEpoch() == epoch;
+      return candidate.isStandby()
+          ? monitor.getSuspectedEpoch() == epoch
+          : observer.isEpochSuspected(epoch);
     }
     // A write probe leaves an object to delete, so a call that is merely slow gets a read probe.
     boolean hasFailedProbe =
@@ -245,21 +255,34 @@ public final class Sequencer implements SequencerService, AutoCloseable {
       term = scheduler.getResult(start);
       dutyChanged.wakeWaiters();
     }
+    boolean hasResigned = false;
     do {
-      if (stopRequest.isDone()) {
+      hasResigned |= shouldResign();
+      if (stopRequest.isDone() || hasResigned) {
         Optional.ofNullable(term).ifPresent(started -> prepareHandover(started, fence));
-        fence.endTerm("the node is shutting down");
+        fence.endTerm(hasResigned ? "no node can reach this one" : "the node is shutting down");
         heartbeat.releaseLease();
       }
     } while (!fence.waitForEnd(Heartbeat.INTERVAL));
     term = null;
     termStore = null;
     standbyFeed = null;
-    if (hasStarted || fence.hasFailedTransaction()) {
+    if (!hasResigned && (hasStarted || fence.hasFailedTransaction())) {
       return true;
     }
     scheduler.waitFor(stopRequest, DELAY_AFTER_FAILED_START);
     return false;
+  }
+
+  /** A standby without a third node has no majority against this one, however faulty it is. */
+  private boolean shouldResign() {
+    try {
+      return peers.isSelfUnreachable()
+          && candidate.listStandbys().stream().anyMatch(standby -> !standby.equals(identity));
+    } catch (RuntimeException e) {
+      LOG.debug("cannot list the standbys", e);
+      return false;
+    }
   }
 
   private void prepareHandover(Term current, TermFence fence) {

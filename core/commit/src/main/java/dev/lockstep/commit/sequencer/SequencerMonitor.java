@@ -1,6 +1,7 @@
 package dev.lockstep.commit.sequencer;
 
 import dev.lockstep.commit.election.Candidate;
+import dev.lockstep.commit.election.ClusterPeers;
 import dev.lockstep.commit.election.Lease;
 import dev.lockstep.commit.election.LeaseLocator;
 import dev.lockstep.commit.election.NodeIdentity;
@@ -11,9 +12,11 @@ import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.Messages;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,8 +28,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A live sequencer is replaced if it reports that it has lost the store, or if a majority of the
  * standbys cannot reach it. The standbys vote directly, so the winner is connected to that
- * majority, and one isolated standby deposes nobody. Only {@link #getSuspectedEpoch} is
- * thread-safe.
+ * majority, and one isolated standby deposes nobody. A lone standby asks other members instead; see
+ * {@link SequencerObserver}. Only {@link #getSuspectedEpoch} is thread-safe.
  */
 final class SequencerMonitor {
   static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
@@ -34,7 +37,7 @@ final class SequencerMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(SequencerMonitor.class);
 
   /** Longer than the heartbeat timeout, which handles a paused sequencer or a lost machine. */
-  private static final Duration UNREACHABLE_TIMEOUT = Duration.ofSeconds(2);
+  static final Duration UNREACHABLE_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(1);
 
@@ -43,6 +46,8 @@ final class SequencerMonitor {
    * includes the long poll, and the time in which the kernel frees a killed process's heap.
    */
   private static final Duration MAX_RESET_DELAY = Duration.ofMillis(950);
+
+  private static final int MAX_OBSERVER_COUNT = 5;
 
   private enum Vote {
     KEEP,
@@ -58,6 +63,7 @@ final class SequencerMonitor {
   private final LeaseLocator locator;
   private final SequencerTransport transport;
   private final StoreProbe storeProbe;
+  private final ClusterPeers peers;
   private final Scheduler scheduler;
 
   private @Nullable Outage outage;
@@ -71,7 +77,9 @@ final class SequencerMonitor {
       Candidate candidate,
       LeaseLocator locator,
       SequencerTransport transport,
-      StoreProbe storeProbe) {
+      StoreProbe storeProbe,
+      ClusterPeers peers) {
+    this.peers = peers;
     this.identity = identity;
     this.candidate = candidate;
     this.locator = locator;
@@ -131,15 +139,31 @@ final class SequencerMonitor {
     suspectedEpoch = outage != null && outage.timeout().hasPassed() ? epoch : 0;
   }
 
-  /** The voters are this node, the other standbys, and the sequencer, which votes for itself. */
+  /**
+   * Returns the voters besides this node and the sequencer: the other standbys, or else a few other
+   * members. Both nodes choose the same ones, so they cannot keep deposing each other.
+   */
+  private List<NodeIdentity> listOtherVoters(Lease lease) {
+    Predicate<NodeIdentity> isOther =
+        node -> !node.equals(identity) && !node.equals(lease.holder());
+    List<NodeIdentity> standbys = candidate.listStandbys().stream().filter(isOther).toList();
+    return standbys.isEmpty()
+        ? peers.listMembers().stream()
+            .filter(isOther)
+            .sorted(Comparator.comparing(NodeIdentity::name))
+            .limit(MAX_OBSERVER_COUNT)
+            .toList()
+        : standbys;
+  }
+
+  /** The sequencer counts as a vote for itself, and so does a voter that does not answer. */
   private boolean hasMajority(Lease lease) {
     List<CompletableFuture<Vote>> votes =
-        candidate.listStandbys().stream()
-            .filter(standby -> !standby.equals(identity) && !standby.equals(lease.holder()))
+        listOtherVoters(lease).stream()
             .map(
-                standby ->
+                voter ->
                     scheduler.startTask(
-                        () -> requestVote(standby, lease.epoch(), /* isLongPoll= */ false)))
+                        () -> requestVote(voter, lease.epoch(), /* isLongPoll= */ false)))
             .toList();
     Deadline deadline = Deadline.createAfter(scheduler, VOTE_TIMEOUT);
     int replaceCount = 1;

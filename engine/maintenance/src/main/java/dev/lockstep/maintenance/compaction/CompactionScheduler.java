@@ -113,7 +113,7 @@ public final class CompactionScheduler {
 
   private final MaintenanceContext context;
   private final DatasetCompactor compactor;
-  private final MaintenanceDuties duties;
+  private final TableOwnership ownership;
   private final MaintenanceMetrics metrics;
   private final MajorQueue majorQueue;
   private final PointerTimeline timeline;
@@ -132,9 +132,9 @@ public final class CompactionScheduler {
       MaintenanceMetrics metrics) {
     this.context = context;
     this.compactor = compactor;
-    this.duties = duties;
+    this.ownership = new TableOwnership(duties, context.scheduler());
     this.metrics = metrics;
-    this.majorQueue = new MajorQueue(context, compactor, duties, metrics);
+    this.majorQueue = new MajorQueue(context, compactor, ownership, metrics);
     this.listedAtNanos = context.scheduler().getNanos() - MAX_LISTING_INTERVAL.toNanos();
     this.timeline = new PointerTimeline(context.scheduler(), getIdleAge(RetentionPolicy.DEFAULT));
   }
@@ -159,6 +159,7 @@ public final class CompactionScheduler {
               .map(dataset -> Identifiers.normalize(dataset.name()))
               .toList();
       listedAtNanos = scheduler.getNanos();
+      ownership.startStallCheck(snapshot, datasetNames);
       updateOwnership();
     }
     for (String name : List.copyOf(states.keySet())) {
@@ -180,10 +181,10 @@ public final class CompactionScheduler {
 
   /** A node that is handing a dataset over helps with all its tables. */
   private List<Table> selectOwnedTables(String dataset, List<Table> tables) {
-    if (!duties.ownsDataset(dataset)) {
+    if (!ownership.ownsDataset(dataset)) {
       return tables;
     }
-    Predicate<String> isOwned = duties.createTableFilter(dataset);
+    Predicate<String> isOwned = ownership.createTableFilter(dataset);
     return tables.stream().filter(table -> isOwned.test(table.getName().name())).toList();
   }
 
@@ -226,7 +227,7 @@ public final class CompactionScheduler {
     Scheduler scheduler = context.scheduler();
     states.values().forEach(state -> state.isOwned = false);
     for (String name : datasetNames) {
-      if (duties.ownsDataset(name)) {
+      if (ownership.ownsDataset(name)) {
         DatasetState state = states.computeIfAbsent(name, _ -> createState());
         state.isOwned = true;
         state.ownedAtNanos = scheduler.getNanos();

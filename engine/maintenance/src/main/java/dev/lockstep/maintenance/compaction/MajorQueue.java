@@ -7,7 +7,6 @@ import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceContext;
-import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MaintenanceMetrics;
 import java.util.Optional;
 import java.util.Set;
@@ -22,7 +21,7 @@ final class MajorQueue {
 
   private final MaintenanceContext context;
   private final DatasetCompactor compactor;
-  private final MaintenanceDuties duties;
+  private final TableOwnership ownership;
   private final MaintenanceMetrics metrics;
   private final Executor pool = RewritePools.createMajorPool(/* coresPerThread= */ 8);
   private final Set<TableName> queuedTables = ConcurrentHashMap.newKeySet();
@@ -35,11 +34,11 @@ final class MajorQueue {
   MajorQueue(
       MaintenanceContext context,
       DatasetCompactor compactor,
-      MaintenanceDuties duties,
+      TableOwnership ownership,
       MaintenanceMetrics metrics) {
     this.context = context;
     this.compactor = compactor;
-    this.duties = duties;
+    this.ownership = ownership;
     this.metrics = metrics;
   }
 
@@ -50,7 +49,9 @@ final class MajorQueue {
           () -> {
             queuedTables.remove(name);
             if (!closed
-                && duties.createTableFilter(Identifiers.normalize(name.dataset())).test(name.name())
+                && ownership
+                    .createTableFilter(Identifiers.normalize(name.dataset()))
+                    .test(name.name())
                 && runStep(name, agedVersion)) {
               requestTable(name, agedVersion);
             }

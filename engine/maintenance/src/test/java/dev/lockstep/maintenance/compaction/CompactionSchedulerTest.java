@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -249,6 +250,49 @@ class CompactionSchedulerTest {
 
       waitForEmptyBacklog(warehouse, table);
       compactions.close();
+    }
+  }
+
+  @Test
+  void takesOverOnlyTheTableWhoseLongBacklogDoesNotShrink(@TempDir Path directory) {
+    try (MaintainedWarehouse warehouse = new MaintainedWarehouse(directory)) {
+      TableName stalledTable = warehouse.createTable("stalled", false);
+      TableName otherTable = warehouse.createTable("other", false);
+      appendRows(warehouse, stalledTable, TableOwnership.STALLED_BACKLOG);
+      appendRows(warehouse, otherTable, 3);
+      MaintenanceDuties duties =
+          new MaintenanceDuties() {
+            @Override
+            public boolean isCollector() {
+              return false;
+            }
+
+            @Override
+            public boolean ownsDataset(String dataset) {
+              return false;
+            }
+
+            @Override
+            public Optional<Predicate<String>> createSubstituteFilter(String dataset) {
+              return Optional.of(_ -> true);
+            }
+          };
+      CompactionScheduler compactions =
+          new CompactionScheduler(
+              createSynchronousContext(warehouse), warehouse.compactor, duties, warehouse.metrics);
+      compactions.startDueRounds();
+      assertThat(warehouse.getTable(stalledTable).getBacklog())
+          .isEqualTo(TableOwnership.STALLED_BACKLOG);
+
+      for (int count = 0; count < 30; count++) {
+        warehouse.scheduler.advance(TableOwnership.STALL_TIMEOUT);
+        compactions.startDueRounds();
+      }
+      compactions.close();
+
+      assertThat(warehouse.getTable(stalledTable).getBacklog())
+          .isLessThan(CompactionScheduler.HANDOVER_BACKLOG);
+      assertThat(warehouse.getTable(otherTable).getBacklog()).isEqualTo(3);
     }
   }
 

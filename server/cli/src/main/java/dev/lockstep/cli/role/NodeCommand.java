@@ -186,13 +186,12 @@ public final class NodeCommand implements Callable<Integer> {
             services -> List.of(IcebergApi.createRouteGroup(services)),
             SyntheticSessions::new);
     postgres.serve(node.getServices());
+    node.addPortDrain(postgres::close);
     ServerProcess.closeOnShutdown(
         () -> {
           try (store;
               catalog;
               witnesses) {
-            node.getServices().admission().startDraining(); // Fails /ready at once.
-            postgres.close();
             node.close();
           }
         });

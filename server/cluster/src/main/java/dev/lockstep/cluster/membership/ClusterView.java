@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -63,6 +64,8 @@ public final class ClusterView {
 
   private final List<Member> members;
   private final Set<Member> standbyMembers;
+  private final Set<Member> impairedMembers;
+  private final Set<Member> maintainers;
   private final List<Member> queryMembers;
   private final SortedMap<String, List<Member>> routes;
   private final ImmutableListMultimap<String, DatasetJoin> joinsByJoinedDataset;
@@ -94,6 +97,18 @@ public final class ClusterView {
       List<DatasetJoin> joins,
       Map<String, Integer> compactorCounts,
       String coordinatorAddress) {
+    this(members, standbyMembers, Set.of(), routes, joins, compactorCounts, coordinatorAddress);
+  }
+
+  ClusterView(
+      List<Member> members,
+      Set<Member> standbyMembers,
+      Set<Member> impairedMembers,
+      Map<String, List<Member>> routes,
+      List<DatasetJoin> joins,
+      Map<String, Integer> compactorCounts,
+      String coordinatorAddress) {
+    this.impairedMembers = Set.copyOf(impairedMembers);
     this.compactorCounts = ImmutableSortedMap.copyOf(compactorCounts);
     this.joinsByJoinedDataset = Multimaps.index(joins, DatasetJoin::joinedDataset);
     this.members = List.copyOf(members);
@@ -106,13 +121,21 @@ public final class ClusterView {
     List<Member> nonQueryMembers =
         others.stream().filter(member -> !member.duties().contains(Duty.QUERY)).toList();
     this.relays = nonQueryMembers.isEmpty() ? others : nonQueryMembers;
-    Rendezvous maintainers =
-        new Rendezvous(members.stream().filter(ClusterView::isMaintainer).toList());
+    List<Member> allMaintainers = members.stream().filter(ClusterView::isMaintainer).toList();
+    // If all are impaired, the fault is probably that of the store or the sequencer.
+    this.maintainers =
+        ImmutableSet.copyOf(
+            impairedMembers.containsAll(allMaintainers)
+                ? allMaintainers
+                : allMaintainers.stream().filter(not(impairedMembers::contains)).toList());
+    Rendezvous maintainerRendezvous = new Rendezvous(List.copyOf(maintainers));
     this.maintainerRankings =
         Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_RANKINGS)
             .build(
-                key -> maintainers.rankMembers(key, getCompactorCount(key) + RANKING_LENGTH - 1));
+                key ->
+                    maintainerRendezvous.rankMembers(
+                        key, getCompactorCount(key) + RANKING_LENGTH - 1));
     Rendezvous rendezvous = new Rendezvous(queryMembers);
     this.rankings =
         Caffeine.newBuilder()
@@ -127,6 +150,13 @@ public final class ClusterView {
   /** Returns whether {@code member} is warming up, and receives only copies of queries. */
   public boolean isStandby(Member member) {
     return standbyMembers.contains(member);
+  }
+
+  /** Returns whether {@code member} is impaired, and at least half of the maintainers are not. */
+  boolean isInImpairedMinority(Member member) {
+    return impairedMembers.contains(member)
+        && !maintainers.contains(member)
+        && impairedMembers.size() <= maintainers.size();
   }
 
   /** Returns the owners of {@code dataset} that answer its queries. */
@@ -207,6 +237,29 @@ public final class ClusterView {
     return table -> rendezvous.rankMembers(Ascii.toLowerCase(table), 1).contains(member);
   }
 
+  /**
+   * Returns a test for the tables of {@code dataset} that {@code member} compacts if their own
+   * compactor makes no progress. Empty if there can be none.
+   */
+  public Optional<Predicate<String>> createSubstitutePredicate(
+      Member member, String dataset, Predicate<Member> isAvailable) {
+    String key = Ascii.toLowerCase(dataset);
+    List<Member> candidates =
+        rankMaintainers(getActiveOwners(dataset).stream(), key)
+            .filter(isAvailable)
+            .limit(getCompactorCount(key) + 1L)
+            .toList();
+    int index = candidates.reversed().indexOf(member);
+    // The last candidate substitutes for all others, and needs a substitute if it has tables.
+    boolean hasSpare = candidates.size() > getCompactorCount(key);
+    if (candidates.size() < 2 || index < 0 || index > (hasSpare ? 0 : 1)) {
+      return Optional.empty();
+    }
+    Predicate<String> isOfLast =
+        createCompactorPredicate(candidates.getLast(), dataset, isAvailable);
+    return Optional.of(index == 0 ? isOfLast.negate() : isOfLast);
+  }
+
   private int getCompactorCount(String key) {
     return compactorCounts.getOrDefault(key, 1);
   }
@@ -224,8 +277,7 @@ public final class ClusterView {
 
   private Stream<Member> rankMaintainers(Stream<Member> preferredMembers, String key) {
     return Stream.concat(
-            preferredMembers.filter(ClusterView::isMaintainer),
-            maintainerRankings.get(key).stream())
+            preferredMembers.filter(maintainers::contains), maintainerRankings.get(key).stream())
         .distinct();
   }
 
@@ -270,11 +322,8 @@ public final class ClusterView {
         : Math.min(queryNodeCount, MIN_OWNER_COUNT);
   }
 
-  static Set<Member> parseStandbyMembers(List<MemberMessage> messages) {
-    return messages.stream()
-        .filter(MemberMessage::getStandby)
-        .map(Member::fromMessage)
-        .collect(Collectors.toSet());
+  static Set<Member> parseMembers(List<MemberMessage> messages, Predicate<MemberMessage> filter) {
+    return messages.stream().filter(filter).map(Member::fromMessage).collect(Collectors.toSet());
   }
 
   static ClusterView parse(ByteString bytes) {
@@ -288,7 +337,8 @@ public final class ClusterView {
       }
       return new ClusterView(
           members,
-          parseStandbyMembers(message.getMembersList()),
+          parseMembers(message.getMembersList(), MemberMessage::getStandby),
+          parseMembers(message.getMembersList(), MemberMessage::getImpaired),
           routes,
           message.getJoinsList().stream().map(DatasetJoin::fromMessage).toList(),
           message.getCompactorCountsByDatasetMap(),
@@ -306,7 +356,9 @@ public final class ClusterView {
     Map<Member, Integer> indexes = new HashMap<>();
     for (Member member : members) {
       indexes.put(member, message.getMembersCount());
-      message.addMembers(member.toMessage(isStandby(member)));
+      message.addMembers(
+          member.toMessage(isStandby(member)).toBuilder()
+              .setImpaired(impairedMembers.contains(member)));
     }
     routes.forEach(
         (dataset, owners) ->

@@ -80,6 +80,7 @@ public final class Membership implements AutoCloseable {
   private final List<Consumer<ClusterView>> viewListeners = new CopyOnWriteArrayList<>();
   private volatile ClusterView view = ClusterView.EMPTY;
   private volatile boolean isStandby;
+  private volatile boolean isImpaired;
   private volatile long standbyStartNanos;
   private @Nullable ViewPublisher publisher;
   private @Nullable Revision registration;
@@ -213,6 +214,19 @@ public final class Membership implements AutoCloseable {
     }
   }
 
+  /** While {@code newIsImpaired}, other nodes take over this node's maintenance. */
+  public void setImpaired(boolean newIsImpaired) {
+    if (isImpaired != newIsImpaired) {
+      isImpaired = newIsImpaired;
+      needsRegistration.set(true);
+    }
+  }
+
+  /** Returns whether this node is impaired, and enough others are not to take all its clients. */
+  public boolean hasOwnFault() {
+    return isImpaired && view.isInImpairedMinority(self);
+  }
+
   /** Calls {@code listener}, which must not block, for each new view after the standby. */
   public void addViewListener(Consumer<ClusterView> listener) {
     viewListeners.add(listener);
@@ -271,9 +285,16 @@ public final class Membership implements AutoCloseable {
   public void close() {
     executor.close();
     subscriptions.forEach(Catalog.Subscription::close);
-    stopPublisher();
-    if (registration != null) {
-      catalog.transact(new Operation.Delete(getMemberPath(), registration));
+    try {
+      if (registration != null) {
+        catalog.transact(new Operation.Delete(getMemberPath(), registration));
+      }
+      // The next coordinator starts only after this node's drain.
+      if (publisher != null && view.getMembers().size() > 1) {
+        publisher.publishMembers();
+      }
+    } finally {
+      stopPublisher();
     }
   }
 
@@ -327,6 +348,7 @@ public final class Membership implements AutoCloseable {
     String path = getMemberPath();
     ByteString value =
         self.toMessage(isStandby).toBuilder()
+            .setImpaired(isImpaired)
             .setFormatVersion(FormatVersion.CURRENT)
             .setSupportedFeatures(FeatureSet.SUPPORTED.bits())
             .build()

@@ -57,6 +57,7 @@ final class ViewPublisher implements AutoCloseable {
 
   private List<Member> members = List.of();
   private Set<Member> standbyMembers = Set.of();
+  private Set<Member> impairedMembers = Set.of();
   private Set<String> oftenWrittenDatasets = Set.of();
   private long lastPublishNanos;
   private long lastGrowthNanos;
@@ -88,6 +89,16 @@ final class ViewPublisher implements AutoCloseable {
     if (!clock.hasElapsed(lastPublishNanos, interval)) {
       return;
     }
+    publishView();
+  }
+
+  /** Publishes a view of the members that are registered now. */
+  void publishMembers() {
+    haveMembersChanged.set(true);
+    publishView();
+  }
+
+  private void publishView() {
     lastPublishNanos = clock.getNanos();
     oftenWrittenDatasets = listOftenWrittenDatasets();
     if (haveMembersChanged.getAndSet(false)) {
@@ -95,7 +106,9 @@ final class ViewPublisher implements AutoCloseable {
         List<MemberMessage> messages = listMembers(catalog);
         members = messages.stream().map(Member::fromMessage).toList();
         standbyMembers =
-            RoutePlanner.admitStandbyMembers(members, ClusterView.parseStandbyMembers(messages));
+            RoutePlanner.admitStandbyMembers(
+                members, ClusterView.parseMembers(messages, MemberMessage::getStandby));
+        impairedMembers = ClusterView.parseMembers(messages, MemberMessage::getImpaired);
       } catch (RuntimeException e) {
         haveMembersChanged.set(true);
         throw e;
@@ -142,7 +155,9 @@ final class ViewPublisher implements AutoCloseable {
       List<DatasetJoin> joins,
       Map<String, Integer> compactorCounts) {
     ByteString value =
-        new ClusterView(members, standbyMembers, routes, joins, compactorCounts, address).toBytes();
+        new ClusterView(
+                members, standbyMembers, impairedMembers, routes, joins, compactorCounts, address)
+            .toBytes();
     if (value.size() <= MAX_VIEW_BYTES || (routes.isEmpty() && joins.isEmpty())) {
       return value;
     }

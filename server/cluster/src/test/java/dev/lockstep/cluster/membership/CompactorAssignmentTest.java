@@ -8,12 +8,15 @@ import dev.lockstep.catalog.Operation;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CompactorAssignmentTest {
   private static final List<String> TABLES =
@@ -54,6 +57,29 @@ class CompactorAssignmentTest {
 
     assertThat(runSeconds(60, 8_000).getFollowers("hot")).hasSize(3);
     assertThat(runSeconds(60, 2_000).getFollowers("hot")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 12})
+  void givesEachTableOneSubstituteThatIsNotItsCompactor(int memberCount) {
+    List<Member> members = runSeconds(1, 0).getMembers().subList(0, memberCount);
+    ClusterView view =
+        new ClusterView(members, Set.of(), Map.of(), List.of(), Map.of("hot", 3), "");
+
+    for (String dataset : List.of("hot", "quiet")) {
+      for (int index = 0; index < 40; index++) {
+        String table = "table_" + index;
+        assertThat(members)
+            .filteredOn(
+                member ->
+                    view.createSubstitutePredicate(member, dataset, _ -> true)
+                        .filter(isSubstitute -> isSubstitute.test(table))
+                        .isPresent())
+            .singleElement()
+            .matches(
+                member -> !view.createCompactorPredicate(member, dataset, _ -> true).test(table));
+      }
+    }
   }
 
   @Test

@@ -228,6 +228,20 @@ class MembershipTest {
   }
 
   @Test
+  void removesALeavingCoordinatorBeforeAnotherNodeTakesItsRole() {
+    addNodes(2);
+    runTicks(3, Duration.ofSeconds(2));
+    Membership remaining = nodes.getLast();
+    assertThat(remaining.getView().getMembers()).hasSize(2);
+
+    nodes.getFirst().close();
+    nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
+    remaining.runTick(/* isCoordinator= */ false);
+
+    assertThat(remaining.getView().getMembers()).containsExactly(remaining.getSelf());
+  }
+
+  @Test
   void publishesFewViewsWhileOneThousandNodesJoin() {
     AtomicInteger viewCount = new AtomicInteger();
     catalog.watch(Membership.VIEW_PATH, viewCount::incrementAndGet);

@@ -7,6 +7,7 @@ import com.google.common.io.Resources;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.election.NodeIdentity;
+import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.server.NodeServices;
@@ -83,6 +84,16 @@ final class OperationsApi {
     if (!membership.getView().getMembers().contains(membership.getSelf())) {
       throw new LockstepException(ErrorCode.UNAVAILABLE, "the node has not joined the cluster yet");
     }
+    if (services.peers().isSelfUnreachable()) {
+      throw new LockstepException(
+          ErrorCode.UNAVAILABLE,
+          "no node can reach this one; check its advertised-host, rpc-port and certificate");
+    }
+    if (membership.hasOwnFault()) {
+      throw new LockstepException(
+          ErrorCode.UNAVAILABLE,
+          "the node cannot reach the store or the sequencer, but others can");
+    }
     if ((membership.isOnStandby() || services.queries().getWarmer().isStarting())
         && !exchange.findQueryParameter("allow_standby").equals(Optional.of("true"))) {
       throw new LockstepException(
@@ -90,6 +101,8 @@ final class OperationsApi {
           "the node is warming up; it answers requests, but more slowly than other nodes");
     }
     services.commits().getHeadTracker().readLatest();
+    // The witnesses have answered that, but commits need a session of the catalog.
+    var _ = services.backends().catalog().readStale(RootEntry.PATH);
     getHealth(exchange);
   }
 

@@ -211,6 +211,7 @@ public final class LocalExecutor {
     private final long shape;
     private final List<TableScan> scans = new ArrayList<>();
     private Duration duckDbCpuTime = Duration.ZERO;
+    private Duration cpuTime = Duration.ZERO;
     private Duration snapshotTime = Duration.ZERO;
     private @Nullable QueryContext context;
     private @Nullable QueryResult result;
@@ -526,6 +527,7 @@ public final class LocalExecutor {
           request.format() == ResultFormat.ARROW ? stats.resultRowCount() : rowCount);
       rowCount = 0;
       statementIndex++;
+      cpuTime = cpuTime.plus(stats.timings().executeCpu());
       if (!datasets.isEmpty()) {
         if (stats.fallbackReason() != null) {
           duckDbCpuTime = duckDbCpuTime.plus(stats.timings().executeCpu());
@@ -535,7 +537,7 @@ public final class LocalExecutor {
         }
 
         if (statementIndex == request.statements().size()
-            && stats.timings().executeCpu().compareTo(MAX_SAMPLED_CPU_TIME) < 0) {
+            && cpuTime.compareTo(MAX_SAMPLED_CPU_TIME) < 0) {
           if (hasClient()) {
             workingSets.recordQuery(datasets.getFirst(), caller.principal(), request, scans);
           }

@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +53,7 @@ public final class ReplicaWarmer {
   private final Membership membership;
   private final RpcClient rpcClient;
   private final Map<String, CompletableFuture<Void>> loadsByDataset = new ConcurrentHashMap<>();
+  private final Cancellation shutdown = new Cancellation();
   private volatile @Nullable Deadline startDeadline;
 
   public ReplicaWarmer(LocalExecutor executor, Membership membership, RpcClient rpcClient) {
@@ -83,6 +85,11 @@ public final class ReplicaWarmer {
   public boolean isStarting() {
     Deadline deadline = startDeadline;
     return deadline != null && !deadline.hasPassed();
+  }
+
+  /** Cancels the running queries of this class, and all later ones. */
+  public void cancelQueries() {
+    shutdown.cancel();
   }
 
   /** Lists the working sets in {@code store}. */
@@ -164,6 +171,18 @@ public final class ReplicaWarmer {
             /* now= */ null);
     Caller caller =
         new Caller(ForwardedQueries.decodePrincipal(query), CONNECTION, new Cancellation());
+    // The timeout of the request applies to each statement of its page.
+    CompletableFuture<Boolean> end = new CompletableFuture<>();
+    var _ =
+        end.completeOnTimeout(false, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            .thenAccept(
+                hasEnded -> {
+                  if (!hasEnded) {
+                    Futures.VIRTUAL_THREADS.execute(caller.cancellation()::cancel);
+                  }
+                });
+    Runnable canceller = caller.cancellation()::cancel;
+    shutdown.addListener(canceller);
     try (PageSource page = executor.openPage(caller, request, request.guessDatasets())) {
       page.writeResults(OutputStream.nullOutputStream());
       return true;
@@ -171,6 +190,9 @@ public final class ReplicaWarmer {
       LOG.debug(
           "a query that warms datasets={} failed with {}", request.guessDatasets(), e.getClass());
       return false;
+    } finally {
+      end.complete(true);
+      shutdown.removeListener(canceller);
     }
   }
 }

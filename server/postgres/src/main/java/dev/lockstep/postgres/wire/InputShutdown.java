@@ -28,6 +28,13 @@ public final class InputShutdown {
     }
   }
 
+  /** Runs {@code read}, which must not block for long, unless the input has ended. */
+  public synchronized void runUnlessShutDown(Runnable read) {
+    if (!isRequested || isDeferred) {
+      read.run();
+    }
+  }
+
   private synchronized void setDeferred(boolean deferred) {
     isDeferred = deferred;
     if (isRequested && !deferred) {

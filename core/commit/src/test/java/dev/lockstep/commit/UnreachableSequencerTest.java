@@ -1,0 +1,128 @@
+package dev.lockstep.commit;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import dev.lockstep.catalog.InMemoryCatalog;
+import dev.lockstep.commit.election.ClusterPeers;
+import dev.lockstep.commit.election.Lease;
+import dev.lockstep.commit.election.NodeIdentity;
+import dev.lockstep.commit.runtime.SystemScheduler;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.pack.NodeCache;
+import dev.lockstep.storage.InMemoryObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A sequencer that still writes heartbeats, in a cluster with a single standby. */
+@Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class UnreachableSequencerTest {
+  private static final String FIRST = "first";
+  private static final String STANDBY = "standby";
+
+  private final InMemoryCatalog catalog = new InMemoryCatalog();
+  private final InMemoryObjectStore store = new InMemoryObjectStore();
+  private final Map<String, CommitService> nodes = new ConcurrentHashMap<>();
+
+  /** The nodes whose requests to {@link #FIRST} fail. */
+  private final Set<String> cutOffNames = ConcurrentHashMap.newKeySet();
+
+  private final Multiset<String> requestCountsByTarget = ConcurrentHashMultiset.create();
+  private volatile boolean isFirstSelfUnreachable;
+
+  @AfterEach
+  void stopNodes() {
+    nodes.values().forEach(CommitService::close);
+  }
+
+  @Test
+  void replacesSequencerThatMostMembersCannotReach() {
+    startNodes(Set.of(STANDBY, "a", "b"), "a", "b", "c");
+
+    waitUntil(getNode(STANDBY)::isSequencer);
+  }
+
+  @Test
+  void keepsSequencerThatMostMembersReach() {
+    startNodes(Set.of(STANDBY, "a"), "a", "b", "c");
+
+    // Each request is a round of votes.
+    waitUntil(() -> requestCountsByTarget.count("a") >= 15);
+
+    assertThat(Lease.readLatest(catalog).holder().name()).isEqualTo(FIRST);
+  }
+
+  @Test
+  void resignsOnceItFindsItselfUnreachable() {
+    startNodes(Set.of(STANDBY));
+
+    isFirstSelfUnreachable = true;
+
+    waitUntil(getNode(STANDBY)::isSequencer);
+    requireNonNull(nodes.remove(STANDBY)).close();
+    // An unreachable sequencer still serves its own clients, so it is better than none.
+    waitUntil(getNode(FIRST)::isSequencer);
+  }
+
+  private void startNodes(Set<String> newCutOffNames, String... otherNames) {
+    cutOffNames.addAll(newCutOffNames);
+    startNode(FIRST, /* hasSequencerDuty= */ true);
+    waitUntil(getNode(FIRST)::isSequencer);
+    for (String name : otherNames) {
+      startNode(name, /* hasSequencerDuty= */ false);
+    }
+    startNode(STANDBY, /* hasSequencerDuty= */ true);
+  }
+
+  private void startNode(String name, boolean hasSequencerDuty) {
+    ClusterPeers peers =
+        new ClusterPeers() {
+          @Override
+          public List<NodeIdentity> listMembers() {
+            return nodes.keySet().stream().map(key -> new NodeIdentity(key, key)).toList();
+          }
+
+          @Override
+          public boolean isSelfUnreachable() {
+            return name.equals(FIRST) && isFirstSelfUnreachable;
+          }
+        };
+    CommitConfig config =
+        CommitConfig.of(
+                new NodeIdentity(name, name),
+                (address, request) -> {
+                  if (address.equals(FIRST) && cutOffNames.contains(name)) {
+                    throw new LockstepException(
+                        ErrorCode.UNAVAILABLE, "the connection was refused");
+                  }
+                  requestCountsByTarget.add(address);
+                  return getNode(address).getSequencerService().handleRequest(request);
+                })
+            .withPeers(peers)
+            .withSequencerDuty(hasSequencerDuty);
+    nodes.put(
+        name,
+        CommitService.start(
+            config, catalog.openSession(), store, new NodeCache(store::getRange, 1 << 20)));
+  }
+
+  private CommitService getNode(String name) {
+    return requireNonNull(nodes.get(name));
+  }
+
+  private static void waitUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      SystemScheduler.INSTANCE.sleep(Duration.ofMillis(20));
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package dev.lockstep.cluster;
+
+import dev.lockstep.cluster.membership.Duty;
+import dev.lockstep.cluster.membership.Membership;
+import dev.lockstep.cluster.rpc.RpcClient;
+import dev.lockstep.commit.warehouse.Warehouse;
+import dev.lockstep.common.Futures;
+import dev.lockstep.storage.ObjectStore;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives up a node's maintenance while it cannot reach the store or the sequencer. It still answers
+ * pings then, so the other nodes would not notice.
+ */
+public final class ImpairmentCheck implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ImpairmentCheck.class);
+  private static final Duration INTERVAL = Duration.ofSeconds(3);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** Consecutive failures. They outlast a failover of the sequencer, or a pause of this node. */
+  private static final int MIN_FAILURE_COUNT = 3;
+
+  private final Membership membership;
+  private final ObjectStore store;
+  private final RpcClient client;
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("impairment").factory());
+  private int failureCount;
+
+  public ImpairmentCheck(Membership membership, ObjectStore store, RpcClient client) {
+    this.membership = membership;
+    this.store = store;
+    this.client = client;
+  }
+
+  public void start() {
+    if (membership.getSelf().duties().contains(Duty.MAINTENANCE)) {
+      var _ =
+          executor.scheduleWithFixedDelay(
+              this::checkBackends, INTERVAL.toMillis(), INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void checkBackends() {
+    try {
+      if (hasOtherMaintainer()) {
+        Futures.await(
+            CompletableFuture.runAsync(this::probeBackends, Futures.VIRTUAL_THREADS)
+                .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+      }
+      failureCount = 0;
+    } catch (RuntimeException e) {
+      if (++failureCount == MIN_FAILURE_COUNT) {
+        LOG.warn("cannot reach the store or the sequencer, so maintenance moves to other nodes", e);
+      }
+    }
+    membership.setImpaired(failureCount >= MIN_FAILURE_COUNT);
+  }
+
+  private boolean hasOtherMaintainer() {
+    return membership.getView().getMembers().stream()
+        .anyMatch(
+            member ->
+                member.duties().contains(Duty.MAINTENANCE) && !member.equals(membership.getSelf()));
+  }
+
+  private void probeBackends() {
+    var _ = store.findSize(Warehouse.MARKER_KEY);
+    membership.findRemoteSequencer().ifPresent(address -> client.checkReachable(address, TIMEOUT));
+  }
+
+  @Override
+  public void close() {
+    executor.shutdown();
+  }
+}
