@@ -168,19 +168,22 @@ final class ClusterAdmin implements AutoCloseable {
 
   /** Returns the number of tables whose compaction fails, summed over all nodes. */
   long countFailingTables() throws IOException, InterruptedException {
-    String prefix = "lockstep_compaction_failing_tables ";
     long count = 0;
     for (URI node : cluster.getNodeUrls()) {
-      String metrics =
-          sendRequest(
-                  createRequest("GET", node.resolve("/metrics"), cluster.token(), Map.of()),
-                  TIMEOUT)
-              .body();
-      String sample =
-          metrics.lines().filter(line -> line.startsWith(prefix)).findFirst().orElseThrow();
-      count += (long) Double.parseDouble(sample.substring(prefix.length()));
+      count += readMetric(node, "lockstep_compaction_failing_tables");
     }
     return count;
+  }
+
+  long readMetric(URI node, String name) throws IOException, InterruptedException {
+    String prefix = name + " ";
+    String metrics =
+        sendRequest(
+                createRequest("GET", node.resolve("/metrics"), cluster.token(), Map.of()), TIMEOUT)
+            .body();
+    String sample =
+        metrics.lines().filter(line -> line.startsWith(prefix)).findFirst().orElseThrow();
+    return (long) Double.parseDouble(sample.substring(prefix.length()));
   }
 
   /** Makes every store member fail a share of its requests. {@code fault} names the error. */

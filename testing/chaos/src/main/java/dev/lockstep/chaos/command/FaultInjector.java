@@ -5,16 +5,19 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.cli.cluster.ClusterFile.ProcessInfo;
 import dev.lockstep.cli.cluster.LocalCluster;
 import dev.lockstep.cli.cluster.Role;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Injects one fault at a time, and undoes it. Each method returns a description of its target. */
 final class FaultInjector {
+  private static final Duration DETECTION_TIMEOUT = Duration.ofMinutes(1);
+
   private enum Direction {
     BOTH,
     OUTBOUND,
@@ -78,6 +83,8 @@ final class FaultInjector {
               findSequencer(),
               cluster.getProcessNames(pickElement(List.of(Role.values()))),
               Direction.BOTH);
+      case SEQUENCER_UNREACHABLE -> isolateSequencerWithOneStandby();
+      case COMPACTOR_WITHOUT_STORE -> blockStoreUntilUnready(pickOtherNode());
       case TWO_NODE_KILL -> killProcesses(findSequencer(), pickOtherNode());
       case CATALOG_LEADER_KILL -> killProcesses(findCatalogLeader());
       case CATALOG_LEADER_PAUSE -> pauseProcess(findCatalogLeader());
@@ -120,6 +127,7 @@ final class FaultInjector {
     return String.join(", ", names);
   }
 
+  @CanIgnoreReturnValue
   private String drainNode(String name) throws IOException, InterruptedException {
     cluster.stopProcess(name);
     cluster.startProcess(name);
@@ -163,6 +171,62 @@ final class FaultInjector {
     Thread.sleep(duration);
     setLinksBlocked(name, others, direction, false);
     return name + " " + direction + " " + others;
+  }
+
+  private String isolateSequencerWithOneStandby() throws IOException, InterruptedException {
+    String observer = pickOtherNode();
+    cluster.stopProcess(observer);
+    cluster.startProcess(observer, Map.of("duties", "query,ingest,maintenance"));
+    cluster.awaitReady(observer);
+    String sequencer = findSequencer();
+    List<String> others = new ArrayList<>(cluster.getProcessNames(Role.NODE));
+    others.remove(sequencer);
+    URI statusUrl = getNodeUrl(observer).resolve("/v1/status");
+    setLinksBlocked(sequencer, others, Direction.BOTH, true);
+    try {
+      Polling.waitUntil(
+          "the standby has replaced " + sequencer,
+          DETECTION_TIMEOUT,
+          () ->
+              others.contains(
+                  admin.sendRequest("GET", statusUrl, Map.of()).path("sequencer").asText()));
+      Thread.sleep(duration);
+    } finally {
+      setLinksBlocked(sequencer, others, Direction.BOTH, false);
+      drainNode(observer);
+    }
+    return sequencer;
+  }
+
+  /** A node fails its readiness probe once its maintenance has moved to the others. */
+  private String blockStoreUntilUnready(String name) throws IOException, InterruptedException {
+    List<String> members = cluster.getProcessNames(Role.STORE);
+    URI readinessUrl = getNodeUrl(name).resolve("/ready");
+    setLinksBlocked(name, members, Direction.BOTH, true);
+    try {
+      Polling.waitUntil(
+          name + " has lost its maintenance",
+          DETECTION_TIMEOUT,
+          () ->
+              admin
+                  .sendRequest("GET", readinessUrl, Map.of())
+                  .at("/error/message")
+                  .asText()
+                  .contains("cannot reach the store"));
+      Thread.sleep(duration);
+    } finally {
+      setLinksBlocked(name, members, Direction.BOTH, false);
+    }
+    return name;
+  }
+
+  private URI getNodeUrl(String name) {
+    return requireNonNull(
+        admin.getCluster().processes().stream()
+            .filter(process -> process.name().equals(name))
+            .findFirst()
+            .orElseThrow()
+            .url());
   }
 
   private String partitionWitnesses() throws IOException, InterruptedException {

@@ -28,6 +28,8 @@ enum FaultKind {
   LONG_VIEWS,
   LONG_DELETE_LISTS,
   MANY_PREPARED_STATEMENTS,
+  CONNECTION_RESETS,
+  PAUSED_READERS,
   QUERY_DISCONNECT,
   QUERY_CANCEL,
   QUERY_TIMEOUT,
@@ -37,6 +39,7 @@ enum FaultKind {
   COMPACTION_LARGE_STRINGS,
   COMPACTION_MANY_FILES,
   COMPACTION_MISSING_FILE,
+  COMPACTOR_WITHOUT_STORE,
   SEQUENCER_KILL,
   SEQUENCER_DRAIN,
   SEQUENCER_PAUSE,
@@ -44,6 +47,8 @@ enum FaultKind {
   SEQUENCER_ONE_WAY,
   /** The sequencer loses all processes of one role, and keeps the others. */
   SEQUENCER_PARTIAL,
+  /** No node reaches the sequencer, which has a single standby. */
+  SEQUENCER_UNREACHABLE,
   /** Writers die together with the sequencer that would resolve their intents. */
   TWO_NODE_KILL,
   CATALOG_LEADER_KILL,
@@ -85,6 +90,8 @@ enum FaultKind {
           SEQUENCER_PARTITION,
           SEQUENCER_ONE_WAY,
           SEQUENCER_PARTIAL,
+          SEQUENCER_UNREACHABLE,
+          COMPACTOR_WITHOUT_STORE,
           CATALOG_PARTITION,
           CATALOG_ONE_WAY,
           WITNESS_PARTITION,

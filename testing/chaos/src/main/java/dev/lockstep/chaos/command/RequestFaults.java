@@ -27,6 +27,8 @@ record RequestFaults(ClusterAdmin admin, SplittableRandom random, Duration durat
       case MANY_PREPARED_STATEMENTS ->
           ExpansionFaults.prepareManyStatements(
               ClusterAdmin.connectPostgres(admin.pickNode(random), admin.getCluster().token()));
+      case CONNECTION_RESETS -> new ConnectionFaults(createDataset()).resetConnections();
+      case PAUSED_READERS -> new ConnectionFaults(createDataset()).pauseReaders();
       case QUERY_DISCONNECT -> stopStatements(CancellationFaults.Cause.DISCONNECT);
       case QUERY_CANCEL -> stopStatements(CancellationFaults.Cause.CANCEL);
       case QUERY_TIMEOUT -> stopStatements(CancellationFaults.Cause.TIMEOUT);
