@@ -3,6 +3,10 @@ package dev.lockstep.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.query.QueryContext;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -161,6 +165,31 @@ class LatestByTest extends WarehouseTestBase {
         () -> warehouse.commit(base, TestWarehouse.createUpsert(POSITIONS, "{'id':1,'t':12}")));
     warehouse.commit(base, TestWarehouse.createUpsert(POSITIONS, "{'id':2,'t':21}"));
     assertThat(readTable(POSITIONS)).containsExactly("1|11|null", "2|21|null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM fleet.positions WHERE lower(v) = 'retired'",
+        "INSERT INTO fleet.events (id) SELECT id FROM fleet.positions WHERE v = 'retired'"
+      })
+  void rerunsAReadOfItsOwnRowThatAConcurrentCommitMakesLate(String sql) {
+    AtomicBoolean isFirstRun = new AtomicBoolean(true);
+    Function<QueryContext, String> translator =
+        _ -> {
+          if (isFirstRun.getAndSet(false)) {
+            upsertRows("{'id':7,'t':10,'v':'active'}");
+          }
+          return sql;
+        };
+
+    warehouse.commit(
+        BaseVersion.LATEST,
+        TestWarehouse.createUpsert(POSITIONS, "{'id':7,'t':7,'v':'retired'}"),
+        new Operation.Sql(sql, List.of(), new Operation.SqlOptions(null, false, translator)));
+
+    assertThat(readTable(POSITIONS)).contains("7|10|active");
+    assertThat(readTable(EVENTS)).hasSize(3);
   }
 
   @Test

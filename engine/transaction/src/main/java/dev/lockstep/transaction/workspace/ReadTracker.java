@@ -26,7 +26,8 @@ import java.util.function.Supplier;
  * <p>A statement's own reads always count. A <em>client read</em> is one that a blind write
  * implies: whoever overwrites rows against a numeric base is taken to have read them there.
  *
- * <p>A pending result must store each field of this class that affects conflicts.
+ * <p>A pending result must store each field of this class that affects conflicts with a numeric
+ * base.
  */
 public final class ReadTracker {
   private static final class Reads {
@@ -44,12 +45,18 @@ public final class ReadTracker {
   private final Set<Definition> definitions = new LinkedHashSet<>();
   private final Set<Long> cloneSourceIds = new LinkedHashSet<>();
 
+  /** The LATEST BY tables that have been written without a read of the written keys. */
+  private final Set<Long> conditionallyWrittenIds = new HashSet<>();
+
   ReadTracker(boolean hasNumericBase) {
     this.hasNumericBase = hasNumericBase;
   }
 
   public void recordRead(BoundTable table, RowPredicate predicate) {
-    getReads(table).predicates.add(predicate);
+    Reads reads = getReads(table);
+    reads.predicates.add(predicate);
+    // Which of the commit's own rows the read has seen depends on the live rows of their keys.
+    reads.coversWrittenKeys |= conditionallyWrittenIds.contains(table.id());
   }
 
   public void recordScans(List<TableScan> scans) {
@@ -122,6 +129,8 @@ public final class ReadTracker {
   public void recordClientKeyRead(BoundTable table) {
     if (hasNumericBase) {
       recordKeyRead(table);
+    } else if (table.schema().hasLatestBy()) {
+      conditionallyWrittenIds.add(table.id());
     }
   }
 
