@@ -188,8 +188,28 @@ final class TableCheck {
 
   private String keepMatchingRows(String rows) {
     return predicates.stream()
-        .map(predicate -> session.renderPredicate(predicate))
-        .collect(joining(" OR ", "(FROM " + rows + " WHERE ", ")"));
+        .map(this::renderMatch)
+        .collect(joining(" OR ", "(FROM " + rows + " AS candidate WHERE ", ")"));
+  }
+
+  /** The commit can have widened a column, and SQL such as {@code v * 10} depends on the type. */
+  private String renderMatch(RowPredicate predicate) {
+    String condition = session.renderPredicate(predicate);
+    List<String> casts = new ArrayList<>();
+    predicate
+        .columnTypes()
+        .forEach(
+            (id, type) -> {
+              Column column = schema.getColumn(id);
+              if (!column.type().equals(type) && column.type().canWidenTo(type)) {
+                casts.add(
+                    "CAST(candidate.%1$s AS %2$s) AS %1$s"
+                        .formatted(column.getPhysicalName(), type));
+              }
+            });
+    return casts.isEmpty()
+        ? condition
+        : "(SELECT %s FROM (SELECT %s))".formatted(condition, String.join(", ", casts));
   }
 
   /**
