@@ -27,7 +27,7 @@ We first left restarts open, because no monotonic clock survives a reboot. That 
 **Cost.** After a longer shutdown or suspension of the only machine with nodes, expiry is late by that time until an admin confirms the clock. Without Linux's boot id, this holds for any longer downtime of all nodes.
 A clock that was behind at the start delays expiry until the node restarts. Each maintenance node reads the entry every 10 s.
 
-**Limits.** Rows can expire up to 15 minutes early. Virtual machines count as separate clocks, even on one host.
-A catalog without the entry, as after an upgrade or a restore, starts from the latest version's time, or from the clock if no table has a TTL.
+**Limits.** Rows can expire up to 15 minutes early for each reboot during which the clock jumps. Virtual machines count as separate clocks, even on one host.
+A catalog without the entry, and without [a copy in the store](restore-and-restarts-expire-rows-early.md), starts from the latest version's time, or from the clock if no table has a TTL.
 
 **Tests.** `TtlTest.expiresNothingEarlyAfterTheOnlyClockJumps`, `expiresNothingEarlyAfterARestartWithTheOnlyClockAhead` and `startsFromTheLatestVersionUntilTheClockIsConfirmed`, `ExpiryClockTest` and `ConfirmedClockTest`.

@@ -16,18 +16,17 @@ final class ExpiryClock {
   private long advancedAtNanos;
 
   Instant advanceTime(Instant wallTime, long nowNanos) {
-    if (maxTime == null) {
-      maxTime = wallTime;
-    } else {
-      long elapsedNanos = nowNanos - advancedAtNanos;
-      Instant expected = maxTime.plusNanos(elapsedNanos);
-      // A clock that is behind for a while does not lower the bound, so its correction is no jump.
-      maxTime =
-          Comparators.max(
-              expected,
-              Comparators.min(wallTime, expected.plusNanos(elapsedNanos / DRIFT_DIVISOR)));
-    }
+    maxTime =
+        maxTime == null ? wallTime : followWallTime(maxTime, nowNanos - advancedAtNanos, wallTime);
     advancedAtNanos = nowNanos;
     return Comparators.min(maxTime, wallTime);
+  }
+
+  /** Returns the time {@code elapsedNanos} after {@code start}, with the drift that is allowed. */
+  static Instant followWallTime(Instant start, long elapsedNanos, Instant wallTime) {
+    Instant expected = start.plusNanos(elapsedNanos);
+    // A clock that is behind for a while does not lower the bound, so its correction is no jump.
+    return Comparators.max(
+        expected, Comparators.min(wallTime, expected.plusNanos(elapsedNanos / DRIFT_DIVISOR)));
   }
 }

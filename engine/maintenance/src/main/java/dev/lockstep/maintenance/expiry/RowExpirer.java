@@ -102,7 +102,8 @@ public final class RowExpirer {
     this.duties = duties;
     this.metrics = metrics;
     this.confirmedClock =
-        new ConfirmedClock(context.catalog(), context.scheduler(), this::readInitialTime);
+        new ConfirmedClock(
+            context.catalog(), context.store(), context.scheduler(), this::readInitialTime);
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.SystemScheduler;
+import dev.lockstep.storage.InMemoryObjectStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -18,7 +19,9 @@ class ConfirmedClockTest {
   private static final Duration YEAR = Duration.ofDays(365);
   private static final Duration REBOOT_DURATION = Duration.ofMinutes(10);
 
-  private final Catalog catalog = new InMemoryCatalog();
+  private final InMemoryObjectStore store = new InMemoryObjectStore();
+  private Catalog catalog = new InMemoryCatalog();
+  private Instant latestVersionTime = START;
   private Instant trueTime = START;
   private Duration clockError = Duration.ZERO;
   private long monotonicNanos;
@@ -74,6 +77,29 @@ class ConfirmedClockTest {
     assertThat(readTimeAfterRestart()).isEqualTo(trueTime);
   }
 
+  @Test
+  void acceptsNoShortJumpsWithinOneBoot() {
+    for (int index = 0; index < 3; index++) {
+      clockError = clockError.plusMinutes(14);
+
+      assertThat(readTimeAfterRestart()).isEqualTo(START);
+    }
+  }
+
+  @Test
+  void ignoresAWrongClockAfterACatalogRestoreUntilItIsConfirmed() {
+    clockError = YEAR;
+    assertThat(readTimeAfterRestart()).isEqualTo(START);
+    latestVersionTime = START.plus(YEAR);
+
+    catalog = new InMemoryCatalog();
+
+    assertThat(readTimeAfterRestart()).isEqualTo(START);
+    assertThat(createClock().advanceTime(latestVersionTime, /* isConfirmed= */ true))
+        .isEqualTo(latestVersionTime);
+    assertThat(store.streamObjects("")).isEmpty();
+  }
+
   private void assertTrueTimeAcrossReboots() {
     for (int index = 0; index < 20; index++) {
       rebootMachine(REBOOT_DURATION);
@@ -109,6 +135,6 @@ class ConfirmedClockTest {
                   case "findBootId" -> Optional.of("boot-" + bootCount);
                   default -> method.invoke(SystemScheduler.INSTANCE, arguments);
                 });
-    return new ConfirmedClock(catalog, scheduler, () -> START);
+    return new ConfirmedClock(catalog, store, scheduler, () -> latestVersionTime);
   }
 }
