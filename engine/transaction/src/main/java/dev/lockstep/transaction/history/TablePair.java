@@ -2,6 +2,7 @@ package dev.lockstep.transaction.history;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableProperties;
@@ -15,7 +16,9 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Two states of a table whose column ids agree. One may be absent, and then has no rows. */
+/**
+ * Two states of a table whose column ids or names agree. One may be absent, and then has no rows.
+ */
 record TablePair(@Nullable Table before, @Nullable Table after) {
 
   /** Relations of the rows that only one state has, on the columns of {@link #listColumns}. */
@@ -24,8 +27,30 @@ record TablePair(@Nullable Table before, @Nullable Table after) {
   /** Returns whether both are one table, or one is a restored or rebuilt copy of the other. */
   static boolean areComparable(Table before, Table after) {
     return before.getId() == after.getId()
-        || (before.getSchema().columns().equals(after.getSchema().columns())
-            && before.getSchema().primaryKey().equals(after.getSchema().primaryKey()));
+        || (omitIds(before.getSchema().columns()).equals(omitIds(after.getSchema().columns()))
+            && omitIds(before.getSchema().getKeyColumns())
+                .equals(omitIds(after.getSchema().getKeyColumns())));
+  }
+
+  private static List<Column> omitIds(List<Column> columns) {
+    return Lists.transform(
+        columns,
+        column ->
+            new Column(1, column.name(), column.type(), column.nullable(), column.maxLength()));
+  }
+
+  /** Returns whether the states are two tables with equal columns under other ids. */
+  private boolean isRenumbered() {
+    return before != null
+        && after != null
+        && before.getId() != after.getId()
+        && !before.getSchema().getColumnIds().equals(after.getSchema().getColumnIds());
+  }
+
+  /** Returns the id in the last state of a column of {@code before}. */
+  private int mapColumnId(int id) {
+    int index = requireNonNull(before).getSchema().getColumnIds().indexOf(id);
+    return isRenumbered() && index >= 0 ? getSchema().columns().get(index).id() : id;
   }
 
   Table getLastState() {
@@ -44,6 +69,7 @@ record TablePair(@Nullable Table before, @Nullable Table after) {
         .map(
             column ->
                 Optional.ofNullable(before)
+                    .filter(_ -> !isRenumbered())
                     .flatMap(table -> table.getSchema().findColumn(column.id()))
                     .filter(other -> column.type().canWidenTo(other.type()))
                     .map(
@@ -67,6 +93,10 @@ record TablePair(@Nullable Table before, @Nullable Table after) {
     if (table == null) {
       return "(%s WHERE FALSE)".formatted(SqlText.renderProjection(columns, List.of()));
     }
+    if (isRenumbered()) {
+      return "(FROM %s AS renumbered(%s))"
+          .formatted(session.bindTable(table, Filter.all()), SqlText.listPhysicalNames(columns));
+    }
     return "(%s FROM %s)"
         .formatted(
             SqlText.renderProjection(columns, table.getSchema().getColumnIds()),
@@ -88,8 +118,32 @@ record TablePair(@Nullable Table before, @Nullable Table after) {
     if (before == null || after == null) {
       return changes;
     }
-    for (Column column : before.getSchema().columns()) {
-      Column successor = after.getSchema().findColumn(column.id()).orElse(null);
+    if (!isRenumbered()) {
+      addColumnChanges(before.getSchema(), after.getSchema(), changes);
+    }
+    if (!Lists.transform(before.getSchema().clustering(), this::mapColumnId)
+        .equals(after.getSchema().clustering())) {
+      changes.add("changed the clustering columns");
+    }
+    TableProperties oldProperties = before.getSchema().properties();
+    TableProperties newProperties = after.getSchema().properties();
+    if (mapColumnId(oldProperties.latestByColumnId()) != newProperties.latestByColumnId()) {
+      changes.add("changed the LATEST BY column");
+    }
+    if (isRenumbered()
+        ? !Objects.equals(
+            before.getSchema().describeProperties().get("ttl"),
+            after.getSchema().describeProperties().get("ttl"))
+        : !Objects.equals(oldProperties.ttl(), newProperties.ttl())) {
+      changes.add("changed the TTL");
+    }
+    return changes;
+  }
+
+  private static void addColumnChanges(
+      TableSchema oldSchema, TableSchema newSchema, List<String> changes) {
+    for (Column column : oldSchema.columns()) {
+      Column successor = newSchema.findColumn(column.id()).orElse(null);
       if (successor == null) {
         changes.add("dropped column " + describeColumn(column));
       } else if (!successor.equals(column)) {
@@ -97,23 +151,11 @@ record TablePair(@Nullable Table before, @Nullable Table after) {
             "changed column " + describeColumn(column) + " to " + describeColumn(successor));
       }
     }
-    for (Column column : after.getSchema().columns()) {
-      if (before.getSchema().findColumn(column.id()).isEmpty()) {
+    for (Column column : newSchema.columns()) {
+      if (oldSchema.findColumn(column.id()).isEmpty()) {
         changes.add("added column " + describeColumn(column));
       }
     }
-    if (!before.getSchema().clustering().equals(after.getSchema().clustering())) {
-      changes.add("changed the clustering columns");
-    }
-    TableProperties oldProperties = before.getSchema().properties();
-    TableProperties newProperties = after.getSchema().properties();
-    if (oldProperties.latestByColumnId() != newProperties.latestByColumnId()) {
-      changes.add("changed the LATEST BY column");
-    }
-    if (!Objects.equals(oldProperties.ttl(), newProperties.ttl())) {
-      changes.add("changed the TTL");
-    }
-    return changes;
   }
 
   private static String describeColumn(Column column) {

@@ -54,8 +54,7 @@ public record VersionComparator(
     Map<TableName, Relation> oldRelations = listUnsharedRelations(before, after);
     Map<TableName, Relation> newRelations = listUnsharedRelations(after, before);
     Stream<RelationDiff> tableDiffs =
-        pairTables(openTables(before, oldRelations), openTables(after, newRelations)).stream()
-            .filter(pair -> name == null || pair.getLastState().getName().equals(name))
+        listPairs(oldRelations, newRelations, name).stream()
             .flatMap(pair -> compareTable(pair).stream());
     Stream<RelationDiff> viewDiffs =
         Stream.concat(oldRelations.keySet().stream(), newRelations.keySet().stream())
@@ -129,24 +128,33 @@ public record VersionComparator(
 
   private TablePair findPair(TableName name) {
     List<TablePair> pairs =
-        pairTables(
-                openTables(before, listUnsharedRelations(before, after)),
-                openTables(after, listUnsharedRelations(after, before)))
-            .stream()
-            .filter(candidate -> candidate.getLastState().getName().equals(name))
-            .toList();
-    if (pairs.size() > 1
-        && pairs.stream()
-            .allMatch(candidate -> candidate.before() == null || candidate.after() == null)) {
+        listPairs(listUnsharedRelations(before, after), listUnsharedRelations(after, before), name);
+    if (pairs.size() > 1) {
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST,
           "table %s was replaced by one with other columns; query each version instead"
               .formatted(name));
     }
-    // A table that was renamed onto the name precedes the dropped one.
     return pairs.isEmpty()
         ? new TablePair(before.getTable(name), after.getTable(name))
         : pairs.getFirst();
+  }
+
+  /** A name that both versions have stands for their two tables, even if one was renamed to it. */
+  private List<TablePair> listPairs(
+      Map<TableName, Relation> oldRelations,
+      Map<TableName, Relation> newRelations,
+      @Nullable TableName name) {
+    if (name == null) {
+      return pairTables(openTables(before, oldRelations), openTables(after, newRelations));
+    }
+    if (oldRelations.get(name) instanceof Relation.TableLink
+        && newRelations.get(name) instanceof Relation.TableLink) {
+      return pairTables(List.of(before.getTable(name)), List.of(after.getTable(name)));
+    }
+    return listPairs(oldRelations, newRelations, /* name= */ null).stream()
+        .filter(pair -> pair.getLastState().getName().equals(name))
+        .toList();
   }
 
   private static List<List<@Nullable Object>> readRows(
