@@ -39,6 +39,7 @@ class ConflictModeTest extends WarehouseTestBase {
           "INSERT INTO {d}.t VALUES (3, 30); INSERT INTO {d}.e VALUES (3, 30)",
           "UPDATE {d}.t SET v = 11 WHERE id = 1",
           "ALTER TABLE {d}.t ADD COLUMN note VARCHAR",
+          "DROP MATERIALIZED VIEW {d}.m",
           "DROP VIEW {d}.w; CREATE MATERIALIZED VIEW {d}.w AS SELECT v, count(*) AS n FROM {d}.t GROUP BY v");
 
   private enum Mode {

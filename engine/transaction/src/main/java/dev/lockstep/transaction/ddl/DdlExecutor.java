@@ -292,7 +292,7 @@ public final class DdlExecutor {
   private Optional<BoundTable> findTable(TableName name, boolean mayBeAbsent) {
     return findRelation(name).isEmpty() && mayBeAbsent
         ? Optional.empty()
-        : Optional.of(workspace.resolveTable(name));
+        : Optional.of(materializedViews.removeOrphanedRollups(workspace.resolveTable(name)));
   }
 
   /** Checks the right first, so that an error does not reveal which names exist. */

@@ -4,6 +4,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.executor.rollup.RollupDefinition;
 import dev.lockstep.format.change.Change;
+import dev.lockstep.format.root.Definition;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Rollup;
@@ -40,6 +41,7 @@ record MaterializedViews(Workspace workspace) {
     }
     BoundTable table = workspace.resolveTable(defined.table());
     List<Rollup> rollups = new ArrayList<>(table.schema().rollups());
+    rollups.removeIf(orphan -> getViewName(table, orphan).equals(view));
     if (rollups.size() >= MAX_VIEWS_PER_TABLE) {
       throw new LockstepException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -58,6 +60,28 @@ record MaterializedViews(Workspace workspace) {
         table.schema().rollups().stream()
             .filter(rollup -> !getViewName(table, rollup).equals(name))
             .toList());
+  }
+
+  /**
+   * Returns {@code table} without the rollups that have no view, which releases up to 0.3.0 could
+   * leave. The other rollups' views count as read.
+   */
+  BoundTable removeOrphanedRollups(BoundTable table) {
+    List<Rollup> rollups =
+        table.schema().rollups().stream().filter(rollup -> hasView(table, rollup)).toList();
+    if (rollups.size() == table.schema().rollups().size()) {
+      return table;
+    }
+    replaceRollups(table, rollups);
+    return workspace.resolveTable(table.name());
+  }
+
+  private boolean hasView(BoundTable table, Rollup rollup) {
+    TableName name = getViewName(table, rollup);
+    workspace.getReads().recordDefinition(new Definition.RelationName(name));
+    return workspace.getSnapshot().findRelation(name).orElse(null) instanceof Relation.View view
+        && view.isMaterialized()
+        && new TableName(name.dataset(), view.baseTable()).equals(table.name());
   }
 
   private void replaceRollups(BoundTable table, List<Rollup> rollups) {
