@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** DuckDB would round a JSON value that meets a number, or compare the two as text. */
 class JsonComparisonTest extends WarehouseTestBase {
@@ -58,6 +59,11 @@ class JsonComparisonTest extends WarehouseTestBase {
         id IN (SELECT id FROM d.v WHERE t < 51) => [1, 3]
         id IN (SELECT id FROM (SELECT id, s ->> 't' AS x FROM d.r) WHERE x = 50) => []
         EXISTS (FROM json_each(s) WHERE value > 50) => [1, 2]
+        EXISTS (FROM unnest(s ->> '$.*') u(x) WHERE x = 50) => []
+        id IN (SELECT id FROM (SELECT id, s ->> '$.*' AS x FROM d.r) WHERE x[1] IN (9, 50)) => [3]
+        id IN (SELECT id FROM (SELECT id, {a: s ->> 't'} AS x FROM d.r) WHERE x.a = 50) => []
+        (id || '.4') = 1 AND s.t > 0 => [1]
+        (id || '.4') IN (1, 3) AND (s ->> 't') <> 50 => [1, 3]
         """
             .lines()
             .map(line -> line.split(" => ", 2))
@@ -101,6 +107,8 @@ class JsonComparisonTest extends WarehouseTestBase {
         s.t > ALL (SELECT t FROM d.v)
         s.t = ANY ([50])
         s.t IN [50]
+        len(list_filter(s ->> '$.*', lambda x: x = id)) > 0
+        EXISTS (FROM unnest(s ->> '$.*') u(x) WHERE x = id)
         (s.t, 1) = (50, 1)
         [s.t] > [50]
         nullif(s.t, 50) IS NULL
@@ -124,10 +132,31 @@ class JsonComparisonTest extends WarehouseTestBase {
         list_max(list(t)) FROM d.v
         id FROM d.r ORDER BY s.t DESC LIMIT 1
         id FROM d.v ORDER BY t
+        id FROM d.r ORDER BY from_json(s, '{"t":"JSON"}').t
+        id FROM d.r ORDER BY (s::MAP(VARCHAR, JSON))['t']
         rank() OVER (ORDER BY s.t) FROM d.r
         first(id ORDER BY s.t) FROM d.r
         a.id FROM d.v a JOIN d.v b ON a.t < b.t
         """);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/valid-sql-is-refused.md",
+      withExceptions = LockstepException.class)
+  void ordersNumbersByTheirValues() {
+    assertThat(warehouse.query("SELECT id FROM d.r ORDER BY s.t")).containsExactly("3", "1", "2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/json-text-column-changes-comparison.md",
+      withExceptions = AssertionError.class)
+  void comparesPlainTextAsDuckDbDoesBesideAColumnOfJsonText() {
+    assertThat(
+            warehouse.query(
+                "SELECT id FROM (SELECT id, id || '.4' AS release, s ->> 't' AS t FROM d.r) WHERE release = 1"))
+        .containsExactly("1");
   }
 
   @Test

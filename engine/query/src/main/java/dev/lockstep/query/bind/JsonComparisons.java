@@ -19,6 +19,7 @@ import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -52,7 +53,20 @@ final class JsonComparisons {
               + "|(list|array)_(value|concat)");
 
   private static final Set<String> EXTRACTIONS =
-      Set.of("json_extract", "json_extract_path", "json_each", "json_tree");
+      Set.of(
+          "json_extract",
+          "json_extract_path",
+          "json_each",
+          "json_tree",
+          "json_transform",
+          "json_transform_strict",
+          "from_json",
+          "from_json_strict",
+          "map_extract",
+          "map_extract_value",
+          "element_at",
+          "map_values",
+          "map_entries");
   private static final Set<String> TEXT_EXTRACTIONS =
       Set.of(
           "->>",
@@ -153,6 +167,10 @@ final class JsonComparisons {
     } else if (EXTRACTIONS.contains(name)) {
       hasExtractedValue |= !consumer.has("return_type") || returnsJson(consumer);
     }
+    // The parameters of a lambda are references too, to the elements of its list.
+    hasJsonTextColumn |=
+        arguments.valueStream().anyMatch(argument -> argument.has("lambda_expr"))
+            && mayBeJsonText(arguments.path(0));
     boolean isConsumer =
         node.has("expression_class") || node.has("null_order") || name.startsWith("LOGICAL_");
     for (JsonNode child : node) {
@@ -177,9 +195,13 @@ final class JsonComparisons {
     }
   }
 
-  /** Returns whether {@code expression} is text that may come from {@code ->>}. */
+  /** Returns whether {@code expression} is or holds text that may come from {@code ->>}. */
   private boolean mayBeJsonText(JsonNode expression) {
-    return getType(expression).path("id").asText().equals("VARCHAR") && readsJsonText(expression);
+    return containsType(JsonComparisons::isText, getType(expression)) && readsJsonText(expression);
+  }
+
+  private static boolean isText(JsonNode type) {
+    return type.path("id").asText().equals("VARCHAR");
   }
 
   private boolean readsJsonText(JsonNode node) {
@@ -216,12 +238,13 @@ final class JsonComparisons {
     return type.at("/type_info/alias").asText().equals("JSON");
   }
 
-  private static boolean containsJson(JsonNode type) {
-    return isJson(type) || listElementTypes(type).stream().anyMatch(JsonComparisons::containsJson);
+  private static boolean containsType(Predicate<JsonNode> isMatch, JsonNode type) {
+    return isMatch.test(type)
+        || listElementTypes(type).stream().anyMatch(element -> containsType(isMatch, element));
   }
 
   private static boolean returnsJson(JsonNode expression) {
-    return containsJson(getType(expression));
+    return containsType(JsonComparisons::isJson, getType(expression));
   }
 
   private static JsonNode getType(JsonNode expression) {

@@ -228,8 +228,21 @@ public final class StatementBinder {
     Function<String, List<String>> typeInferrer = sql -> probes.describeParameters(sql, _ -> {});
     Arguments escaped = HexLiterals.escapeBlobs(arguments, renderer, typeInferrer);
     return castsJsonNumbers
-        ? JsonNumbers.castComparedNumbers(template, escaped, renderer, typeInferrer)
+        ? JsonNumbers.castComparedNumbers(
+            template, escaped, renderer, typeInferrer, this::acceptsJsonComparisons)
         : escaped;
+  }
+
+  private boolean acceptsJsonComparisons(String sql) {
+    try {
+      JsonComparisons.checkStatement(execution, exposedRelations.replaceWithStubs(sql));
+      return true;
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.INVALID_SQL) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private List<BoundStatement.Renderer> bindScans(
