@@ -15,7 +15,7 @@ definitions of that run. Without DDL the cost is one read of the latest version 
 
 `DefinitionCheck` assumed that the definitions of a change set match its base, and reported no conflict otherwise. With
 revalidated definitions, a `CREATE` and a `DROP` during validation could then have skipped the row check. It now reports the
-conflict. This was found by reading; no test forces that interleaving.
+conflict. `RecurringDefinitionTest` has that interleaving.
 
 These keep the earlier behavior, `40001` after any DDL: a query that also reads a table, has a side effect, exceeds 1 MiB or was
 not read to its end; one after which a setting changed; and those after a transaction's 64th. DDL between the last comparison and

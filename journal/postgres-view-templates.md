@@ -2,7 +2,7 @@
 
 ## Problem
 
-A view stores DuckDB SQL, so that HTTP and other views can read it. That SQL [has the time zone of its creator](bugs/postgres-view-keeps-time-zone.md),
+A view stores DuckDB SQL, so that HTTP and other views can read it. That SQL [has one time zone](bugs/postgres-view-keeps-time-zone.md), now [UTC](bugs/view-zone-differs-over-http.md),
 and [rounds a quotient to 22 decimals](bugs/postgres-quotient-last-digits.md). Both gave PostgreSQL sessions other values than PostgreSQL, silently.
 
 ## Options

@@ -94,7 +94,7 @@ class ViewScopeTest extends EndpointTestBase {
     execute("CREATE TABLE other AS SELECT 1 AS k, 2 AS rn");
     String source =
         "(SELECT k, n, row_number() OVER (PARTITION BY k ORDER BY n DESC) AS rn FROM t QUALIFY rn = 1) s";
-    for (boolean isTranslated : List.of(false)) {
+    for (boolean isTranslated : List.of(false, true)) {
       assertThat(
               applyChange(
                   isTranslated,

@@ -2,12 +2,15 @@ package dev.lockstep.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.format.schema.Identifiers;
+import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Views whose stored SQL has one time zone, or rounds. The expected rows are PostgreSQL 15's. */
 class ViewTemplateTest extends EndpointTestBase {
@@ -47,6 +50,52 @@ class ViewTemplateTest extends EndpointTestBase {
 
     assertThat(query("SELECT from_text::text, from_literal::text FROM starts"))
         .containsExactly("2026-03-01 00:00:00+09|2026-03-01 09:00:00+09");
+  }
+
+  @Test
+  void computesInUtcOverHttp() throws SQLException {
+    execute("SET TimeZone = 'Asia/Tokyo'");
+    execute("CREATE VIEW tokyo AS SELECT ts::date AS day FROM t WHERE ts = '2026-03-02 05:00'");
+
+    assertThat(query("TABLE tokyo")).containsExactly("2026-03-02");
+    assertThat(queryInEngine("FROM tokyo")).containsExactly("2026-03-01");
+    execute("SET TimeZone = 'UTC'");
+    assertThat(query("TABLE tokyo")).containsExactly("2026-03-01");
+  }
+
+  @Test
+  void readsColumnsThatOnlyTheEngineKnowsInTheZoneOfTheReader() throws SQLException {
+    execute("SET TimeZone = 'Asia/Tokyo'");
+    execute("CREATE VIEW expanded AS SELECT COLUMNS('n'), ts::date AS day FROM t");
+
+    assertThat(query("TABLE expanded")).containsExactly("1|2026-03-02");
+    assertThat(queryInEngine("FROM expanded")).containsExactly("1|2026-03-01");
+  }
+
+  @Test
+  void readsATemplateOfRelease030() throws SQLException {
+    String template =
+        """
+        {"query":{"sql":"SELECT 'Asia/Tokyo'","key_indexes":[],"scaled_indexes":[],"sources":[]},\
+        "any_zone_sql":"SELECT \\u0000zone\\u0000","creation_zone":"Asia/Tokyo"}""";
+    executeInEngine(
+        "CREATE VIEW zones POSTGRESQL TEMPLATE %s AS SELECT 'Asia/Tokyo' AS zone"
+            .formatted(Identifiers.quote(template)));
+
+    assertThat(query("TABLE zones")).containsExactly("Etc/GMT+0");
+    execute("SET TimeZone = 'Asia/Tokyo'");
+    assertThat(query("TABLE zones")).containsExactly("Asia/Tokyo");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/view-quotient-differs-over-http.md",
+      withExceptions = AssertionError.class)
+  void givesTheSameQuotientOverHttp() throws SQLException {
+    execute("CREATE VIEW ratios AS SELECT n / 3000000.0 AS q FROM t");
+
+    assertThat(new BigDecimal(queryInEngine("FROM ratios").getFirst()))
+        .isEqualByComparingTo(query("TABLE ratios").getFirst());
   }
 
   @Test

@@ -66,7 +66,11 @@ public final class Context {
 
   public ZoneId getTimeZone() {
     sessionInputs.add(SessionInput.TIME_ZONE);
-    return viewDraft == null ? environment.getTimeZone() : viewDraft.getZone();
+    if (viewDraft != null) {
+      return viewDraft.getZone();
+    }
+    // The stored SQL of a view serves HTTP, whose zone is UTC.
+    return isInView ? ViewTemplate.STORED_ZONE : environment.getTimeZone();
   }
 
   /** Returns {@code statement_timestamp()}. The engine's {@code now()} is the transaction's. */

@@ -136,8 +136,7 @@ final class DdlParser {
       fillDraft(context.findViewDraft().orElseThrow(), query);
       return "";
     }
-    String sql =
-        query.render((index, value) -> convertStoredValue(value, outputs.get().get(index)));
+    String sql = renderStoredQuery(query);
     Optional<String> template = context.isInView() ? viewTemplate.get() : Optional.empty();
     return renderMaxLengths(outputs.get())
         + template.map(value -> " POSTGRESQL TEMPLATE " + Cursor.quoteName(value)).orElse("")
@@ -146,10 +145,16 @@ final class DdlParser {
         + sql;
   }
 
+  private String renderStoredQuery(Query query) {
+    return query.render(
+        (index, value) -> convertStoredValue(value, query.outputs().get().get(index)));
+  }
+
   /** Unlike the stored SQL of a view, its template keeps numeric keys, and adds their scales. */
   private void fillDraft(ViewDraft draft, Query query) {
     List<Expression> outputs = query.outputs().get();
     if (outputs.contains(Scope.OPAQUE_COLUMNS)) {
+      draft.setQuery(renderStoredQuery(query), List.of(), List.of());
       return;
     }
     List<Integer> keyIndexes =

@@ -30,21 +30,18 @@ final class ViewDraft {
   static Optional<ViewTemplate> createTemplate(ZoneId sessionZone, Consumer<ViewDraft> translator) {
     ViewDraft draft = new ViewDraft(sessionZone);
     translator.accept(draft);
-    ViewTemplate.Body body = draft.body;
-    if (body == null) {
-      return Optional.empty();
-    }
+    ViewTemplate.Body body = requireNonNull(draft.body);
     List<String> variants =
         PROBE_ZONES.stream().map(name -> translateForAnyZone(name, translator)).distinct().toList();
     String anyZoneSql = variants.size() == 1 ? variants.getFirst() : "";
     if (anyZoneSql.isEmpty() || anyZoneSql.contains(ViewExpander.ZONE_PLACEHOLDER)) {
       return Optional.of(
-          new ViewTemplate(body, anyZoneSql, TimeZones.getName(sessionZone.normalized())));
+          new ViewTemplate(body, anyZoneSql, TimeZones.getName(sessionZone.normalized()), true));
     }
     // A source can later be replaced with a view that needs a template.
     return body.keyIndexes().isEmpty() && body.sources().isEmpty()
         ? Optional.empty()
-        : Optional.of(new ViewTemplate(body, "", ""));
+        : Optional.of(new ViewTemplate(body, "", "", true));
   }
 
   /** Returns "" if the query is refused in the zone {@code zoneName}. */

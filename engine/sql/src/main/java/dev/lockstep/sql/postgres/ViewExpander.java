@@ -81,7 +81,9 @@ final class ViewExpander {
 
   private boolean isNeeded(ViewTemplate template) {
     return !template.query().keyIndexes().isEmpty()
-        || hasOtherZone(template)
+        || (template.isStoredInUtc()
+            ? !template.creationZone().isEmpty() && !context.isUtc()
+            : hasOtherZone(template))
         || template.query().sources().stream()
             .anyMatch(source -> findNeededTemplate(source.path()).isPresent());
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.sql.postgres;
 
+import java.time.ZoneId;
 import java.util.List;
 
 /**
@@ -10,8 +11,12 @@ import java.util.List;
  * @param anyZoneSql the SQL of that query with a placeholder for the zone; empty if it has no such
  *     form, or does not depend on the zone
  * @param creationZone empty if the query does not depend on the zone
+ * @param isStoredInUtc false if the view's own SQL has {@code creationZone}, as in release 0.3.0
  */
-public record ViewTemplate(Body query, String anyZoneSql, String creationZone) {
+public record ViewTemplate(
+    Body query, String anyZoneSql, String creationZone, boolean isStoredInUtc) {
+  static final ZoneId STORED_ZONE = TimeZones.findSessionZone("UTC").orElseThrow();
+
   /** The alias of a template in a statement, by which the engine recognizes it as a view. */
   public static final String EXPANSION_ALIAS = "lockstep_view";
 

@@ -1,0 +1,52 @@
+package dev.lockstep.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Numbers that need more digits than a DECIMAL or a numeric key has. */
+class NumericLimitsTest extends EndpointTestBase {
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/common-type-drops-decimals.md",
+      withExceptions = AssertionError.class)
+  void keepsTheDecimalsOfAValueBesideAWideDecimalOverHttp() {
+    assertThat(queryInEngine("SELECT coalesce(NULL::DECIMAL(38,2), 0.001) > 0"))
+        .containsExactly("true");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/common-type-drops-decimals.md",
+      withExceptions = AssertionError.class)
+  void distinguishesNumbersThatDifferAfterThe64thDecimal() throws SQLException {
+    String prefix = "0." + "1".repeat(70);
+
+    assertThat(query("SELECT ? < ?", new BigDecimal(prefix + "1"), new BigDecimal(prefix + "2")))
+        .containsExactly("t");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/valid-sql-is-refused.md",
+      withExceptions = SQLException.class)
+  void storesAQuotientInANewTable() throws SQLException {
+    execute("CREATE TABLE halves AS SELECT avg(n) AS q FROM (VALUES (0), (1)) v(n)");
+
+    assertThat(query("SELECT q = 0.5 FROM halves")).containsExactly("t");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/valid-sql-is-refused.md",
+      withExceptions = SQLException.class)
+  void dividesAQuotientAfterDistinct() throws SQLException {
+    execute("CREATE TABLE t AS SELECT 1 AS n");
+
+    assertThat(query("SELECT q / 7 FROM (SELECT DISTINCT n / 1.0 AS q FROM t) s"))
+        .containsExactly("0.14285714285714285714");
+  }
+}
