@@ -5,11 +5,13 @@ Usage: upgrade_under_load.py PREVIOUS_COMMIT PREVIOUS_TREE CURRENT_TREE CLUSTER_
 The previous release's Python client must be on PYTHONPATH.
 """
 
+import contextlib
 import csv
 import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -33,6 +35,7 @@ class Release:
     java_retry_outcome: str
     python_retry_outcomes: list[str]
     postgres_retry_state: str | None
+    has_older_format: bool = True
 
 
 # The clients of the first two releases send the same lookups, which a node must refuse.
@@ -41,6 +44,9 @@ RELEASES = {
     "a850cde": Release("python", REFUSAL, [REFUSAL, REFUSAL], "55000"),
     "989b95bc": Release("clients/python", REFUSAL, [REFUSAL, REFUSAL], None),
     "1439f83f": Release("clients/python", "true", ["True", "IDEMPOTENCY_KEY_REUSED"], None),
+    "c69b73ef": Release(
+        "clients/python", "true", ["True", "IDEMPOTENCY_KEY_REUSED"], None, has_older_format=False
+    ),
 }
 RELEASE = RELEASES[sys.argv[1]]
 PREVIOUS_TREE, CURRENT_TREE, CLUSTER_DIRECTORY = map(Path, sys.argv[2:])
@@ -48,6 +54,8 @@ PREVIOUS_NODE_CONFIG = CLUSTER_DIRECTORY / "previous-node.properties"
 NODE_NAMES = ["node-0", "node-1"]
 CATALOG_NAMES = [f"catalog-{index}" for index in range(3)]
 STORE_NAMES = [f"store-{index}" for index in range(3)]
+# Covers the ports of all nodes from the first, and those of all stores and catalog members.
+PORT_RANGE_LENGTH = 112
 WRITER_COUNT = 6
 READER_COUNT = 3
 PHASE_DURATION_S = 10
@@ -118,6 +126,18 @@ def run_python_job(client_directory: Path, *batches: str) -> list[str]:
 
 def read_cluster() -> Any:
     return json.loads((CLUSTER_DIRECTORY / "cluster.json").read_text())
+
+
+def reserve_ports(exit_stack: contextlib.ExitStack) -> None:
+    """Keeps concurrent tests off the ports of stopped processes, as ``LoopbackPorts`` does."""
+    for process in read_cluster()["processes"]:
+        if process["name"] not in (NODE_NAMES[0], STORE_NAMES[0]):
+            continue
+        first_port = int(process["url"].rpartition(":")[2])
+        for port in range(first_port, first_port + PORT_RANGE_LENGTH):
+            reservation = exit_stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+            with contextlib.suppress(OSError):  # It is reserved already.
+                reservation.bind(("127.0.0.1", port))
 
 
 def list_nodes() -> list[Any]:
@@ -274,7 +294,8 @@ def upgrade_cluster() -> None:
             time.sleep(2 * PHASE_DURATION_S)
         finally:
             load.stop_event.set()
-    check_previous_node_is_refused()
+    if RELEASE.has_older_format:
+        check_previous_node_is_refused()
     restart_cluster()
     load.check_latest_version()
     client = create_client()
@@ -318,8 +339,10 @@ def check_token_is_revoked(token: str) -> None:
 def main() -> None:
     CLUSTER_DIRECTORY.mkdir()
     options = ["--store-nodes=3", "--store-profile=s3", "--jvm-option=-Xmx1g"]
+    reservations = contextlib.ExitStack()
     try:
         run_lockstep(PREVIOUS_TREE, "cluster", "up", *options)
+        reserve_ports(reservations)
         shutil.copy(CLUSTER_DIRECTORY / "config/node-0.properties", PREVIOUS_NODE_CONFIG)
         create_client().commit("schema", [lockstep.Sql(sql) for sql in SCHEMA])
         assert run_previous_java_job("1") == ["false"]
@@ -340,6 +363,7 @@ def main() -> None:
         check_upgraded_settings()
     finally:
         run_lockstep(CURRENT_TREE, "cluster", "down")
+        reservations.close()
 
 
 if __name__ == "__main__":

@@ -35,8 +35,9 @@ public final class LoopbackPorts {
     int maxOffset = offsets.stream().max(Integer::compare).orElseThrow();
     return random
         .ints(MAX_ATTEMPTS, MIN_PORT, FIRST_EPHEMERAL_PORT - maxOffset)
-        .filter(basePort -> offsets.stream().allMatch(offset -> isFree(basePort + offset)))
+        // The test binds a port for a moment, which would fail the start of a port's owner.
         .filter(basePort -> offsets.stream().allMatch(offset -> tryReservePort(basePort + offset)))
+        .filter(basePort -> offsets.stream().allMatch(offset -> isFree(basePort + offset)))
         .findFirst()
         .orElseThrow(
             () -> new LockstepException(ErrorCode.UNAVAILABLE, "found no free loopback ports"));

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the time without a sequencer counts toward leases, in simulated time. */
 class LeaseDowntimeTest extends OutageTestBase {
@@ -79,6 +80,21 @@ class LeaseDowntimeTest extends OutageTestBase {
           KeyState state = callNode(0, node -> node.getCommitter().findOutcome("client"));
 
           assertThat(state).isInstanceOf(KeyState.Absent.class);
+          assertThat(world.observer().getOpenAttemptIds()).isEmpty();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/intent-outlives-catalog-outage.md",
+      withExceptions = AssertionError.class)
+  void resolvesIntentWithin30SecondsDuringCatalogOutage() {
+    world.runScript(
+        () -> {
+          var _ = openClientAttempt();
+          isCatalogDown = true;
+          world.controller().sleep(Duration.ofSeconds(30));
+
           assertThat(world.observer().getOpenAttemptIds()).isEmpty();
         });
   }

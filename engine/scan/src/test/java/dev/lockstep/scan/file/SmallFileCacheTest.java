@@ -31,7 +31,7 @@ class SmallFileCacheTest {
   @ValueSource(ints = {0, FILE_BYTES, 100_000, 9 << 20})
   void keepsNewestFilesWithinCapacity(int capacityBytes) {
     SmallFileCache cache = new SmallFileCache(capacityBytes);
-    int fileCount = 700;
+    int fileCount = 1_000;
     for (int index = 0; index < fileCount; index++) {
       cache.addFile(createLocation(index), createContent(index));
     }
@@ -78,7 +78,7 @@ class SmallFileCacheTest {
             });
 
     int mismatchCount = 0;
-    for (int hitCount = 0; hitCount < 2_000 && !writer.isDone(); ) {
+    for (int hitCount = 0; hitCount < 20_000 && !writer.isDone(); ) {
       byte[] content = cache.copyFile(createLocation(0));
       hitCount += content == null ? 0 : 1;
       mismatchCount += content == null || Arrays.equals(content, contents.getFirst()) ? 0 : 1;
