@@ -11,7 +11,7 @@ About 175 PostgreSQL sessions, or 400 Arrow streams, that paused on a forwarded 
 
 ## Cause
 
-No buffer between a result and its socket was in the budget: the window of a forwarded page (2 MiB), the batches of `RowPipeline` (up to 9 MiB), the chunks of an HTTP stream, and the replica's batch.
+No buffer between a result and its socket was in the budget: the window of a forwarded page (2 MiB), the batches of `RowPipeline` (up to 9 MiB), the chunks of an HTTP stream, a whole response of up to 256 KiB, and the replica's batch.
 A PostgreSQL session also kept up to 512 KiB after a large result.
 
 ## Fix
@@ -21,7 +21,7 @@ The other buffers only add speed. They have their full size while the budget has
 
 ## Tests
 
-`AbandonedRequestTest.reservesTheWindowOfForwardedResultThatIsNotRead`, `refusesOnlyLargeForwardedResultsWhileTheBudgetIsFull` and `RowPipelineTest`.
+`AbandonedRequestTest.reservesTheWindowOfForwardedResultThatIsNotRead`, `refusesOnlyLargeForwardedResultsWhileTheBudgetIsFull`, `StreamEndTest.reservesAWholeResponseUntilItIsSent` and `RowPipelineTest`.
 
 ## Cost
 

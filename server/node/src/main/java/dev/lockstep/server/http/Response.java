@@ -45,6 +45,7 @@ final class Response {
   private HttpResponseStatus status = HttpResponseStatus.OK;
   private byte[] content = NO_CONTENT;
   private @Nullable ResponseOutput output;
+  private MemoryBudget.@Nullable Lease memory;
   private boolean keepsAlive;
 
   Response(Request request, HttpConnection connection) {
@@ -72,7 +73,10 @@ final class Response {
 
   /** Like {@link #setContent}, but waits until the client has read most of a large body. */
   void sendContent(String mediaType, byte[] body, MemoryBudget budget) {
-    if (body.length <= ResponseOutput.CHUNK_BYTES) {
+    // Until the client reads it, a whole response is on the heap and in a direct buffer.
+    if (body.length <= ResponseOutput.UNRESERVED_CHUNK_BYTES
+        || (body.length <= ResponseOutput.CHUNK_BYTES
+            && getLease(budget).tryRetainBytes(2L * body.length))) {
       setContent(mediaType, body);
       return;
     }
@@ -121,8 +125,8 @@ final class Response {
   void finishResponse(Runnable listener) {
     Runnable endListener =
         () -> {
-          if (output != null) {
-            output.closeLease();
+          if (memory != null) {
+            memory.close();
           }
           listener.run();
         };
@@ -190,8 +194,16 @@ final class Response {
             this::createHead,
             pauseTimeout,
             cancellation,
-            budget.openBufferLease());
+            getLease(budget));
     return output;
+  }
+
+  /** Returns the lease of the unsent bytes, which outlives the handler. */
+  private MemoryBudget.Lease getLease(MemoryBudget budget) {
+    if (memory == null) {
+      memory = budget.openBufferLease();
+    }
+    return memory;
   }
 
   private HttpResponse createHead() {

@@ -25,7 +25,7 @@ final class ResponseOutput extends OutputStream {
   static final int CHUNK_BYTES = 256 << 10;
 
   /** The size of chunks while the memory budget has no room for two of {@link #CHUNK_BYTES}. */
-  private static final int UNRESERVED_CHUNK_BYTES = 16 << 10;
+  static final int UNRESERVED_CHUNK_BYTES = 16 << 10;
 
   private static final int CANCELLATION_POLL_MILLIS = 250;
   private static final MonotonicClock CLOCK = MonotonicClock.SYSTEM;
@@ -124,11 +124,6 @@ final class ResponseOutput extends OutputStream {
 
   Duration getPauseTimeout() {
     return pauseTimeout;
-  }
-
-  /** Call it when the last write has succeeded or failed. */
-  void closeLease() {
-    memory.close();
   }
 
   private void awaitWrite(ChannelFuture write) throws IOException {
