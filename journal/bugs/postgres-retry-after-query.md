@@ -1,8 +1,8 @@
 # A PostgreSQL retry that computes its writes from a first query does not replay
 
-- Ids: N25
-- Rank: 3
 - Status: open
+- Ids: K50, N25
+- Rank: 3
 - Finder: an independent tester (a model), testing the known limits of retries; this is what remains after [the retry fix](postgres-retry-refused.md)
 - Known issue: On the PostgreSQL port, the retry of a committed transaction that computes its writes from a first query fails with `22L01`, which names the commit, instead of replaying; nothing is written twice.
 

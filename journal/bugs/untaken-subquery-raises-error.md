@@ -1,8 +1,8 @@
 # A correlated subquery raises its errors in a branch that is not taken
 
-- Ids: none
-- Rank: 3
 - Status: open
+- Ids: K54
+- Rank: 3
 - Finder: an independent tester (a model), testing the PostgreSQL port
 - Known issue: On the PostgreSQL port, a correlated subquery in a `CASE` branch or `coalesce` argument that is not taken still raises its errors, such as a division by zero.
 

@@ -8,70 +8,21 @@ import dev.lockstep.transaction.CommitRequest;
 import dev.lockstep.transaction.Operation;
 import dev.lockstep.transaction.RequestFingerprints;
 import dev.lockstep.transaction.workspace.DatasetRights;
-import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Timestamp;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.postgresql.PGConnection;
 import org.postgresql.PGStatement;
 
 /** Repeats a job under its idempotency key, each time on a new connection. */
-class RetryTest extends EndpointTestBase {
-  private interface Job {
-    void runJob(Connection client) throws Exception;
-  }
-
-  @BeforeEach
-  void createTables() throws SQLException {
-    execute(
-        """
-        CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 100);
-        CREATE TABLE log (id int); CREATE TABLE times (ts timestamptz)""");
-  }
-
-  private Connection connectWithKey() throws SQLException {
-    return connect("options=-c%20lockstep.idempotency_key=" + dataset);
-  }
-
-  private static String getCommittedVersion(Connection client) throws SQLException {
-    return query(client, "SHOW lockstep.committed_version").getFirst();
-  }
-
-  /** Returns the committed version. */
-  private String runWithKey(Job job) throws Exception {
-    try (Connection client = connectWithKey()) {
-      job.runJob(client);
-      return getCommittedVersion(client);
-    }
-  }
-
-  /** Sends each statement by itself. The data of a COPY is the row 7. */
-  private static Job createJob(String script) {
-    return client -> {
-      for (String sql : script.split("; ", -1)) {
-        if (sql.startsWith("COPY")) {
-          client.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, new StringReader("7\n"));
-        } else {
-          execute(client, sql);
-        }
-      }
-    };
-  }
-
-  private void assertReplays(Job job) throws Exception {
-    assertThat(runWithKey(job)).isNotEmpty().isEqualTo(runWithKey(job));
-  }
-
+class RetryTest extends RetryTestBase {
   private static void withdrawAmount(Connection client, int amount) throws SQLException {
     int balance = Integer.parseInt(query(client, "SELECT balance FROM accounts").getFirst());
     execute(client, "UPDATE accounts SET balance = " + (balance - amount));
@@ -514,30 +465,6 @@ class RetryTest extends EndpointTestBase {
     assertThat(runWithKey(createJob(wrapper.formatted(sql)))).isEqualTo(Long.toString(version));
     assertSqlState("22023", () -> runWithKey(createJob(wrapper.formatted(sql + ", (2)"))));
     assertThat(query("TABLE log")).containsExactly("1");
-  }
-
-  /** Commits as an earlier release does, whose outcomes have no {@code now()}. */
-  private void commitWithoutStartTime(String... statements) {
-    List<Operation> operations = Stream.of(statements).map(this::createOperation).toList();
-    var _ =
-        endpoint
-            .node()
-            .getServices()
-            .transactions()
-            .commit(
-                new CommitRequest(
-                        dataset,
-                        BaseVersion.LATEST,
-                        "",
-                        operations,
-                        List.of(),
-                        DatasetRights.ALL,
-                        null)
-                    .withWritesFingerprint(RequestFingerprints.computeForWrites(operations)));
-  }
-
-  private Operation createOperation(String sql) {
-    return new Operation.Sql(sql, List.of(), new Operation.SqlOptions(dataset, true, null));
   }
 
   @ParameterizedTest

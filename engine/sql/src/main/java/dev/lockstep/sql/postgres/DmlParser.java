@@ -7,7 +7,9 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.lockstep.sql.postgres.function.Templates;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -110,11 +112,32 @@ final class DmlParser {
         && !outputs.contains(Scope.OPAQUE_COLUMNS)) {
       prefix = Cursor.quoteNames(columnNames.subList(0, outputs.size()));
     }
+    Map<Expression, SqlType> parameterTypes = new HashMap<>();
     return prefix
         + " "
         + query.render(
-            (index, value) ->
-                index < columns.size() ? assignValue(value, columns.get(index)) : value);
+            (index, value) -> {
+              if (index >= columns.size()) {
+                return value;
+              }
+              checkParameterType(parameterTypes, value, columns.get(index).type());
+              return assignValue(value, columns.get(index));
+            });
+  }
+
+  /** A parameter without a declared type has one type, whose conversion could lose data. */
+  private void checkParameterType(
+      Map<Expression, SqlType> firstTypes, Expression value, SqlType type) {
+    if (!value.getType().equals(SqlType.UNKNOWN) || !context.isUntypedParameter(value)) {
+      return;
+    }
+    SqlType first = firstTypes.computeIfAbsent(value, _ -> type);
+    if (first.kind() != type.kind() && !(first.isInteger() && type.isInteger())) {
+      throw new DialectException(
+          "42P08",
+          "inconsistent types deduced for a parameter: %s versus %s; cast it"
+              .formatted(first.getDisplayName(), type.getDisplayName()));
+    }
   }
 
   /** The engine reports a column that does not exist. */
@@ -177,14 +200,16 @@ final class DmlParser {
     } while (cursor.accept("distinct", "from"));
     int assignmentsEnd = cursor.getPosition();
     String from = readSources("from");
-    int fromEnd = cursor.getPosition();
+    // In PostgreSQL, WHERE gives a parameter its type before SET does.
+    String condition = expressions.readOptionalCondition("where");
+    int end = cursor.getPosition();
     cursor.setPosition(start);
     String assignments = readAssignments();
     if (cursor.getPosition() != assignmentsEnd) {
       throw cursor.createSyntaxError();
     }
-    cursor.setPosition(fromEnd);
-    return assignments + from + expressions.readOptionalCondition("where");
+    cursor.setPosition(end);
+    return assignments + from + condition;
   }
 
   private String readAssignments() {

@@ -215,10 +215,13 @@ final class TimeArithmetic {
       if (!period.isRow() || period.getElements().size() != 2) {
         throw new DialectException("42601", "OVERLAPS needs two values on each side");
       }
-      Expression start = period.getElements().getFirst();
-      Expression end = period.getElements().getLast();
-      bounds.add(start);
-      bounds.add(end.getKind() == Kind.INTERVAL ? context.applyOperator("+", start, end) : end);
+      bounds.addAll(period.getElements());
+    }
+    bounds = new ArrayList<>(Templates.resolveBesideDates(context, bounds));
+    for (int index = 1; index < bounds.size(); index += 2) {
+      if (bounds.get(index).getKind() == Kind.INTERVAL) {
+        bounds.set(index, context.applyOperator("+", bounds.get(index - 1), bounds.get(index)));
+      }
     }
     if (!isTemporal(Coercions.findCommonType(bounds))) {
       throw new DialectException(

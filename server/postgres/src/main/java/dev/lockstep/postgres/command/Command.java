@@ -8,6 +8,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One parsed statement. */
 public sealed interface Command {
+  /**
+   * Returns whether this only releases the state of its session. Drivers and pools send such a
+   * command after a statement, and report its error in place of that statement's result.
+   */
+  default boolean isCleanup() {
+    return switch (this) {
+      case Rollback _, Reset _, Deallocate _, DiscardAll _, CloseCursor _, Unlisten _ -> true;
+      default -> false;
+    };
+  }
+
   /** A command that returns rows. */
   sealed interface WithRows extends Command {}
 

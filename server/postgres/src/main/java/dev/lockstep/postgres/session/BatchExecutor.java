@@ -38,12 +38,13 @@ record BatchExecutor(
    * Applies all rows or, if it throws, none. Returns the indexes of those with a row count of 0.
    */
   BitSet applyRows(List<List<Parameter>> rows) {
-    Optional<BitSet> skippedIndexes = applyDirectly(rows);
+    Optional<BitSet> skippedIndexes =
+        writes.runRegistered(template.statement(), cancellation, () -> applyDirectly(rows));
     if (skippedIndexes.isPresent()) {
       return skippedIndexes.get();
     }
     if (!template.hasConflictClause()) {
-      transaction.apply(createInsert(rows, _ -> {}), cancellation);
+      applyInsert(rows, _ -> {});
       return new BitSet();
     }
     Transaction.Savepoint savepoint = transaction.createSavepoint();
@@ -64,8 +65,7 @@ record BatchExecutor(
     while (!pendingIndexes.isEmpty()) {
       List<Integer> indexes = pendingIndexes.stream().limit(maxRowCount).boxed().toList();
       List<RowOutcome> outcomes = new ArrayList<>();
-      transaction.apply(
-          createInsert(Lists.transform(indexes, rows::get), outcomes::add), cancellation);
+      applyInsert(Lists.transform(indexes, rows::get), outcomes::add);
       checkState(
           outcomes.size() == indexes.size(),
           "outcomeCount=%s differs from rowCount=%s",
@@ -82,6 +82,14 @@ record BatchExecutor(
       maxRowCount = Math.min(MAX_ROUND_ROW_COUNT, LOOKAHEAD_FACTOR * completedCount);
     }
     return skippedIndexes;
+  }
+
+  /** Each call has a whole timeout, as one of the executions that it replaces would. */
+  private void applyInsert(List<List<Parameter>> rows, Consumer<RowOutcome> outcomeListener) {
+    Operation insert = createInsert(rows, outcomeListener);
+    var _ =
+        writes.runRegistered(
+            template.statement(), cancellation, () -> transaction.apply(insert, cancellation));
   }
 
   private Operation createInsert(List<List<Parameter>> rows, Consumer<RowOutcome> outcomeListener) {

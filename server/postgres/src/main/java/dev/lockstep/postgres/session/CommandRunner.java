@@ -104,6 +104,7 @@ final class CommandRunner {
               "DISCARD ALL cannot run inside a transaction block");
         }
         settings.resetAllValues();
+        settings.discardVersions();
         objects.removeAllStatements();
         yield "DISCARD ALL";
       }

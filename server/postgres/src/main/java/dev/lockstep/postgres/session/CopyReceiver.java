@@ -11,6 +11,8 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.copy.CopyOptions;
 import dev.lockstep.postgres.copy.CopyRows;
+import dev.lockstep.postgres.type.PostgresType;
+import dev.lockstep.postgres.type.ScalarType;
 import dev.lockstep.postgres.wire.ConnectionFailure;
 import dev.lockstep.postgres.wire.InputShutdown;
 import dev.lockstep.postgres.wire.Message;
@@ -37,6 +39,7 @@ import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -80,8 +83,7 @@ record CopyReceiver(
             });
         return block
             .runWrite(
-                selector,
-                () -> block.applyWrite(createWrite(copy, target.columnNames(), file, cancellation)))
+                selector, () -> block.applyWrite(createWrite(copy, target, file, cancellation)))
             .orElse(0);
       } finally {
         Files.delete(file);
@@ -129,14 +131,37 @@ record CopyReceiver(
     return new Target(table.getName(), table.getSchema(), columnNames);
   }
 
-  /** {@code columnNames} are those that the client was asked for. */
+  /** A binary value does not tell its type, and the bytes of one type can be valid for another. */
+  private static void checkTypes(Target requested, Target current) {
+    for (String name : requested.columnNames()) {
+      Optional<ScalarType> before = findWireType(requested, name);
+      Optional<ScalarType> after = findWireType(current, name);
+      if (before.isPresent() && after.isPresent() && !before.equals(after)) {
+        throw SqlState.SERIALIZATION_FAILURE.createError(
+            "the type of column %s of %s has changed during a binary COPY; send the rows again",
+            name, current.name());
+      }
+    }
+  }
+
+  private static Optional<ScalarType> findWireType(Target target, String columnName) {
+    return Optional.ofNullable(target.schema())
+        .flatMap(schema -> schema.findColumn(columnName))
+        .map(column -> PostgresType.fromEngineName(column.type().toString()).scalar());
+  }
+
+  /** {@code requested} has the columns that the client was asked for. */
   private Write createWrite(
-      Command.Copy copy, List<String> columnNames, Path file, Cancellation cancellation) {
+      Command.Copy copy, Target requested, Path file, Cancellation cancellation) {
     QueryContext context = queries.openContext(cancellation);
     Target target = resolveTarget(copy, context);
+    if (copy.isBinary() && !block.skipsWrites()) {
+      checkTypes(requested, target);
+    }
     TableSchema schema = target.schema();
     ZoneId zone = settings.getTimeZone();
-    CopyRows rows = new CopyRows(file, columnNames, copy.options(), copy.isBinary(), zone);
+    CopyRows rows =
+        new CopyRows(file, requested.columnNames(), copy.options(), copy.isBinary(), zone);
     Operation.WithRows operation =
         schema != null && schema.hasPrimaryKey()
             ? new Operation.Upsert(target.name(), RowInput.of(rows))

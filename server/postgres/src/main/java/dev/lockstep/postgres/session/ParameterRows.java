@@ -17,6 +17,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,9 @@ final class ParameterRows {
     List<Integer> parameterNumbers = template.listParameterNumbers();
     if (!(insert.source() instanceof DmlStatement.ValuesSource)
         || columnIndexes.size() != parameterNumbers.size()
-        || parameterNumbers.contains(0)) {
+        || parameterNumbers.contains(0)
+        // The first use of a repeated parameter can give it its type.
+        || Set.copyOf(parameterNumbers).size() < parameterNumbers.size()) {
       return Optional.empty();
     }
     List<PostgresType> columnTypes =

@@ -11,6 +11,7 @@ import dev.lockstep.postgres.command.CommandParser;
 import dev.lockstep.postgres.dialect.Constants;
 import dev.lockstep.postgres.type.BinaryCodec;
 import dev.lockstep.postgres.type.PostgresType;
+import dev.lockstep.postgres.type.ScalarType;
 import dev.lockstep.postgres.type.TextDecoder;
 import dev.lockstep.postgres.type.TextEncoder;
 import dev.lockstep.postgres.wire.Message;
@@ -174,14 +175,17 @@ final class ParsedStatement {
   List<Expression> bindParameters(List<Parameter> values) {
     return IntStream.range(0, values.size())
         .mapToObj(
-            index -> {
-              Expression value =
-                  Constants.createParameter(values.get(index).value(), getParameterType(index));
-              return value.getType().equals(SqlType.UNKNOWN) && !isUntyped(parameterOids[index])
-                  ? value.withType(SqlType.DECLARED_TEXT)
-                  : value;
-            })
+            index ->
+                markDeclaredText(
+                    index,
+                    Constants.createParameter(values.get(index).value(), getParameterType(index))))
         .toList();
+  }
+
+  private Expression markDeclaredText(int index, Expression value) {
+    return value.getType().equals(SqlType.UNKNOWN) && !isUntyped(parameterOids[index])
+        ? value.withType(SqlType.DECLARED_TEXT)
+        : value;
   }
 
   /**
@@ -233,7 +237,10 @@ final class ParsedStatement {
   /** Returns the parameters for a translation that only describes the statement. */
   List<Expression> listUnboundParameters() {
     return IntStream.range(0, parameterOids.length)
-        .mapToObj(index -> Expression.ofUnboundParameter(index + 1, getParameterType(index)))
+        .mapToObj(
+            index ->
+                markDeclaredText(
+                    index, Expression.ofUnboundParameter(index + 1, getParameterType(index))))
         .toList();
   }
 
@@ -278,6 +285,22 @@ final class ParsedStatement {
   }
 
   Parameter decodeParameter(int index, byte[] bytes, boolean isBinary, ZoneId zone) {
+    Parameter parameter = decodeValue(index, bytes, isBinary, zone);
+    if (getWireType(index).scalar() == ScalarType.BPCHAR && hasPadding(parameter.value())) {
+      throw SqlState.FEATURE_NOT_SUPPORTED.createError(
+          "parameter $%d has the type character and trailing spaces, which is not supported; send it as text",
+          index + 1);
+    }
+    return parameter;
+  }
+
+  private static boolean hasPadding(@Nullable Object value) {
+    return value instanceof List<?> elements
+        ? elements.stream().anyMatch(ParsedStatement::hasPadding)
+        : value instanceof String text && text.endsWith(" ");
+  }
+
+  private Parameter decodeValue(int index, byte[] bytes, boolean isBinary, ZoneId zone) {
     if (!isBinary) {
       String text = Message.decodeText(bytes, 0, bytes.length);
       return new Parameter(

@@ -8,6 +8,7 @@ import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.StatementDescription;
+import dev.lockstep.server.service.Admission;
 import dev.lockstep.sql.lexer.TokenizedStatement;
 import dev.lockstep.transaction.sql.StatementKind;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ final class QueryProtocol {
   private final QueryRunner queries;
   private final CommandRunner commands;
   private final WriteRunner writes;
+  private final Admission admission;
   private volatile @Nullable Cancellation activeCancellation;
   private volatile boolean isCancelRequested;
 
@@ -38,7 +40,9 @@ final class QueryProtocol {
       NamedObjects objects,
       QueryRunner queries,
       CommandRunner commands,
-      WriteRunner writes) {
+      WriteRunner writes,
+      Admission admission) {
+    this.admission = admission;
     this.writes = writes;
     this.reader = reader;
     this.writer = writer;
@@ -87,6 +91,19 @@ final class QueryProtocol {
     if (statements.size() > 1) {
       statements.forEach(ParsedStatement::releaseTokens);
     }
+    try (var _ = admitStatements(statements)) {
+      runScript(statements);
+    }
+  }
+
+  /** Overload refuses no cleanup, whose error a client would take for that of its last write. */
+  private Admission.Ticket admitStatements(List<ParsedStatement> statements) {
+    return statements.stream().allMatch(statement -> statement.getCommand().isCleanup())
+        ? () -> {}
+        : admission.admitRequest();
+  }
+
+  private void runScript(List<ParsedStatement> statements) {
     for (int index = 0; index < statements.size(); index++) {
       if (statements.size() > 1) {
         block.beginImplicit();
@@ -161,7 +178,10 @@ final class QueryProtocol {
     String name = message.readString();
     message.expectEnd();
     if (!isPortal) {
-      describeStatement(objects.getStatement(name));
+      ParsedStatement statement = objects.getStatement(name);
+      try (var _ = admitStatements(List.of(statement))) {
+        describeStatement(statement);
+      }
       return;
     }
     Portal portal = objects.getPortal(name);
@@ -174,7 +194,9 @@ final class QueryProtocol {
       // The usual case. The result describes itself, so the query is bound only once.
       executePortal(reader.readMessage(), /* sendsDescription= */ true);
     } else {
-      runCancellable(portal.getCancellation(), () -> portal.describeResult(command, queries));
+      try (var _ = admitStatements(List.of(portal.getStatement()))) {
+        runCancellable(portal.getCancellation(), () -> portal.describeResult(command, queries));
+      }
     }
   }
 
@@ -214,6 +236,12 @@ final class QueryProtocol {
     Portal portal = objects.getPortal(message.readString());
     int maxRowCount = message.readInt();
     message.expectEnd();
+    try (var _ = admitStatements(List.of(portal.getStatement()))) {
+      executePortal(portal, maxRowCount, sendsDescription);
+    }
+  }
+
+  private void executePortal(Portal portal, int maxRowCount, boolean sendsDescription) {
     if (!(portal.getCommand() instanceof Command.Copy)) {
       beginImplicitUnlessSync();
     }

@@ -88,7 +88,9 @@ public final class Session implements AutoCloseable {
                 services, principal, settings, block, queries, reader, writer, inputShutdown),
             writer);
     CommandRunner commands = new CommandRunner(settings, block, queries, writes, objects, writer);
-    protocol = new QueryProtocol(reader, writer, block, objects, queries, commands, writes);
+    protocol =
+        new QueryProtocol(
+            reader, writer, block, objects, queries, commands, writes, services.admission());
   }
 
   /** Cancels the running statement, if any. May be called from any thread. */
@@ -159,10 +161,9 @@ public final class Session implements AutoCloseable {
   private boolean runRequest(String operation, Runnable action) {
     long startNanos = System.nanoTime();
     int status = HttpURLConnection.HTTP_OK;
-    try (var _ = services.admission().admitRequest();
-        var _ =
-            MDC.putCloseable(
-                Admission.REQUEST_ID_KEY, "postgres-" + LAST_REQUEST_NUMBER.incrementAndGet())) {
+    try (var _ =
+        MDC.putCloseable(
+            Admission.REQUEST_ID_KEY, "postgres-" + LAST_REQUEST_NUMBER.incrementAndGet())) {
       services.tokens().checkNotRevoked(principal);
       action.run();
       return true;

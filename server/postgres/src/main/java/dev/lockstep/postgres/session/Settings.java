@@ -105,7 +105,15 @@ final class Settings {
     defaults.put(setting, Long.toString(version));
     if (setting == Setting.COMMITTED_VERSION) {
       maxCommittedVersion = Math.max(maxCommittedVersion, version);
+      // Behind a pooler, the client may not be the one that has received the same value.
+      reportedValues.remove(setting);
     }
+  }
+
+  /** Forgets the versions of {@link #recordVersion}. The session still reads its own commits. */
+  void discardVersions() {
+    defaults.remove(Setting.COMMITTED_VERSION);
+    defaults.remove(Setting.READ_VERSION);
   }
 
   void reportChanges(MessageWriter writer) {

@@ -19,6 +19,7 @@ import dev.lockstep.transaction.CommitRequest;
 import dev.lockstep.transaction.CommitResult;
 import dev.lockstep.transaction.Operation;
 import dev.lockstep.transaction.RequestFingerprints;
+import dev.lockstep.transaction.Transaction;
 import dev.lockstep.transaction.dml.RowOutcome;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -87,20 +88,24 @@ record WriteRunner(
   /** See {@link BatchExecutor#applyRows}. Requires {@link TransactionBlock#canCombineWrites}. */
   BitSet runBatch(InsertTemplate template, List<List<Parameter>> rows, Cancellation cancellation) {
     block.checkWritable();
-    return runRegistered(
-        template.statement(),
-        cancellation,
-        () -> {
-          try (var _ = services.scheduler().admitCommit(cancellation)) {
-            block.prepareWrite(template.statement().getSelector());
-            return new BatchExecutor(this, template, block.openTransaction(), cancellation)
-                .applyRows(rows);
-          }
-        });
+    ParsedStatement statement = template.statement();
+    try (var _ =
+        runRegistered(
+            statement, cancellation, () -> services.scheduler().admitCommit(cancellation))) {
+      Transaction transaction =
+          runRegistered(
+              statement,
+              cancellation,
+              () -> {
+                block.prepareWrite(statement.getSelector());
+                return block.openTransaction();
+              });
+      return new BatchExecutor(this, template, transaction, cancellation).applyRows(rows);
+    }
   }
 
-  private <T> T runRegistered(
-      ParsedStatement statement, Cancellation cancellation, Supplier<T> write) {
+  /** Runs {@code write} as one listed statement, with its own {@code statement_timeout}. */
+  <T> T runRegistered(ParsedStatement statement, Cancellation cancellation, Supplier<T> write) {
     return services
         .statements()
         .runWrite(

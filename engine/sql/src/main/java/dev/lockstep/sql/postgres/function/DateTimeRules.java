@@ -168,7 +168,7 @@ final class DateTimeRules {
     }
     return call.render(
             "age",
-            call.context().unifyTypes(values).stream()
+            call.context().unifyTypes(Templates.resolveBesideDates(call.context(), values)).stream()
                 .map(value -> requireFinite(call, call.context().cast(value, TIMESTAMP)))
                 .toList())
         .withType(INTERVAL);

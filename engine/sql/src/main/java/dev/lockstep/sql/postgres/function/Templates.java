@@ -4,11 +4,15 @@ import static dev.lockstep.sql.postgres.Expression.ofString;
 import static dev.lockstep.sql.postgres.SqlType.TEXT;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.sql.postgres.Call;
+import dev.lockstep.sql.postgres.Context;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.SqlType;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -76,6 +80,18 @@ public final class Templates {
                     ? resolveArgument(call, index, parameterTypes[index])
                     : call.getArgument(index))
         .toList();
+  }
+
+  /**
+   * Resolves the untyped {@code values} of an operation that has no form for dates. Beside only
+   * dates, PostgreSQL prefers the form for timestamptz.
+   */
+  public static List<Expression> resolveBesideDates(Context context, List<Expression> values) {
+    Set<SqlType.Kind> kinds = new HashSet<>(Lists.transform(values, Expression::getKind));
+    kinds.removeAll(Set.of(SqlType.Kind.UNKNOWN, SqlType.Kind.INTERVAL));
+    return kinds.equals(Set.of(SqlType.Kind.DATE))
+        ? values.stream().map(value -> context.resolveUnknown(value, SqlType.TIMESTAMPTZ)).toList()
+        : values;
   }
 
   static Expression renderResolved(Call call, SqlType... parameterTypes) {
