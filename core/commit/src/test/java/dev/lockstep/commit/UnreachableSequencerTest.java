@@ -10,19 +10,26 @@ import dev.lockstep.commit.election.ClusterPeers;
 import dev.lockstep.commit.election.Lease;
 import dev.lockstep.commit.election.NodeIdentity;
 import dev.lockstep.commit.runtime.SystemScheduler;
+import dev.lockstep.commit.testing.TestCommits;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.NodeCache;
+import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
+import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sequencer that still writes heartbeats, in a cluster with a single standby. */
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -38,7 +45,9 @@ class UnreachableSequencerTest {
   private final Set<String> cutOffNames = ConcurrentHashMap.newKeySet();
 
   private final Multiset<String> requestCountsByTarget = ConcurrentHashMultiset.create();
+  private final AtomicInteger failedPutCount = new AtomicInteger();
   private volatile boolean isFirstSelfUnreachable;
+  private volatile int maxPutBytesOfFirst = Integer.MAX_VALUE;
 
   @AfterEach
   void stopNodes() {
@@ -72,6 +81,26 @@ class UnreachableSequencerTest {
     requireNonNull(nodes.remove(STANDBY)).close();
     // An unreachable sequencer still serves its own clients, so it is better than none.
     waitUntil(getNode(FIRST)::isSequencer);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/large-puts-keep-epoch.md",
+      withExceptions = AssertionError.class)
+  void replacesSequencerWhoseLargePutsAloneFail() {
+    startNodes(Set.of());
+    maxPutBytesOfFirst = 32 << 10;
+
+    var _ =
+        CompletableFuture.supplyAsync(
+            () ->
+                new TestCommits(store)
+                    .commitChanges(getNode(STANDBY), "key", TestCommits.createTables(2_000)),
+            Futures.VIRTUAL_THREADS);
+    waitUntil(() -> failedPutCount.get() >= 20 || getNode(STANDBY).isSequencer());
+    maxPutBytesOfFirst = Integer.MAX_VALUE;
+
+    assertThat(getNode(STANDBY).isSequencer()).isTrue();
   }
 
   private void startNodes(Set<String> newCutOffNames, String... otherNames) {
@@ -110,10 +139,21 @@ class UnreachableSequencerTest {
                 })
             .withPeers(peers)
             .withSequencerDuty(hasSequencerDuty);
+    ObjectStore nodeStore =
+        new ForwardingObjectStore(store) {
+          @Override
+          public void putIfAbsent(String key, byte[] content) {
+            if (name.equals(FIRST) && content.length > maxPutBytesOfFirst) {
+              failedPutCount.incrementAndGet();
+              throw new LockstepException(ErrorCode.UNAVAILABLE, "the PUT timed out");
+            }
+            super.putIfAbsent(key, content);
+          }
+        };
     nodes.put(
         name,
         CommitService.start(
-            config, catalog.openSession(), store, new NodeCache(store::getRange, 1 << 20)));
+            config, catalog.openSession(), nodeStore, new NodeCache(store::getRange, 1 << 20)));
   }
 
   private CommitService getNode(String name) {
