@@ -11,6 +11,18 @@ import org.junit.jupiter.api.Test;
 
 /** Pools reset a session between clients. An error of that would hide the result of a write. */
 class PooledSessionTest extends EndpointTestBase {
+  private static final String ASYNCPG_RESET =
+      "SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;";
+
+  @Test
+  void resetsASessionThatCanReadNoVersion() throws Exception {
+    try (RawClient client = new RawClient(endpoint).logIn(dataset)) {
+      runScript(client, "SET lockstep.tag = 'absent'");
+
+      assertThat(runScript(client, ASYNCPG_RESET)).contains("D", "C:SELECT 1", "C:RESET");
+    }
+  }
+
   @Test
   void resetsASessionOfAnOverloadedNode() throws Exception {
     connection.setAutoCommit(false);
@@ -19,7 +31,7 @@ class PooledSessionTest extends EndpointTestBase {
     try (RawClient client = new RawClient(endpoint).logIn(dataset)) {
       exhaustAdmission(tickets);
 
-      assertThat(runScript(client, "CLOSE ALL; UNLISTEN *; RESET ALL")).contains("C:RESET");
+      assertThat(runScript(client, ASYNCPG_RESET)).contains("C:RESET");
       assertThat(runScript(client, "DISCARD ALL")).contains("C:DISCARD ALL");
       assertThat(runScript(client, "RESET ALL; SELECT 1")).containsExactly("E:53000", "Z:I");
       connection.rollback();

@@ -144,7 +144,8 @@ class TranslationCacheTest extends EndpointTestBase {
         TimeZones.findSessionZone("Europe/Berlin").orElseThrow(),
         List.of(dataset),
         new Principal("admin", Grants.ADMIN),
-        null);
+        null,
+        _ -> () -> {});
   }
 
   @Test

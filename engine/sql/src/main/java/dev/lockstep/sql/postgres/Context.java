@@ -419,8 +419,14 @@ public final class Context {
     return qualifiedNames.computeIfAbsent(position, _ -> new HashSet<>());
   }
 
+  /** See {@link Environment#runCheckpoint}. Work that can take long calls this often. */
+  public void runCheckpoint() {
+    environment.runCheckpoint();
+  }
+
   /** Counts the SQL of {@code value} against the limits of the statement. */
   void chargeText(Expression value) {
+    runCheckpoint();
     if (!value.isConstant()) {
       textBudget.chargeCharacters(value.getBareSql().length());
     }

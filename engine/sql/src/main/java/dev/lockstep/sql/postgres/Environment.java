@@ -58,4 +58,7 @@ public interface Environment {
 
   /** Reserves heap until the translation ends, or throws. */
   void reserveMemory(long byteCount);
+
+  /** Lets other work run, and throws if the statement must stop. It is cheap. */
+  void runCheckpoint();
 }

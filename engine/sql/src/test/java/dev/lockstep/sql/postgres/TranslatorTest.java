@@ -120,6 +120,9 @@ class TranslatorTest {
     }
 
     @Override
+    public void runCheckpoint() {}
+
+    @Override
     public void reserveMemory(long byteCount) {
       reservedBytes += byteCount;
     }

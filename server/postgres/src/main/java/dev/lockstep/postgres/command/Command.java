@@ -14,7 +14,14 @@ public sealed interface Command {
    */
   default boolean isCleanup() {
     return switch (this) {
-      case Rollback _, Reset _, Deallocate _, DiscardAll _, CloseCursor _, Unlisten _ -> true;
+      case Rollback _,
+          Reset _,
+          Deallocate _,
+          DiscardAll _,
+          CloseCursor _,
+          Unlisten _,
+          UnlockAll _ ->
+          true;
       default -> false;
     };
   }
@@ -33,6 +40,9 @@ public sealed interface Command {
 
   /** SHOW of one setting, or of all if {@code name} is null. */
   record Show(@Nullable String name) implements WithRows {}
+
+  /** {@code SELECT pg_advisory_unlock_all()}. No session can hold such a lock. */
+  record UnlockAll() implements WithRows {}
 
   /** DDL or DML. */
   record Write(StatementKind kind, String sql) implements Command {}

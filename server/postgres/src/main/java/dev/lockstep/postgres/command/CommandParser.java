@@ -29,6 +29,9 @@ public final class CommandParser {
           "NAMES", "client_encoding",
           "TRANSACTION ISOLATION LEVEL", "transaction_isolation");
 
+  private static final List<String> UNLOCK_ALL =
+      List.of("SELECT", "pg_advisory_unlock_all", "(", ")");
+
   private final TokenCursor cursor;
 
   private CommandParser(List<Token> tokens) {
@@ -41,6 +44,9 @@ public final class CommandParser {
     StatementKind kind = SqlStatements.classify(tokens);
     if (parser.cursor.accept("CREATE INDEX")) {
       return parser.readIndex(sql);
+    }
+    if (tokens.size() == UNLOCK_ALL.size() && parser.cursor.isAt(String.join(" ", UNLOCK_ALL))) {
+      return new Command.UnlockAll();
     }
     if (kind.isWrite()) {
       return new Command.Write(kind, sql);

@@ -14,6 +14,7 @@ import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.postgres.wire.Errors;
 import dev.lockstep.postgres.wire.PostgresException;
+import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
@@ -61,6 +62,7 @@ public final class Dialect {
    *
    * @param tokens those of {@code sql}, if the client has just sent that text
    * @param startTime the value of {@code statement_timestamp()}; null for that of {@code now()}
+   * @param registrar lists and watches the statement, until the action that it returns runs
    */
   public record Statement(
       String sql,
@@ -69,7 +71,8 @@ public final class Dialect {
       ZoneId zone,
       List<String> searchPath,
       Principal principal,
-      @Nullable Instant startTime) {
+      @Nullable Instant startTime,
+      Function<Cancellation, Runnable> registrar) {
     List<Token> getTokens() {
       return tokens == null ? Lexer.tokenize(sql) : tokens;
     }
@@ -88,7 +91,8 @@ public final class Dialect {
     }
 
     public Statement withTokens(@Nullable List<Token> newTokens) {
-      return new Statement(sql, newTokens, parameters, zone, searchPath, principal, startTime);
+      return new Statement(
+          sql, newTokens, parameters, zone, searchPath, principal, startTime, registrar);
     }
 
     TableName qualifyName(List<String> path) {
@@ -209,7 +213,8 @@ public final class Dialect {
                 queryDescriber,
                 lookup -> evaluateOid(session, lookup),
                 name -> RelationSchema.findTemplate(context, name),
-                memory));
+                memory,
+                new TranslationMonitor(context::cancellation, statement.registrar())));
   }
 
   private static int evaluateOid(InternalSession session, String lookup) {
@@ -219,8 +224,8 @@ public final class Dialect {
   }
 
   private Translation translateWithLease(Function<MemoryBudget.Lease, SessionEnvironment> factory) {
-    try (MemoryBudget.Lease memory = budget.openLease()) {
-      SessionEnvironment environment = factory.apply(memory);
+    try (MemoryBudget.Lease memory = budget.openLease();
+        SessionEnvironment environment = factory.apply(memory)) {
       Statement statement = environment.statement();
       translationCount.increment();
       return translator.translate(statement.getTokens(), statement.parameters(), environment);
@@ -232,13 +237,19 @@ public final class Dialect {
     return createEnvironment(
         statement,
         context,
+        context,
         name -> engine.describeRelation(context.get(), name),
         name -> RelationSchema.findTemplate(context.get(), name));
   }
 
+  /**
+   * {@code monitoredContext} is {@code context}, for a use on which the translation does not
+   * depend.
+   */
   private Function<MemoryBudget.Lease, SessionEnvironment> createEnvironment(
       Statement statement,
       Supplier<QueryContext> context,
+      Supplier<QueryContext> monitoredContext,
       Function<TableName, List<ResultColumn>> schemas,
       Function<TableName, String> templates) {
     return memory ->
@@ -274,7 +285,9 @@ public final class Dialect {
                   "a regclass, regtype or regnamespace outside a query", "select its value first");
             },
             templates,
-            memory);
+            memory,
+            new TranslationMonitor(
+                () -> monitoredContext.get().cancellation(), statement.registrar()));
   }
 
   /**
@@ -337,8 +350,9 @@ public final class Dialect {
   private <T> Optional<T> tryWithLease(
       Function<MemoryBudget.Lease, SessionEnvironment> factory,
       Function<SessionEnvironment, Optional<T>> action) {
-    try (MemoryBudget.Lease memory = budget.openLease()) {
-      return action.apply(factory.apply(memory));
+    try (MemoryBudget.Lease memory = budget.openLease();
+        SessionEnvironment environment = factory.apply(memory)) {
+      return action.apply(environment);
     } catch (DialectException | PostgresException | LockstepException e) {
       if (!Errors.translate(e).getState().isStatementError()) {
         throw e;
@@ -373,6 +387,7 @@ public final class Dialect {
         createEnvironment(
             statement,
             trackedContext,
+            context,
             loader.andThen(RelationSchema::columns),
             loader.andThen(RelationSchema::postgresTemplate));
     translationCount.increment();

@@ -47,8 +47,19 @@ record SessionEnvironment(
     Function<String, List<ResultColumn>> queryDescriber,
     ToIntFunction<String> oidEvaluator,
     Function<TableName, String> templateFinder,
-    MemoryBudget.Lease memory)
-    implements Environment {
+    MemoryBudget.Lease memory,
+    TranslationMonitor monitor)
+    implements Environment, AutoCloseable {
+  @Override
+  public void runCheckpoint() {
+    monitor.runCheckpoint();
+  }
+
+  @Override
+  public void close() {
+    monitor.close();
+  }
+
   @Override
   public ZoneId getTimeZone() {
     return statement.zone();

@@ -163,7 +163,11 @@ final class QueryRunner {
         settings.getTimeZone(),
         settings.getSearchPath(),
         principal,
-        startTime);
+        startTime,
+        cancellation ->
+            services
+                .statements()
+                .registerQuery(createCaller(cancellation), sql, settings.getStatementTimeout()));
   }
 
   /**
@@ -218,6 +222,7 @@ final class QueryRunner {
               query, statement, block.openTransaction(selector), cancellation);
       case Command.Fetch fetch -> openCursorRows(fetch);
       case Command.Show show -> showSettings(show.name());
+      case Command.UnlockAll _ -> createUnlockResult();
     };
   }
 
@@ -262,6 +267,10 @@ final class QueryRunner {
     return opened.getLast();
   }
 
+  private static Rows createUnlockResult() {
+    return Rows.ofText(List.of("pg_advisory_unlock_all"), List.of(List.of("")));
+  }
+
   private Rows showSettings(@Nullable String name) {
     if (name == null) {
       return Rows.ofText(
@@ -294,6 +303,8 @@ final class QueryRunner {
           new StatementDescription(openCursorRows(fetch).columns(), List.of(), Set.of());
       case Command.DeclareCursor declare ->
           describe(statement.parseNestedQuery(declare.query()), cancellation);
+      case Command.UnlockAll _ ->
+          new StatementDescription(createUnlockResult().columns(), List.of(), Set.of());
       case Command.Show show ->
           new StatementDescription(showSettings(show.name()).columns(), List.of(), Set.of());
       default -> new StatementDescription(List.of(), List.of(), Set.of());

@@ -24,8 +24,9 @@ import java.util.stream.Stream;
  *
  * @param flags RE2's inline flags
  * @param tokens the atoms and operators
+ * @param checkpoint runs often during an analysis of the pattern, and can throw to stop that
  */
-record Regex(String flags, List<String> tokens) {
+record Regex(String flags, List<String> tokens, Runnable checkpoint) {
   static final String OVERLAP_ERROR =
       "extracting text with a repetition that can consume the start of an optional part after it is"
           + " not supported; end the pattern with $, or start the parts with different characters";
@@ -55,7 +56,7 @@ record Regex(String flags, List<String> tokens) {
   private static final String SPACE =
       "\\t-\\r \\x{1680}\\x{2000}-\\x{2006}\\x{2008}-\\x{200A}\\x{2028}\\x{2029}\\x{205F}\\x{3000}";
 
-  static Regex parsePattern(String pattern, String flags) {
+  static Regex parsePattern(String pattern, String flags, Runnable checkpoint) {
     Matcher inline = INLINE_FLAGS.matcher(pattern);
     boolean hasInlineFlags = inline.lookingAt();
     boolean ignoresCase = false;
@@ -76,7 +77,8 @@ record Regex(String flags, List<String> tokens) {
     while (matcher.find()) {
       tokens.add(convertToken(requireNonNull(matcher.group()), isMultiline));
     }
-    return new Regex("(?" + (ignoresCase ? "i" : "") + (isMultiline ? "m" : "s") + ")", tokens);
+    return new Regex(
+        "(?" + (ignoresCase ? "i" : "") + (isMultiline ? "m" : "s") + ")", tokens, checkpoint);
   }
 
   private static String convertToken(String token, boolean isMultiline) {
@@ -212,7 +214,9 @@ record Regex(String flags, List<String> tokens) {
     Stream<Regex> groups =
         IntStream.range(0, tokens.size())
             .filter(index -> tokens.get(index).equals("("))
-            .mapToObj(start -> new Regex(flags, tokens.subList(start + 1, findGroupEnd(start))));
+            .mapToObj(
+                start ->
+                    new Regex(flags, tokens.subList(start + 1, findGroupEnd(start)), checkpoint));
     if (Stream.concat(isLazy ? Stream.of(this) : Stream.empty(), groups)
         .anyMatch(part -> RegexAutomaton.hasOtherFirstMatch(part, isLazy))) {
       throw new DialectException("0A000", OVERLAP_ERROR);
@@ -261,7 +265,7 @@ record Regex(String flags, List<String> tokens) {
             && !quantifier.startsWith("?")
             && (isOptional
                 || RegexAutomaton.hasAmbiguousRepetition(
-                    new Regex(flags, tokens.subList(index + 1, end))))) {
+                    new Regex(flags, tokens.subList(index + 1, end), checkpoint)))) {
           throw DialectException.createUnsupported(
               "a capture within a repetition that can omit it, or can divide the text in several ways,",
               "capture all repetitions in one group, and write (?: for the inner ones");

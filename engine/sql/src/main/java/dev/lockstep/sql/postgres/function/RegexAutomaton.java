@@ -293,6 +293,7 @@ final class RegexAutomaton {
 
   /** Adds the states that need no further character, in the order of preference. */
   private List<Integer> expandStates(List<Integer> indexes, boolean isAtEnd) {
+    regex.checkpoint().run();
     Set<Integer> expanded = new LinkedHashSet<>();
     Deque<Integer> stack = new ArrayDeque<>(indexes);
     while (!stack.isEmpty()) {

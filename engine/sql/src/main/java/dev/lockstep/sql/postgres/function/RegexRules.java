@@ -44,7 +44,9 @@ final class RegexRules {
 
   private static Regex parsePattern(Call call, String flags) {
     return Regex.parsePattern(
-        call.getArgument(1).isNull() ? "" : call.requireConstant(1, ""), flags);
+        call.getArgument(1).isNull() ? "" : call.requireConstant(1, ""),
+        flags,
+        call.context()::runCheckpoint);
   }
 
   private static Regex parseExtractingPattern(Call call, String flags) {
@@ -78,7 +80,7 @@ final class RegexRules {
       return expandTemplate(
           BOOLEAN, "regexp_matches(%s, %s)", getSubject(call, regex), regex.toLiteral());
     }
-    Regex prefix = Regex.parsePattern("", flags);
+    Regex prefix = Regex.parsePattern("", flags, call.context()::runCheckpoint);
     return expandTemplate(
         BOOLEAN,
         failIf(
