@@ -75,9 +75,25 @@ def extend_refresh(_: BaseException | None) -> None:
             connection.execute(DELETE_OLD_REFRESHES, create_parameters())
 
 
+def check_configuration() -> None:
+    """Refuses the settings under which a chart would not show the version of its refresh."""
+    if current_app.config.get("FEATURE_FLAGS", {}).get("GLOBAL_ASYNC_QUERIES"):
+        raise RuntimeError("charts cannot share a Lockstep version with GLOBAL_ASYNC_QUERIES=True")
+    cache_type = current_app.config.get("DATA_CACHE_CONFIG", {}).get("CACHE_TYPE", "NullCache")
+    if cache_type not in ("NullCache", "null"):
+        raise RuntimeError(
+            "charts cannot share a Lockstep version with a cache: "
+            f"DATA_CACHE_CONFIG has CACHE_TYPE={cache_type}"
+        )
+
+
 def add_selector(sql: str, database: Any, **_: object) -> str:
-    is_chart_request = request and request.path.endswith("/chart/data")
-    if not is_chart_request or database.url_object.database != "lockstep":
+    # The server takes a missing database name for lockstep too.
+    url = database.url_object
+    if (url.database or url.username) != "lockstep":
+        return sql
+    check_configuration()
+    if not (request and request.path.endswith("/chart/data")):
         return sql
     if "lockstep_timestamp" not in g:
         g.lockstep_timestamp = datetime.fromtimestamp(join_refresh(), UTC).isoformat()

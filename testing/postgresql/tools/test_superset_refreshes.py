@@ -19,6 +19,7 @@ class Dashboard:
         self.clock_seconds = 0.0
         self._hook = runpy.run_path(str(ROOT_DIRECTORY / "examples/superset/lockstep_superset.py"))
         self._application = flask.Flask("superset")
+        self.config = self._application.config
         self._application.config["SQLALCHEMY_DATABASE_URI"] = f"sqlite:///{database_path}"
         self._hook["FLASK_APP_MUTATOR"](self._application)
 
@@ -59,3 +60,18 @@ def test_pause_ends_refresh(dashboard: Dashboard) -> None:
 
 def test_maximum_age_ends_refresh(dashboard: Dashboard) -> None:
     assert [dashboard.load_chart(chart_id, 400) for chart_id in range(3)] == [[0], [0], [800]]
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("FEATURE_FLAGS", {"GLOBAL_ASYNC_QUERIES": True}),
+        ("DATA_CACHE_CONFIG", {"CACHE_TYPE": "RedisCache"}),
+    ],
+)
+def test_refuses_setting_that_mixes_versions(
+    dashboard: Dashboard, name: str, value: dict[str, object]
+) -> None:
+    dashboard.config[name] = value
+    with pytest.raises(RuntimeError, match="cannot share a Lockstep version"):
+        dashboard.load_chart(1, 1)

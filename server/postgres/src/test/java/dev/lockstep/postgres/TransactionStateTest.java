@@ -3,6 +3,7 @@ package dev.lockstep.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,18 @@ class TransactionStateTest extends EndpointTestBase {
 
     assertSqlState("42000", () -> execute(comment + "SET LOCAL TIME ZONE 'Japan'"));
     execute(comment + "ROLLBACK");
+  }
+
+  @Test
+  void refusesALocalSelectorWithoutATransaction() throws SQLException {
+    String assignment = "SET LOCAL lockstep.version = " + firstVersion;
+
+    assertSqlState("25P01", () -> execute(assignment));
+    try (Statement panel = connection.createStatement()) {
+      panel.execute(assignment + "; SELECT lockstep_version()");
+      assertThat(panel.getMoreResults()).isTrue();
+      assertThat(readRows(panel.getResultSet())).containsExactly(String.valueOf(firstVersion));
+    }
   }
 
   @Test

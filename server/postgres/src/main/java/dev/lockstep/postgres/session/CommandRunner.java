@@ -7,11 +7,15 @@ import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.query.Cancellation;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the commands that return no rows. */
 final class CommandRunner {
+  private static final Set<Setting> VERSION_SELECTORS =
+      Set.of(Setting.VERSION, Setting.MIN_VERSION, Setting.TAG, Setting.TIMESTAMP);
+
   private final Settings settings;
   private final TransactionBlock block;
   private final QueryRunner queries;
@@ -80,12 +84,19 @@ final class CommandRunner {
       case Command.Commit _ -> endTransaction(block.getState() != TransactionBlock.State.FAILED);
       case Command.Rollback _ -> endTransaction(false);
       case Command.Assign assign -> {
+        Setting setting = Setting.fromName(assign.name());
         if (assign.isLocal() && block.getState() == TransactionBlock.State.IDLE) {
+          // Tools show no warnings, and their next query would read the latest version.
+          if (VERSION_SELECTORS.contains(setting)) {
+            throw SqlState.NO_ACTIVE_SQL_TRANSACTION.createError(
+                "SET LOCAL %s has no effect by itself; send it in one string or transaction with the query",
+                assign.name());
+          }
           writer.sendWarning(
               SqlState.NO_ACTIVE_SQL_TRANSACTION,
               "SET LOCAL can only be used in transaction blocks");
         }
-        block.assignSetting(Setting.fromName(assign.name()), assign.value(), assign.isLocal());
+        block.assignSetting(setting, assign.value(), assign.isLocal());
         yield "SET";
       }
       case Command.Reset reset -> {
