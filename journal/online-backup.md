@@ -16,7 +16,7 @@ These options were reasoned about; only the chosen ones were built.
 | **Copy what the version's own ledger lists** | Chosen. It is the rule that cleanup already trusts, and new kinds of nodes need no backup code. |
 
 The ledger is copy-on-write, so the leaves written since the previous backup's pack hold every record that can have changed. A backup therefore stores no list of objects.
-A new tag of an old version, or another sequencer epoch, falls back to a walk of the whole ledger. The cost of this choice: a pack counts as live for the five minutes until its checkpoint,
+Pruning and verification read only those leaves, unless a tag of an old version or another sequencer epoch is new. A backup walks the whole ledger, [because the location can lose copies](bugs/backup-trusts-lost-copies.md). The cost of this choice: a pack counts as live for the five minutes until its checkpoint,
 so frequent backups copy every metadata pack.
 
 Imported files are in no ledger. A bit in the file index's summary leads to them. Each backup's manifest repeats their list and the tokens, which is wasteful beyond about 100,000 of them.
@@ -41,7 +41,7 @@ The first idea kept every numbered object, like the access log. At one backup pe
 One run of `bin/test-backup --scale 0.05 --duration-s 100 --keep-s 100` against `0c8745ea`, on eight saturated cores; the reference load was not run.
 The node that had made the previous backup was killed twice and frozen once for 70 s, each time while the next backup was writing. Of 23 backups, 13 remained.
 Three were restored without the original disks. The five stream tables equalled the model of 3,195 commits at each version, the benchmark's 100 tables equalled
-checksums that the original had given for it, and racing consumers resumed with no gap or duplicate. Imported files are not in this test.
+checksums that the original had given for it, and racing consumers resumed with no gap or duplicate. Imported files were not yet in this test.
 
 The run did not show that [pruning could delete the newest backup](bugs/prune-deletes-newest-backup.md), because a schedule always adds a later one.
 

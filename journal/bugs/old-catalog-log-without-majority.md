@@ -1,8 +1,8 @@
 # Lost records in a log of an earlier release stay unnoticed without a majority to compare with
 
-- Ids: history-3, operator-3
-- Rank: 2
 - Status: open
+- Ids: history-3, operator-3, K5
+- Rank: 2
 - Finder: the developer (a model) of [the comparison of histories](old-catalog-log-loses-whole-records.md), from the code
 - Known issue: If a catalog member of an earlier release has lost whole records of an older transaction log, and you upgrade by a restart of all members, it can serve a catalog without those writes when it is the only member or some member took a snapshot after another had stopped; upgrade the members one at a time, so that each copies the leader's history.
 

@@ -1,8 +1,8 @@
 # A change to a file that release 0.1.0 imported is not detected before maintenance has read the file
 
-- Ids: N8a
-- Rank: 2
 - Status: open
+- Ids: N8a, K15
+- Rank: 2
 - Finder: the developer (a model) of [the fix for the other cases](old-import-unchecked-in-old-versions.md), from the code
 - Known issue: If a file that release 0.1.0 imported is overwritten with the same size and footer, or is damaged unnoticed by its store, queries give wrong values unless maintenance has read the file before; it reads the files of the latest, the oldest and the tagged versions about a minute after the upgrade.
 

@@ -16,7 +16,7 @@ root, which is a real pack if that catalog had not published everything.
 
 ## Fix
 `isSuperseded` lists the packs after the root and looks for a fence among them, as a starting sequencer does. The listing ends after 1,000 packs,
-so a node on a catalog that is further behind still misses the fence.
+so a node on a catalog that is further behind looks for the restore's marker.
 
 ## Failed attempts
 None.

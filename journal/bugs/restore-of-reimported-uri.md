@@ -1,22 +1,31 @@
-# A restore failed, or left a table unreadable, after a URI was imported twice
+# A restore provides only the last content of a URI that was imported twice
 
-- Status: fixed before any release
-- Finder: an independent tester
+- Status: open
+- Ids: K8, known-10
+- Rank: 3
+- Found by: an independent tester (a model), testing the known bugs
 
 ## Symptom
 
-A job overwrote one file, truncated its table and imported the file again, six times, with a tag and a backup each time. `backup verify` passed, but the restore ended with `INTERNAL`.
-A second run exited 0, and the table's latest version gave `DATA_CORRUPTED`.
+A job imports a file, and the version is tagged. The job overwrites the file, which the manual forbids, and imports it again. After a restore the tag gives `DATA_CORRUPTED`, as it does in the original, although the backup has both contents. An earlier backup restores it.
 
 ## Cause
 
-The backup held each content of the URI, and the restore copied them all to one key. Whichever came first stayed.
+A restored warehouse redirects reads at the level of the store, where a read names only its URI. Before release 0.3.0, whichever content was copied first stayed, which could break the latest version too.
 
 ## Fix
 
-A manifest lists the newest content first, and the restore copies only that one. Tags of older contents are unreadable, as in the original; an earlier backup restores them.
-A key for each content would keep them readable, but every read of an imported file names only its URI.
+Partly done. A restore copies the newest content, and `backup verify` reports a backup that needs another. A key for each content needs every reader of imported files to pass the entry's checksums to the store, which was not built.
+Refusing the backup would leave the warehouse without any until the tag is deleted.
+
+## Failed attempts
+
+None.
 
 ## Tests
 
-`BackupTest.restoresTheLastImportedContentOfAUri` failed without the fix.
+`BackupTest.restoresATagWhoseImportedFileWasReplaced` is expected to fail. `reportsATagWhoseImportedFileWasReplaced` and `restoresTheLastImportedContentOfAUri` cover the rest.
+
+## Cost
+
+`backup verify` exits with 1 until such backups are pruned.

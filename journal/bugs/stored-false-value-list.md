@@ -1,8 +1,8 @@
 # False bounds of an earlier release stay in use until maintenance finds them
 
-- Ids: none
-- Rank: 2
 - Status: open
+- Ids: K16
+- Rank: 2
 - Finder: the developer (a model) of [the check of stored descriptions](stored-false-file-description.md), from the code
 - Known issue: If a custom client gave an earlier release a false description of a staged file, answers stay wrong until maintenance has checked that file, and in earlier versions; in a file above 1 MiB, false statistics in its footer, or false bounds of floating-point or long values, can escape the check, and `ALTER TABLE ... CLUSTER BY` rewrites the file.
 

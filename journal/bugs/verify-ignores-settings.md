@@ -16,7 +16,7 @@ a later restore also exited 0, the tags were gone, and the tagged versions expir
 `verify` compares both objects with the catalog, and says how to write them again. A restore warns if `tags/` is empty.
 
 A restore cannot refuse that, because a warehouse of 0.1.0 without tags has no such object. Nor can it tell that the newest backup is lost while
-an older one awaits cleanup. If the catalog and that object are lost together, the tags are lost.
+an older one awaits cleanup. It then uses [a second copy](catalog-and-tags-lost-together.md).
 
 ## Failed attempts
 None.

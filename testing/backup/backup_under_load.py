@@ -17,7 +17,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from local_cluster import LocalCluster
+from local_cluster import IMPORT_BUCKET, LocalCluster
 from stream_model import PARTITION_COUNT, SCHEMA, StreamModel, read_rows
 
 import lockstep
@@ -70,6 +70,7 @@ def create_writers(cluster: LocalCluster, model: StreamModel) -> list[Task]:
     partitions = list(range(PARTITION_COUNT)) * CONSUMERS_PER_PARTITION
     return [
         partial(model.run_cloner, cluster.create_client()),
+        partial(model.run_importer, cluster),
         *(partial(model.run_consumer, cluster.create_client(), index) for index in partitions),
     ]
 
@@ -110,7 +111,11 @@ class BackupTest:
         cluster.run_command("cluster", "up", "--jvm-option=-Xmx2g", *arguments)
 
     def list_node_options(self) -> list[str]:
-        return ["--node-option=disable=warm_up", *self.backup_store.list_backup_options()]
+        return [
+            "--node-option=disable=warm_up",
+            f"--node-option=import-prefixes=s3://{IMPORT_BUCKET}/",
+            *self.backup_store.list_backup_options(),
+        ]
 
     def create_warehouse(self) -> None:
         self.start_cluster(
@@ -122,6 +127,7 @@ class BackupTest:
         client.commit("schema", [lockstep.Sql(sql) for sql in SCHEMA])
         with run_tasks(create_writers(self.original, self.model)):
             wait_until(lambda: len(self.model.clones) > 1, "clone", 0.1)
+            wait_until(lambda: bool(self.model.import_versions), "import", 0.1)
             self.original.run_command("tag", "create", "start")
         self.tagged_version = client.query("SELECT 1", tag="start").version
         (self.tenant,) = self.original.read_records(

@@ -1,18 +1,30 @@
 """Controls a cluster of ``lockstep cluster up`` through the CLI, the HTTP API and signals."""
 
 import csv
+import itertools
 import json
 import os
 import signal
 import subprocess
+import time
 import urllib.request
+import uuid
 from dataclasses import dataclass
+from http.client import HTTPException
 from pathlib import Path
 from typing import Any
+from urllib.error import HTTPError
+
+import pyarrow as pa
+import pyarrow.fs
+import pyarrow.parquet
 
 import lockstep
 
 REQUEST_TIMEOUT_S = 15
+RETRY_TIMEOUT_S = 180
+RETRIED_STATUSES = (429, 503)
+IMPORT_BUCKET = "landing"
 
 
 @dataclass(frozen=True)
@@ -50,14 +62,53 @@ class LocalCluster:
             request_timeout_s=REQUEST_TIMEOUT_S,
         )
 
-    def fetch_text(self, process: Any, path: str, body: bytes | None = None) -> str:
-        headers = {"Authorization": f"Bearer {self.read_description()['token']}"}
+    def fetch_text(
+        self,
+        process: Any,
+        path: str,
+        body: bytes | None = None,
+        headers: dict[str, str] | None = None,
+    ) -> str:
+        headers = {"Authorization": f"Bearer {self.read_description()['token']}", **(headers or {})}
         request = urllib.request.Request(process["url"] + path, body, headers=headers)
         with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_S) as response:
             return str(response.read(), "utf-8")
 
     def fetch_store_stats(self) -> Any:
         return json.loads(self.fetch_text(self.list_processes("store")[0], "/-/stats"))
+
+    def replace_by_import(self, table: str, rows: pa.Table) -> int:
+        """Replaces the rows of ``table`` with one imported file, and returns the version."""
+        key = uuid.uuid4().hex
+        operations = [
+            {"op": "sql", "sql": f"TRUNCATE {table}"},
+            {"op": "import", "table": table, "uris": [self.upload_file(f"{key}.parquet", rows)]},
+        ]
+        body = json.dumps({"base_version": "latest", "operations": operations}).encode()
+        headers = {"Idempotency-Key": key, "Content-Type": "application/json"}
+        nodes = itertools.cycle(self.list_processes("node"))
+        deadline = time.monotonic() + RETRY_TIMEOUT_S
+        while True:
+            try:
+                response = self.fetch_text(next(nodes), "/v1/commits", body, headers)
+                return int(json.loads(response)["version"])
+            except (OSError, HTTPException) as error:  # The node is killed or frozen.
+                is_refused = isinstance(error, HTTPError) and error.code not in RETRIED_STATUSES
+                if is_refused or time.monotonic() > deadline:
+                    raise
+                time.sleep(1)
+
+    def upload_file(self, name: str, rows: pa.Table) -> str:
+        """Stores a Parquet file outside the warehouse, and returns its URI."""
+        credentials = self.read_description()["store_credentials"]
+        store = pyarrow.fs.S3FileSystem(
+            access_key=credentials["access_key_id"],
+            secret_key=credentials["secret_access_key"],
+            region="us-east-1",
+            endpoint_override=self.list_processes("store")[0]["url"],
+        )
+        pyarrow.parquet.write_table(rows, f"{IMPORT_BUCKET}/{name}", filesystem=store)
+        return f"s3://{IMPORT_BUCKET}/{name}"
 
     def list_backup_options(self) -> list[str]:
         """Returns the options with which another cluster keeps its backups in this one's store."""

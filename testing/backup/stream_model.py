@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import pyarrow as pa
+from local_cluster import LocalCluster
 
 import lockstep
 
@@ -15,6 +16,7 @@ BATCH_SIZE = 10
 ACCOUNT_COUNT = 97
 WINDOW_SIZE = 150
 CLONE_INTERVAL_S = 3
+IMPORT_INTERVAL_S = 2
 COMMIT_INTERVAL_S = 0.1
 SCHEMA = [
     "CREATE SCHEMA feed",
@@ -23,6 +25,7 @@ SCHEMA = [
     "CREATE TABLE feed.accounts (part BIGINT, account BIGINT, id BIGINT NOT NULL,"
     " PRIMARY KEY (part, account)) LATEST BY (id)",
     "CREATE TABLE feed.cloned (part BIGINT, account BIGINT, id BIGINT)",
+    "CREATE TABLE feed.imported (part BIGINT, account BIGINT, id BIGINT)",
     "CREATE MATERIALIZED VIEW feed.totals AS SELECT part, sum(id) FROM feed.recent GROUP BY part",
     "CREATE POLICY tenant ON feed.events USING (part = lockstep_claim('part'))",
 ]
@@ -45,13 +48,16 @@ def generate_rows(partition: int, start_offset: int, end_offset: int) -> list[Ro
     return [(partition, offset % ACCOUNT_COUNT, offset) for offset in offsets]
 
 
+def create_table(rows: list[Row]) -> pa.Table:
+    return pa.table(list(map(list, zip(*rows, strict=True))), names=["part", "account", "id"])
+
+
 def commit_next_batch(client: lockstep.Client, partition: int) -> Batch | None:
     """Loads the batch at the stored position, or returns None if another consumer did."""
     position = client.list_positions("feed").get(str(partition))
     offset = position or 0
     end_offset = offset + BATCH_SIZE
-    columns = zip(*generate_rows(partition, offset, end_offset), strict=True)
-    rows = pa.table(list(map(list, columns)), names=["part", "account", "id"])
+    rows = create_table(generate_rows(partition, offset, end_offset))
     operations: list[lockstep.Operation] = [
         lockstep.Append("feed.events", rows),
         lockstep.Append("feed.recent", rows),
@@ -81,11 +87,13 @@ class StreamModel:
         self.conflict_counts: list[int] = []
         # The version of each clone's commit, and the version of its source.
         self.clones: list[tuple[int, int]] = [(0, 0)]
+        self.import_versions: list[int] = []
 
     def copy_prefix(self, version: int) -> "StreamModel":
         model = StreamModel()
         model.batches = [batch for batch in self.batches if batch.version <= version]
         model.clones = [clone for clone in self.clones if clone[0] <= version]
+        model.import_versions = [other for other in self.import_versions if other <= version]
         return model
 
     def run_consumer(self, client: lockstep.Client, partition: int, stop: threading.Event) -> None:
@@ -110,6 +118,12 @@ class StreamModel:
             else:
                 self.clones.append((commit.version, version))
 
+    def run_importer(self, cluster: LocalCluster, stop: threading.Event) -> None:
+        """Keeps one file in its table, because compaction would merge several into its own."""
+        while not stop.wait(IMPORT_INTERVAL_S):
+            rows = create_table(generate_rows(len(self.import_versions) + 1, 0, BATCH_SIZE))
+            self.import_versions.append(cluster.replace_by_import("feed.imported", rows))
+
     def compute_positions(self) -> dict[int, int]:
         positions: dict[int, int] = {}
         for batch in sorted(self.batches):
@@ -129,7 +143,9 @@ class StreamModel:
         totals: Counter[int] = Counter()
         for partition, _, offset in recent_rows:
             totals[partition] += offset
+        import_count = len(self.import_versions)
         return {
+            "imported": generate_rows(import_count, 0, BATCH_SIZE if import_count else 0),
             "events": self.generate_last_rows(len(self.batches) * BATCH_SIZE),
             "recent": recent_rows,
             "totals": sorted(totals.items()),

@@ -9,6 +9,7 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.maintenance.backup.BackupLocations;
 import dev.lockstep.maintenance.backup.BackupService;
 import dev.lockstep.maintenance.checkpoint.Checkpointer;
+import dev.lockstep.maintenance.checkpoint.PublicationRecorder;
 import dev.lockstep.maintenance.cleanup.CleanupReport;
 import dev.lockstep.maintenance.cleanup.Collector;
 import dev.lockstep.maintenance.cleanup.OrphanScanner;
@@ -84,6 +85,11 @@ public final class Maintenance implements AutoCloseable {
         "retention", cleanupInterval, duties::isCollector, context.retention()::rotateIfDue);
     maintenance.startLoop(
         "checkpoint", cleanupInterval, duties::isCollector, checkpointer::runStep);
+    maintenance.startLoop(
+        "publication record",
+        () -> MAX_CLEANUP_INTERVAL,
+        duties::isCollector,
+        new PublicationRecorder(context)::runStep);
     maintenance.startLoop(
         "cleanup", cleanupInterval, duties::isCollector, maintenance.collector::runStep);
     maintenance.startLoop(

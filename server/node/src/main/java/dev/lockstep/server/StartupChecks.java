@@ -6,6 +6,7 @@ import dev.lockstep.catalog.Catalog;
 import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.cluster.rpc.RpcClient;
+import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
@@ -41,14 +42,18 @@ final class StartupChecks {
     repeatWhileRetryable(() -> checkFormatVersions(backends.catalog()));
     String clusterSecret = config.network().security().clusterSecret();
     repeatWhileRetryable(() -> SecretVerifier.checkSecret(backends.catalog(), clusterSecret));
+    repeatWhileRetryable(() -> Warehouse.fenceEarlierFormats(backends.catalog()));
     // Last, because it locks out the running nodes of release 0.1.0.
     repeatWhileRetryable(backends.catalog()::restrictAccess);
   }
 
-  /** Nodes of two formats cannot commit through each other's sequencer. */
+  /**
+   * Nodes of two formats cannot commit through each other's sequencer. After the conversion, an old
+   * one can do nothing but keep this one from starting.
+   */
   private static void checkFormatVersions(Catalog catalog) {
     List<Member> members = Membership.listIncompatibleMembers(catalog);
-    if (members.isEmpty()) {
+    if (members.isEmpty() || Warehouse.hasCurrentFormat(catalog)) {
       return;
     }
     // The entry of a killed node remains until its session expires, so this failure is retried.

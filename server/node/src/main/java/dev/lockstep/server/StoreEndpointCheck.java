@@ -28,7 +28,7 @@ final class StoreEndpointCheck {
   private static final Logger LOG = LoggerFactory.getLogger(StoreEndpointCheck.class);
 
   /** Bounds one check, since each endpoint that no longer exists costs a timeout. */
-  private static final int MAX_PROBED_ENDPOINT_COUNT = 8;
+  static final int MAX_PROBED_ENDPOINT_COUNT = 8;
 
   static final String REMEDY =
       "correct store-endpoints, or, if the warehouse has moved there, stop all nodes and run `lockstep catalog set-store-endpoints`";
@@ -112,8 +112,7 @@ final class StoreEndpointCheck {
 
   /** Returns false if {@code endpoint} does not answer, or no longer serves this warehouse. */
   private static boolean isProbeAt(Backends backends, URI endpoint, String key, List<URI> own) {
-    List<URI> endpoints = endpoint.equals(StoreEndpoints.AMAZON_S3) ? List.of() : List.of(endpoint);
-    try (ObjectStore store = backends.storeFactory().apply(endpoints)) {
+    try (ObjectStore store = backends.storeFactory().apply(StoreEndpoints.toConfigured(endpoint))) {
       Warehouse.verifyMarker(backends.catalog(), store);
       if (store.findSize(key).isPresent()) {
         return true;

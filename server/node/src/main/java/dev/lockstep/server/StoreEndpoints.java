@@ -52,6 +52,11 @@ public final class StoreEndpoints {
         : configuredEndpoints.stream().filter(endpoint -> !unverified.contains(endpoint)).toList();
   }
 
+  /** Returns the {@code store-endpoints} that reach only the {@code recorded} endpoint. */
+  static List<URI> toConfigured(URI recorded) {
+    return recorded.equals(AMAZON_S3) ? List.of() : List.of(recorded);
+  }
+
   /** Returns the newest first, and none before the first node of this release has started. */
   List<URI> getEndpoints() {
     return entry.stream()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.InMemoryCatalog;
@@ -12,9 +13,13 @@ import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.cluster.proto.MemberMessage;
 import dev.lockstep.cluster.rpc.RpcSecurity;
+import dev.lockstep.commit.warehouse.RootEntry;
+import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.Messages;
+import dev.lockstep.format.proto.RootProtos;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
@@ -144,11 +149,11 @@ class NodeStartTest {
   }
 
   @Test
-  void refusesToStartBesideANodeOfAnotherFormat(@TempDir Path directory) throws Exception {
+  void refusesToStartBesideANodeOfAnotherFormatOnlyBeforeTheConversion(@TempDir Path directory)
+      throws Exception {
     InMemoryCatalog catalog = new InMemoryCatalog();
     Backends backends = new Backends(catalog, new InMemoryObjectStore(), List.of(), "region");
-    NodeConfig first =
-        TestCluster.createConfig("first", directory, EnumSet.allOf(Duty.class), null);
+    NodeConfig first = TestCluster.createConfig("first", directory, Set.of(Duty.QUERY), null);
     NodeConfig second = TestCluster.createConfig("second", directory, Set.of(Duty.QUERY), null);
     String path = "/members/first";
 
@@ -159,9 +164,42 @@ class NodeStartTest {
           MemberMessage.parseFrom(entry.value()).toBuilder().setFormatVersion(2).build();
       catalog.transact(new Operation.Update(path, entry.revision(), format2Member.toByteString()));
 
+      Node.start(second, backends).close();
+
+      setRootFormat(catalog, 2);
       assertThatThrownBy(() -> Node.start(second, backends))
           .hasMessageContainingAll("node first", "formatVersion=3");
     }
+  }
+
+  /** A node of release 0.2.0 exits once its catalog has another id. */
+  @Test
+  void renewsTheCatalogIdOnceBeforeTheConversion(@TempDir Path directory) {
+    InMemoryCatalog catalog = new InMemoryCatalog();
+    Backends backends = new Backends(catalog, new InMemoryObjectStore(), List.of(), "region");
+    NodeConfig config = TestCluster.createConfig("node", directory, Set.of(Duty.QUERY), null);
+    Node.start(config, backends).close();
+    String oldId = Warehouse.findCatalogId(catalog).orElseThrow();
+    Node.start(config, backends).close();
+    assertThat(Warehouse.findCatalogId(catalog)).contains(oldId);
+    setRootFormat(catalog, 2);
+
+    Node.start(config, backends).close();
+    String newId = Warehouse.findCatalogId(catalog).orElseThrow();
+    Node.start(config, backends).close();
+
+    assertThat(newId).isNotEqualTo(oldId);
+    assertThat(Warehouse.findCatalogId(catalog)).contains(newId);
+  }
+
+  private static void setRootFormat(Catalog catalog, int formatVersion) {
+    Entry root = catalog.read(RootEntry.PATH).orElseThrow();
+    ByteString value =
+        Messages.parse(RootProtos.RootPointer.parser(), root.value()).toBuilder()
+            .setFormatVersion(formatVersion)
+            .build()
+            .toByteString();
+    catalog.transact(new Operation.Update(root.path(), root.revision(), value));
   }
 
   @Test

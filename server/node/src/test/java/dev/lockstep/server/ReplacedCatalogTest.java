@@ -9,14 +9,21 @@ import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.warehouse.CatalogRestore;
 import dev.lockstep.commit.warehouse.Warehouse;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
+import dev.lockstep.storage.ObjectPage;
+import dev.lockstep.storage.ObjectStore;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node of the old catalog that outlives a restore. */
 class ReplacedCatalogTest {
@@ -60,6 +67,45 @@ class ReplacedCatalogTest {
           .isNotNull();
       TestCluster.waitUntil(
           () -> catchThrowable(oldNode.getServices().admission()::checkNotDraining) != null);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/old-node-without-store-outlives-restore.md",
+      withExceptions = AssertionError.class)
+  void refusesLatestReadsAfterARestoreWhileItCannotReachTheStore() {
+    InMemoryCatalog oldCatalog = new InMemoryCatalog();
+    InMemoryCatalog newCatalog = new InMemoryCatalog();
+    AtomicBoolean isCutOff = new AtomicBoolean();
+    ObjectStore oldStore =
+        new ForwardingObjectStore(store) {
+          @Override
+          public ObjectPage listObjects(String prefix, String startAfter) {
+            if (isCutOff.get()) {
+              throw new LockstepException(ErrorCode.UNAVAILABLE, "cut off");
+            }
+            return super.listObjects(prefix, startAfter);
+          }
+        };
+    try (HttpClient httpClient = HttpClient.newHttpClient();
+        Node oldNode =
+            Node.start(
+                TestCluster.createConfig("old", directory, ALL_BUT_MAINTENANCE, null),
+                new Backends(oldCatalog, oldStore, List.of(), "region"))) {
+      TestClient oldClient = new TestClient(httpClient, oldNode.getUrl(), TestCluster.ADMIN_TOKEN);
+      oldClient.commitSql("CREATE SCHEMA before_restore").expectOk();
+      isCutOff.set(true);
+      CatalogRestore.restoreCatalog(newCatalog, store, false, SystemScheduler.INSTANCE);
+
+      try (Node newNode = startNode("new", ALL_BUT_MAINTENANCE, newCatalog)) {
+        new TestClient(httpClient, newNode.getUrl(), TestCluster.ADMIN_TOKEN)
+            .commitSql("CREATE SCHEMA after_restore")
+            .expectOk();
+
+        assertThat(oldClient.get("/v1/datasets").getText())
+            .containsAnyOf("after_restore", "UNAVAILABLE");
+      }
     }
   }
 

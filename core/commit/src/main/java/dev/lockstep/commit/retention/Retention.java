@@ -27,9 +27,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,9 @@ public final class Retention {
   private volatile @Nullable Confirmed confirmed;
   private volatile @Nullable Observation observation;
   private volatile VersionSet backedUpRetained = VersionSet.from(0);
+
+  /** The catalog connection whose settings were last found to be no older than the store's. */
+  private volatile OptionalLong checkedConnectionId = OptionalLong.empty();
 
   private Retention(
       Catalog catalog,
@@ -224,14 +229,16 @@ public final class Retention {
    * earlier processes have recorded. Any node may call it.
    */
   public void rotateIfDue() {
-    RetentionRecord current = read();
+    RetentionRecord current = update(adoptStoredSettings());
     // Otherwise a restore could bring back a deleted tag whose version has expired.
     backUpSettings(current.settings());
     Observation seen = observation;
     if (seen != null && seen.rotationCount == current.rotationCount()) {
       Duration openDuration = scheduler.getElapsedSince(seen.nanos);
       if (openDuration.compareTo(current.getMinOpenDuration(getPolicy(current))) >= 0) {
-        current = update(record -> rotateRecord(record, seen.rotationCount));
+        current =
+            update(
+                adoptStoredSettings().andThen(record -> rotateRecord(record, seen.rotationCount)));
       } else if (openDuration.minus(current.getOpenDuration()).compareTo(MAX_UNRECORDED_DURATION)
           >= 0) {
         current = update(record -> record.recordOpenDuration(seen.rotationCount, openDuration));
@@ -307,14 +314,36 @@ public final class Retention {
               ? record
               : next.withSettings(next.settings().addChangeId(changeId));
         };
-    backUpSettings(update(guardedChange, () -> mayBeApplied.set(true)).settings());
+    backUpSettings(
+        update(adoptStoredSettings().andThen(guardedChange), () -> mayBeApplied.set(true))
+            .settings());
   }
 
   @CanIgnoreReturnValue
   private RetentionSettings updateSettings(UnaryOperator<RetentionRecord> change) {
-    RetentionSettings settings = update(change).settings();
+    RetentionSettings settings = update(adoptStoredSettings().andThen(change)).settings();
     backUpSettings(settings);
     return settings;
+  }
+
+  /**
+   * Returns the change that gives a record the store's settings if those are newer. Between two
+   * connections, the catalog may have restarted from old disks. If a concurrent change explains the
+   * difference instead, the swap fails.
+   */
+  private UnaryOperator<RetentionRecord> adoptStoredSettings() {
+    OptionalLong connectionId = OptionalLong.of(catalog.getConnectionId());
+    return record -> {
+      if (checkedConnectionId.equals(OptionalLong.of(catalog.getConnectionId()))) {
+        return record;
+      }
+      Optional<RetentionSettings> stored = SettingsBackups.findNewer(store, record.settings());
+      if (stored.isEmpty()) {
+        checkedConnectionId = connectionId;
+        return record;
+      }
+      return record.adoptSettings(stored.get(), createInitialRecord().retained());
+    };
   }
 
   /** Any node completes the backup, because the node that made the change may have failed. */
@@ -376,11 +405,12 @@ public final class Retention {
   }
 
   /** Applies {@code change}, which must be idempotent because an unknown outcome is retried. */
-  private RetentionRecord update(UnaryOperator<RetentionRecord> change) {
+  private RetentionRecord update(Function<RetentionRecord, RetentionRecord> change) {
     return update(change, () -> {});
   }
 
-  private RetentionRecord update(UnaryOperator<RetentionRecord> change, Runnable onUnknownOutcome) {
+  private RetentionRecord update(
+      Function<RetentionRecord, RetentionRecord> change, Runnable onUnknownOutcome) {
     for (int attempt = 0; attempt < MAX_SWAP_ATTEMPTS; attempt++) {
       long startNanos = scheduler.getNanos();
       Entry entry = catalog.read(PATH).orElse(null);
@@ -400,7 +430,7 @@ public final class Retention {
 
   /** A restore must not undo an expiry that a client has learned of. */
   private RetentionRecord applyChange(
-      UnaryOperator<RetentionRecord> change, RetentionRecord record) {
+      Function<RetentionRecord, RetentionRecord> change, RetentionRecord record) {
     try {
       return change.apply(record);
     } catch (LockstepException e) {

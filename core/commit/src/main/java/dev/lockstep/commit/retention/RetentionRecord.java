@@ -65,6 +65,22 @@ record RetentionRecord(
   }
 
   /**
+   * Replaces the settings of an old catalog. As after a catalog restore, the period of every
+   * version restarts, because pins are lost too.
+   */
+  RetentionRecord adoptSettings(RetentionSettings stored, VersionSet storedRetained) {
+    VersionSet remaining = retained.intersect(storedRetained);
+    RetentionSettings adopted = stored;
+    // Release 0.3.0 let such versions expire.
+    for (var tag : stored.tags().entrySet()) {
+      if (!remaining.contains(tag.getValue())) {
+        adopted = adopted.removeTag(tag.getKey());
+      }
+    }
+    return createPinned(remaining, rotationCount + 1, adopted, restoredVersion);
+  }
+
+  /**
    * Returns how long the open generation must last. After a change of the period, nodes renew their
    * leases at the old interval until they notice it, which can take longer than a short period.
    */

@@ -10,8 +10,10 @@ import dev.lockstep.storage.ObjectSummary;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SettingsBackups {
   private static final String PREFIX = "tags/";
+
+  /** Nothing would reveal the loss of an only object together with the catalog. */
+  private static final String SECOND_PREFIX = "tags-copy/";
+
+  private static final Pattern KEY_PATTERN =
+      Pattern.compile("(%s|%s)[0-9a-f]{16}".formatted(PREFIX, SECOND_PREFIX));
 
   /** No tag can have this name. */
   private static final String PERIOD_NAME = "#period_ms";
@@ -38,18 +46,24 @@ public final class SettingsBackups {
   }
 
   static String getKey(RetentionSettings settings) {
-    return PREFIX + HexFormat.of().toHexDigits(settings.changeCount());
+    return formatKey(PREFIX, settings.changeCount());
+  }
+
+  private static String formatKey(String prefix, long changeCount) {
+    return prefix + HexFormat.of().toHexDigits(changeCount);
   }
 
   static void write(ObjectStore store, RetentionSettings settings) {
+    byte[] content = PackTrailer.encode(encodePayload(settings));
     try {
-      store.putIfAbsent(getKey(settings), PackTrailer.encode(encodePayload(settings)));
+      store.putIfAbsent(getKey(settings), content);
     } catch (ObjectAlreadyExistsException e) {
       // A backup of format version 1 differs in its trailer alone.
       if (!isIntact(store, settings)) {
         throw e;
       }
     }
+    store.putIfAbsent(formatKey(SECOND_PREFIX, settings.changeCount()), content);
   }
 
   /** Stores what the first node of a restored warehouse builds its retention record from. */
@@ -79,25 +93,56 @@ public final class SettingsBackups {
     return !listKeys(store).isEmpty();
   }
 
+  /**
+   * Returns the stored settings if they contradict {@code settings}. A backup follows its change in
+   * the catalog, so they were then read from an old catalog, or before a concurrent change.
+   */
+  static Optional<RetentionSettings> findNewer(ObjectStore store, RetentionSettings settings) {
+    List<String> keys = listKeys(store);
+    long changeCount = findLastCount(keys);
+    if (keys.isEmpty()
+        || changeCount < settings.changeCount()
+        || (changeCount == settings.changeCount() && settings.isBackedUp())) {
+      return Optional.empty();
+    }
+    return Optional.of(read(store, changeCount))
+        .filter(
+            stored ->
+                changeCount > settings.changeCount()
+                    || !encodePayload(stored).equals(encodePayload(settings)));
+  }
+
   static RetentionSettings readLatest(ObjectStore store) {
     List<String> keys = listKeys(store);
-    if (keys.isEmpty()) {
-      return RetentionSettings.EMPTY;
-    }
-    String key = keys.getLast();
+    return keys.isEmpty() ? RetentionSettings.EMPTY : read(store, findLastCount(keys));
+  }
+
+  private static RetentionSettings read(ObjectStore store, long changeCount) {
     SortedMap<String, Long> values = new TreeMap<>();
-    for (String line :
-        PackTrailer.read(key, store.getObject(key)).toStringUtf8().lines().toList()) {
+    for (String line : readPayload(store, changeCount).toStringUtf8().lines().toList()) {
       int separator = line.indexOf(' ');
       values.put(line.substring(0, separator), Long.parseLong(line.substring(separator + 1)));
     }
     Long periodMillis = values.remove(PERIOD_NAME);
     return new RetentionSettings(
-        HexFormat.fromHexDigitsToLong(key.substring(PREFIX.length())),
+        changeCount,
         values,
         periodMillis == null ? null : RetentionPolicy.ofMillis(periodMillis),
         true,
         List.of());
+  }
+
+  private static ByteString readPayload(ObjectStore store, long changeCount) {
+    String key = formatKey(PREFIX, changeCount);
+    try {
+      return PackTrailer.read(key, store.getObject(key));
+    } catch (LockstepException e) {
+      String secondKey = formatKey(SECOND_PREFIX, changeCount);
+      if (e.getCode() != ErrorCode.DATA_CORRUPTED || store.findSize(secondKey).isEmpty()) {
+        throw e;
+      }
+      return PackTrailer.read(secondKey, store.getObject(secondKey));
+    }
   }
 
   /** Returns the highest version that the latest backup tags, or 0. */
@@ -108,10 +153,23 @@ public final class SettingsBackups {
   /** Returns the keys of the backups that a newer one replaces. */
   public static List<String> listObsoleteKeys(ObjectStore store) {
     List<String> keys = listKeys(store);
-    return keys.subList(0, Math.max(0, keys.size() - 1));
+    long lastCount = findLastCount(keys);
+    return keys.stream().filter(key -> parseCount(key) < lastCount).toList();
+  }
+
+  private static long findLastCount(List<String> keys) {
+    return keys.stream().mapToLong(SettingsBackups::parseCount).max().orElse(0);
+  }
+
+  private static long parseCount(String key) {
+    return HexFormat.fromHexDigitsToLong(key.substring(key.indexOf('/') + 1));
   }
 
   private static List<String> listKeys(ObjectStore store) {
-    return store.streamObjects(PREFIX).map(ObjectSummary::key).toList();
+    return store
+        .streamObjects("tags")
+        .map(ObjectSummary::key)
+        .filter(KEY_PATTERN.asMatchPredicate())
+        .toList();
   }
 }

@@ -148,7 +148,7 @@ public final class CatalogRestore {
     checkUnchanged(store, candidates);
   }
 
-  private static void checkSingleHistory(ObjectStore store, StoredPacks packs) {
+  static void checkSingleHistory(ObjectStore store, StoredPacks packs) {
     for (RestoreMarker marker : RestoreMarker.listMarkers(store)) {
       Optional<PackId> pack = packs.findDivergentPack(marker);
       if (pack.isPresent()) {

@@ -29,7 +29,7 @@ public final class IdentityCheckingStore extends ForwardingObjectStore {
 
   /** Their highest key counts, so one object of another warehouse would replace the settings. */
   private static final List<String> SETTING_PREFIXES =
-      List.of("tags/", "access/log/", "access/snapshots/", "backup-schedule/");
+      List.of("tags/", "tags-copy/", "access/log/", "access/snapshots/", "backup-schedule/");
 
   private final String warehouseId;
   private final MonotonicClock clock;

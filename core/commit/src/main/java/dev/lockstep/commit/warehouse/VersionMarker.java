@@ -37,7 +37,9 @@ public record VersionMarker(PackId pack, long version, long publishedVersion) {
     return store
         .streamObjects(ROOT)
         .flatMap(object -> parseKey(object.key()).stream())
-        .max(Comparator.comparing(VersionMarker::pack, LaterPacks.PACK_ORDER));
+        .max(
+            Comparator.comparing(VersionMarker::pack, LaterPacks.PACK_ORDER)
+                .thenComparingLong(VersionMarker::publishedVersion));
   }
 
   /**

@@ -7,11 +7,13 @@ import com.google.common.hash.Hashing;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
+import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.commit.election.Lease;
 import dev.lockstep.commit.proto.CommitProtos.WarehouseRecord;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.FormatVersion;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.edit.HeadEditor;
@@ -42,6 +44,7 @@ public final class Warehouse {
 
   static final String PATH = "/warehouse";
 
+  private static final String MOVE_PREFIX = "moves/";
   private static final int MAX_STEP_COUNT = 10;
   private static final Pattern ID_PATTERN = Pattern.compile("[0-9a-f-]{36}");
 
@@ -94,12 +97,57 @@ public final class Warehouse {
   /** Returns the operations that give {@code catalog} another id, and fence its sequencer. */
   public static List<Operation> createIdRenewal(Catalog catalog) {
     Entry entry = catalog.read(PATH).orElseThrow();
-    WarehouseRecord record = Messages.parse(WarehouseRecord.parser(), entry.value());
+    return createIdRenewal(catalog, entry, Messages.parse(WarehouseRecord.parser(), entry.value()));
+  }
+
+  private static List<Operation> createIdRenewal(
+      Catalog catalog, Entry entry, WarehouseRecord record) {
     WarehouseRecord renewed =
         record.toBuilder().setCreatedAtMillis(record.getCreatedAtMillis() + 1).build();
     return List.of(
         new Operation.Update(PATH, entry.revision(), renewed.toByteString()),
         Lease.readLatest(catalog).createRevocation());
+  }
+
+  /** Returns whether {@code catalog} holds a warehouse that no earlier format's node can open. */
+  public static boolean hasCurrentFormat(Catalog catalog) {
+    return findCatalogId(catalog).isPresent() && RootEntry.hasCurrentFormat(catalog);
+  }
+
+  /**
+   * Renews the catalog's id once before its conversion. A node of an earlier format checks only
+   * that id after its start, so one that is paused or cut off now would otherwise never exit.
+   */
+  public static void fenceEarlierFormats(Catalog catalog) {
+    if (findCatalogId(catalog).isEmpty()) {
+      return;
+    }
+    Entry entry = catalog.read(PATH).orElseThrow();
+    WarehouseRecord record = Messages.parse(WarehouseRecord.parser(), entry.value());
+    if (record.getFencedFormatVersion() == FormatVersion.CURRENT
+        || RootEntry.hasCurrentFormat(catalog)) {
+      return;
+    }
+    WarehouseRecord fenced =
+        record.toBuilder().setFencedFormatVersion(FormatVersion.CURRENT).build();
+    TransactionResult result = catalog.transact(createIdRenewal(catalog, entry, fenced));
+    if (!(result instanceof TransactionResult.Applied)) {
+      throw new LockstepException(
+          ErrorCode.UNAVAILABLE,
+          "the catalog answered %s to the renewal of its id".formatted(result));
+    }
+  }
+
+  /** Stores a new object that counts a change of the store's endpoints, and returns its key. */
+  public static String recordMove(ObjectStore store) {
+    String key = MOVE_PREFIX + UUID.randomUUID();
+    store.putIfAbsent(key, new byte[0]);
+    return key;
+  }
+
+  /** The store that a warehouse has left has a lower count than its current one. */
+  public static long countMoves(ObjectStore store) {
+    return store.streamObjects(MOVE_PREFIX).filter(object -> !object.isDirectoryMarker()).count();
   }
 
   public static String readId(Catalog catalog) {
@@ -124,7 +172,10 @@ public final class Warehouse {
     return store.findSize(pack.getObjectKey()).isPresent();
   }
 
-  /** Throws {@code INVALID_REQUEST} unless {@code store} holds this warehouse and its last pack. */
+  /**
+   * Throws {@code INVALID_REQUEST} unless {@code store} holds this warehouse, its last pack and no
+   * other history.
+   */
   public static void checkCurrentStore(Catalog catalog, ObjectStore store) {
     Entry entry =
         catalog.read(PATH).orElseThrow(() -> createRefusal("the catalog holds no warehouse"));
@@ -134,6 +185,15 @@ public final class Warehouse {
           "%s lacks the last published pack; repeat the copy while the nodes are stopped"
               .formatted(store.getLocation()));
     }
+    long epoch = RootEntry.readLatest(catalog).pointer().head().pack().epoch();
+    for (RestoreMarker marker : RestoreMarker.listMarkers(store)) {
+      if (marker.restoredEpoch() > epoch) {
+        throw createRefusal(
+            "%s holds two histories: another catalog was restored from it, as %s shows; repeat the copy, and delete the objects that its source does not have"
+                .formatted(store.getLocation(), marker.getObjectKey()));
+      }
+    }
+    CatalogRestore.checkSingleHistory(store, new StoredPacks(store));
   }
 
   /** Returns the well-formed id of the warehouse in {@code store}, also during its restore. */

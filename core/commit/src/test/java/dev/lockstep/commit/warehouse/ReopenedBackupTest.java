@@ -23,12 +23,12 @@ import org.junit.jupiter.api.Test;
 class ReopenedBackupTest {
   private final ObjectStore original = new InMemoryObjectStore();
   private final ObjectStore backup = new InMemoryObjectStore();
+  private final InMemoryCatalog catalog = new InMemoryCatalog();
   private RootPointer copiedRoot;
   private RootPointer backupRoot;
 
   @BeforeEach
   void openBackup() {
-    InMemoryCatalog catalog = new InMemoryCatalog();
     Warehouse.openWarehouse(catalog, original, SystemScheduler.INSTANCE);
     copiedRoot = writePacks(original, RootEntry.readLatest(catalog).pointer(), 1, 1);
     copyObjects();
@@ -41,6 +41,14 @@ class ReopenedBackupTest {
     copyObjects();
 
     assertThatThrownBy(this::restoreBackup).hasMessageContaining("two histories");
+  }
+
+  @Test
+  void refusesAMoveToCopyThatKeptObjectsOfEarlierRestore() {
+    Warehouse.checkCurrentStore(catalog, original);
+
+    assertThatThrownBy(() -> Warehouse.checkCurrentStore(catalog, backup))
+        .hasMessageContaining("two histories");
   }
 
   @Test

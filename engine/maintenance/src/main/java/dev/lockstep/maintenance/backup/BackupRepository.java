@@ -142,6 +142,23 @@ public final class BackupRepository implements AutoCloseable {
     return bound;
   }
 
+  /** Throws {@code INVALID_REQUEST} if a store with a higher count has used this location. */
+  void raiseMoveCount(BackupIndex bound, long moveCount) {
+    if (moveCount < bound.getMoveCount()) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "%s holds the backups of a warehouse that has moved from this store to another; choose an empty prefix"
+              .formatted(store.getLocation()));
+    }
+    if (moveCount > bound.getMoveCount()) {
+      updateIndex(
+          current ->
+              current.toBuilder()
+                  .setMoveCount(Math.max(moveCount, current.getMoveCount()))
+                  .build());
+    }
+  }
+
   Backup readBackup(IndexedBackup backup) {
     String key = backup.getManifestKey();
     return new Backup(

@@ -7,6 +7,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.Messages;
 import dev.lockstep.maintenance.MaintenanceContext;
+import dev.lockstep.maintenance.proto.BackupIndex;
 import dev.lockstep.maintenance.proto.BackupSchedule;
 import dev.lockstep.maintenance.proto.IndexedBackup;
 import dev.lockstep.maintenance.verification.VerificationReport;
@@ -44,8 +45,8 @@ public final class BackupService {
   private volatile long lastPruneCheckMillis;
 
   /**
-   * {@code accessReader} returns a snapshot of the access log, and {@code copyIdReader} an id if
-   * the warehouse was opened from a copy.
+   * {@code accessReader} returns a snapshot of the access log, and {@code copyIdReader} the id that
+   * tells the warehouse from its copies, if it has one.
    */
   public BackupService(
       MaintenanceContext context,
@@ -185,7 +186,9 @@ public final class BackupService {
   /** Returns the backups. A copy of the prefix has its original's warehouse id and schedule. */
   private List<IndexedBackup> bindRepository(BackupRepository repository) {
     String suffix = copyIdReader.get().map(copyId -> "/" + copyId).orElse("");
-    return repository.bindWarehouse(Warehouse.readId(context.catalog()) + suffix).getBackupsList();
+    BackupIndex index = repository.bindWarehouse(Warehouse.readId(context.catalog()) + suffix);
+    repository.raiseMoveCount(index, Warehouse.countMoves(context.store()));
+    return index.getBackupsList();
   }
 
   private BackupRepository openRepository(String uri) {

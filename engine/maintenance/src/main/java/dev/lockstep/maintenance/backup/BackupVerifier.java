@@ -104,6 +104,21 @@ final class BackupVerifier {
           .row(ImportedFiles.getFooter(file))
           .putIfAbsent(file.getCopyKey(), new UsedCopy(file, id));
     }
+    checkOneContentPerUri(backup);
+  }
+
+  private static void checkOneContentPerUri(Backup backup) {
+    Map<String, String> keysByUri = new HashMap<>();
+    for (ImportedFile file : backup.manifest().getImportsList()) {
+      if (!keysByUri
+          .computeIfAbsent(file.getUri(), _ -> file.getCopyKey())
+          .equals(file.getCopyKey())) {
+        throw new LockstepException(
+            ErrorCode.DATA_CORRUPTED,
+            "a table or tag needs an earlier content of %s, but a restore provides only the last; restore it from an earlier backup"
+                .formatted(file.getUri()));
+      }
+    }
   }
 
   /** A restore also copies the objects of the ledger that no version reaches any more. */

@@ -3,6 +3,7 @@ package dev.lockstep.maintenance.backup;
 import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
 import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.catalog.InMemoryCatalog;
@@ -11,6 +12,9 @@ import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.maintenance.MaintainedWarehouse;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
@@ -30,9 +34,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backups of a warehouse that is compacted and cleaned up meanwhile. */
 class BackupTest extends BackupFixture {
+  private static final String REPLACED_URI = "s3://lake/latest.parquet";
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void restoresEveryRemainingBackupOfARandomHistory(long seed) {
@@ -251,6 +258,43 @@ class BackupTest extends BackupFixture {
   }
 
   @Test
+  void refusesTheStoreThatTheWarehouseHasLeft() {
+    createBackup();
+    String moveKey = Warehouse.recordMove(warehouse.objects);
+    createBackup();
+
+    var _ = warehouse.objects.deleteObjects(List.of(moveKey));
+
+    assertThatThrownBy(this::createBackup).hasMessageContaining("has moved from this store");
+    assertThatThrownBy(() -> backups.pruneBackups(LOCATION, Duration.ZERO))
+        .hasMessageContaining("has moved from this store");
+    assertThat(backups.listBackups(LOCATION)).hasSize(2);
+  }
+
+  @Test
+  void reportsATagWhoseImportedFileWasReplaced() throws Exception {
+    backUpTagAndReplaceItsImport();
+
+    assertThat(listProblems()).singleElement().asString().contains(REPLACED_URI);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/restore-of-reimported-uri.md",
+      withExceptions = AssertionError.class)
+  void restoresATagWhoseImportedFileWasReplaced() throws Exception {
+    backUpTagAndReplaceItsImport();
+    InMemoryObjectStore target = new InMemoryObjectStore();
+
+    try (MaintainedWarehouse restored = restoreBackup(null, target)) {
+      target.overwriteObject(REPLACED_URI, new RestoredImports(target).getObject(REPLACED_URI));
+      TableName january = new TableName("fleet", "january");
+      assertThatCode(() -> restored.readRowsCold(new VersionSelector.Tagged("january"), january))
+          .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
   void refusesUnsafeLocations() {
     openStore(StoreLocation.parse("s3://backups/used"))
         .putIfAbsent("objects/report.csv", new byte[1]);
@@ -274,6 +318,17 @@ class BackupTest extends BackupFixture {
                     openStore(StoreLocation.parse(LOCATION)),
                     warehouse.scheduler))
         .hasMessageContaining("holds backups");
+  }
+
+  private void backUpTagAndReplaceItsImport() throws Exception {
+    TableName january = warehouse.createTable("january", /* keyed= */ false);
+    importRow(january, REPLACED_URI, 1);
+    warehouse.context.retention().createTag("january", warehouse.getLatest().getVersion());
+    createBackup();
+    warehouse.commit(
+        _ -> List.of(new Change.DropTable(TableTarget.of(warehouse.getTable(january)))));
+    importRow(warehouse.createTable("february", /* keyed= */ false), REPLACED_URI, 2);
+    createBackup();
   }
 
   private PruneReport pruneToNewest(int backupCount) {

@@ -10,6 +10,7 @@ import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
+import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.commit.proto.RetentionProtos;
@@ -378,6 +379,60 @@ class RetentionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void adoptsTheSettingsThatAnOldCatalogLacks(boolean restartsNode) {
+    ByteString oldRecord = context.catalog().read(Retention.PATH).orElseThrow().value();
+    long version = warehouse.getLatest().getVersion();
+    context.retention().createTag("audit", version);
+    context.retention().setPolicy(new RetentionPolicy(RETENTION.multipliedBy(2)));
+    warehouse.createTable("later", /* keyed= */ false);
+
+    deleteRecord();
+    context.catalog().transact(new Operation.Create(Retention.PATH, oldRecord));
+    ((InMemoryCatalog) context.catalog()).reconnect();
+    Retention node = restartsNode ? startNode(null) : context.retention();
+    warehouse.passTime(RETENTION.multipliedBy(5));
+    node.createTag("next", warehouse.getLatest().getVersion());
+
+    assertThat(node.listTags()).containsOnlyKeys("audit", "next");
+    assertThat(node.readPeriod()).contains(RETENTION.multipliedBy(2));
+    assertThat(isRetained(version)).isTrue();
+  }
+
+  @Test
+  void startsAfterAnOldCatalogHasReusedTheNumberOfABackup() throws Exception {
+    ByteString oldRecord = context.catalog().read(Retention.PATH).orElseThrow().value();
+    context.retention().createTag("audit", 1);
+    var record = RetentionProtos.RetentionRecord.parseFrom(oldRecord).toBuilder();
+    var settings = record.getSettingsBuilder();
+    settings
+        .setChangeCount(settings.getChangeCount() + 1)
+        .setIsBackedUp(false)
+        .putTags("failed", 1);
+
+    deleteRecord();
+    context.catalog().transact(new Operation.Create(Retention.PATH, record.build().toByteString()));
+
+    assertThat(startNode(null).listTags()).containsOnlyKeys("audit");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTagsWhenTheCatalogAndTheirNewestObjectAreLost(boolean isDamaged) {
+    context.retention().createTag("audit", 1);
+    String key = warehouse.listKeys("tags/").getLast();
+    if (isDamaged) {
+      warehouse.objects.overwriteObject(key, new byte[1]);
+    } else {
+      warehouse.objects.deleteObjects(List.of(key));
+    }
+
+    deleteRecord();
+
+    assertThat(startNode(null).listTags()).containsOnlyKeys("audit");
+  }
+
   private boolean isRetained(long version) {
     return context.retention().readRetainedVersions().contains(version);
   }
@@ -389,7 +444,7 @@ class RetentionTest {
   }
 
   private void deleteBackups() {
-    warehouse.objects.deleteObjects(warehouse.listKeys("tags/"));
+    warehouse.objects.deleteObjects(warehouse.listKeys("tags"));
   }
 
   private static void assertFails(ErrorCode expectedCode, ThrowingCallable call) {

@@ -46,6 +46,11 @@ final class ApiClient implements AutoCloseable {
   private final ClusterHttpClient.RetryPolicy policy;
 
   ApiClient(List<URI> urls, String token, @Nullable Path trustedCertificate, Duration nodeTimeout) {
+    if (urls.isEmpty()) {
+      throw new LockstepException(
+          ErrorCode.UNAVAILABLE,
+          "the cluster has no nodes; run 'lockstep cluster up' with --nodes 1 or more");
+    }
     this.httpFactory =
         nodes ->
             new ClusterHttpClient(

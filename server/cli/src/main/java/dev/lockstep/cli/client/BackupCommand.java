@@ -26,6 +26,7 @@ import picocli.CommandLine.Parameters;
 public final class BackupCommand {
   private static final String PATH = "/v1/backups";
   private static final String SCHEDULE_PATH = PATH + "/schedule";
+  private static final String SHOW_SCHEDULE_COMMAND = "backup schedule";
   private static final String URI_DESCRIPTION =
       "s3://bucket/prefix, under the node option backup-prefixes.";
 
@@ -107,14 +108,15 @@ public final class BackupCommand {
     void runCommand(ApiClient client) {
       if (uri != null && interval != null && keepDuration != null) {
         printObject(
-            client.send(
+            client.sendOnce(
                 "PUT",
                 SCHEDULE_PATH,
                 ApiClient.JSON
                     .createObjectNode()
                     .put("uri", uri)
                     .put("interval_ms", TimeUnit.MILLISECONDS.convert(interval))
-                    .put("keep_ms", TimeUnit.MILLISECONDS.convert(keepDuration))));
+                    .put("keep_ms", TimeUnit.MILLISECONDS.convert(keepDuration)),
+                SHOW_SCHEDULE_COMMAND));
       } else if (uri == null && interval == null && keepDuration == null) {
         printObject(client.get(SCHEDULE_PATH));
       } else {
@@ -127,7 +129,7 @@ public final class BackupCommand {
   static final class Unschedule extends ClientCommand {
     @Override
     void runCommand(ApiClient client) {
-      client.delete(SCHEDULE_PATH);
+      client.sendOnce("DELETE", SCHEDULE_PATH, /* body= */ null, SHOW_SCHEDULE_COMMAND);
     }
   }
 }

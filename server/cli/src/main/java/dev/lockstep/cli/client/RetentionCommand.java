@@ -26,10 +26,11 @@ public final class RetentionCommand {
   }
 
   private static JsonNode sendPeriod(ApiClient client, Duration period) {
-    return client.send(
+    return client.sendOnce(
         "PUT",
         PATH,
-        ApiClient.JSON.createObjectNode().put("period_ms", TimeUnit.MILLISECONDS.convert(period)));
+        ApiClient.JSON.createObjectNode().put("period_ms", TimeUnit.MILLISECONDS.convert(period)),
+        "retention show");
   }
 
   @Command(name = "show", description = "Show the retention period.")

@@ -7,6 +7,7 @@ import dev.lockstep.commit.retention.SettingsBackups;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.warehouse.CatalogRestore;
 import dev.lockstep.server.StoreEndpoints;
+import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.s3.S3ObjectStore;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -46,12 +47,12 @@ final class CatalogRestoreCommand implements Callable<Integer> {
       StoreEndpoints.read(catalog)
           .replaceEndpoints(
               StoreEndpoints.listVerified(store, config.createStoreConfig().endpoints()));
-      printResult(result, SettingsBackups.hasBackup(store));
+      printResult(result, store);
     }
     return ExitCode.OK;
   }
 
-  private void printResult(CatalogRestore.Result result, boolean hasSettings) {
+  private void printResult(CatalogRestore.Result result, ObjectStore store) {
     PrintWriter output = command.commandLine().getOut();
     if (result.plan().hasDiscardedVersions()) {
       output.printf("Discarded %s.%n", result.plan().formatDiscardedVersions());
@@ -60,7 +61,12 @@ final class CatalogRestoreCommand implements Callable<Integer> {
       output.printf(
           "Warning: the store lacks %s of a restored commit. Run 'lockstep verify'.%n", key);
     }
-    if (!hasSettings) {
+    if (store.listObjects("access/", null).objects().isEmpty()) {
+      output.println(
+          "Warning: the store has no tokens. Releases before 0.3.0 kept them only in the catalog,"
+              + " so issue them again.");
+    }
+    if (!SettingsBackups.hasBackup(store)) {
       output.println(
           "Warning: the store has no tags and no retention period. If the warehouse had any,"
               + " recover its objects under tags/ before you start the nodes.");

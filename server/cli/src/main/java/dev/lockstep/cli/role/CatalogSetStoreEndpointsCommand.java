@@ -9,12 +9,15 @@ import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.server.FormerStores;
 import dev.lockstep.server.StoreEndpoints;
 import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.s3.S3ObjectStore;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -30,6 +33,8 @@ import picocli.CommandLine.Spec;
         "Confirm that the warehouse has moved to other store endpoints. Nodes must be stopped.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class CatalogSetStoreEndpointsCommand implements Callable<Integer> {
+  private static final Duration FORMER_STORE_TIMEOUT = Duration.ofSeconds(2);
+
   @Spec private CommandSpec command;
 
   @Option(
@@ -50,11 +55,21 @@ final class CatalogSetStoreEndpointsCommand implements Callable<Integer> {
       store.verifyAllEndpoints();
       Warehouse.checkCurrentStore(catalog, store);
       List<URI> endpoints = StoreEndpoints.listVerified(store, storeConfig.endpoints());
+      List<URI> failedEndpoints =
+          FormerStores.markAsCopies(
+              catalog,
+              store,
+              endpoints,
+              former ->
+                  S3ObjectStore.open(storeConfig.withEndpoints(former), FORMER_STORE_TIMEOUT));
       record.confirmMove(endpoints, store.getWritePositions());
-      command
-          .commandLine()
-          .getOut()
-          .printf("Recorded the store endpoints %s. Start the nodes.%n", endpoints);
+      PrintWriter output = command.commandLine().getOut();
+      if (!failedEndpoints.isEmpty()) {
+        output.printf(
+            "The former endpoints %s cannot be reached with this config. If they are those of another store, delete the prefix there.%n",
+            failedEndpoints);
+      }
+      output.printf("Recorded the store endpoints %s. Start the nodes.%n", endpoints);
     }
     return ExitCode.OK;
   }

@@ -115,6 +115,11 @@ class ApiClientTest {
     }
   }
 
+  @Test
+  void refusesAClusterWithoutNodes() {
+    assertThatThrownBy(() -> createClient().get("/v1/status")).hasMessageContaining("no nodes");
+  }
+
   private URI startNode(HttpHandler apiHandler, HttpHandler healthHandler) throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);

@@ -38,6 +38,23 @@ class CommandEffectsTest extends JavaClientTestBase {
   }
 
   @Test
+  void retentionSetKeepsThePeriodThatAnotherClientSetAfterIt() throws IOException {
+    runWithLostResponse(
+        () -> CommandResult.runSuccessfully(getClusterDirectory(), "retention", "set", "2h"),
+        "retention",
+        "set",
+        "3h");
+
+    assertThat(CommandResult.runSuccessfully(getClusterDirectory(), "retention", "show"))
+        .contains("7200000");
+  }
+
+  @Test
+  void backupUnscheduleIsSentOnce() throws IOException {
+    runWithLostResponse(() -> {}, "backup", "unschedule");
+  }
+
+  @Test
   void commitRefusesAPartitionColumnThatTheTableLacks() throws IOException {
     String table = createTable("id BIGINT, region_name VARCHAR");
     Path partition = Files.createDirectory(directory.resolve("region=EU"));

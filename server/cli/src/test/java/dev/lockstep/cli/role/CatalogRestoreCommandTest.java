@@ -38,7 +38,7 @@ final class CatalogRestoreCommandTest {
 
       assertThat(restored.exitCode()).as(restored.output()).isZero();
       // No node has run, so the store has no backup of the settings.
-      assertThat(restored.output()).contains("no tags and no retention period");
+      assertThat(restored.output()).contains("no tags and no retention period", "no tokens");
       // This throws if the catalog is not bound to the warehouse in the store.
       openWarehouse(cluster);
     } finally {

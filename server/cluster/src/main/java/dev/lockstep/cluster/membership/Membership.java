@@ -166,7 +166,7 @@ public final class Membership implements AutoCloseable {
 
   /** Throws {@code INVALID_REQUEST} if a registered node lacks one of {@code features}. */
   public void checkMembersSupport(FeatureSet features) {
-    for (MemberMessage member : ViewPublisher.listMembers(catalog)) {
+    for (MemberMessage member : ViewPublisher.listUsableMembers(catalog)) {
       FeatureSet missing = features.minus(new FeatureSet(member.getSupportedFeatures()));
       if (!missing.isEmpty()) {
         throw new LockstepException(

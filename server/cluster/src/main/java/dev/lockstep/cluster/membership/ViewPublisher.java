@@ -8,6 +8,7 @@ import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.cluster.proto.MemberMessage;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.FormatVersion;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -103,7 +104,7 @@ final class ViewPublisher implements AutoCloseable {
     oftenWrittenDatasets = listOftenWrittenDatasets();
     if (haveMembersChanged.getAndSet(false)) {
       try {
-        List<MemberMessage> messages = listMembers(catalog);
+        List<MemberMessage> messages = listUsableMembers(catalog);
         members = messages.stream().map(Member::fromMessage).toList();
         standbyMembers =
             RoutePlanner.admitStandbyMembers(
@@ -193,6 +194,13 @@ final class ViewPublisher implements AutoCloseable {
     routes.replaceAll((_, owners) -> owners.stream().filter(liveMembers::contains).toList());
     routes.values().removeIf(List::isEmpty);
     return routes;
+  }
+
+  /** Omits a node of an earlier format that has outlived the conversion. */
+  static List<MemberMessage> listUsableMembers(Catalog catalog) {
+    return listMembers(catalog).stream()
+        .filter(message -> message.getFormatVersion() >= FormatVersion.CURRENT)
+        .toList();
   }
 
   static List<MemberMessage> listMembers(Catalog catalog) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.MoreCollectors;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.catalog.Operation;
+import dev.lockstep.format.FormatVersion;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -40,7 +41,10 @@ class CompactorAssignmentTest {
       catalog.transact(
           new Operation.Create(
               Membership.MEMBERS_DIRECTORY + "/" + member.name(),
-              member.toMessage(/* isStandby= */ false).toByteString()));
+              member.toMessage(/* isStandby= */ false).toBuilder()
+                  .setFormatVersion(FormatVersion.CURRENT)
+                  .build()
+                  .toByteString()));
     }
     startCoordinator();
   }

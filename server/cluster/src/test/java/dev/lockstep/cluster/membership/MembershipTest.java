@@ -9,6 +9,7 @@ import dev.lockstep.catalog.Operation;
 import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.cluster.rpc.RpcSecurity;
 import dev.lockstep.cluster.rpc.RpcServer;
+import dev.lockstep.format.FeatureSet;
 import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -57,6 +58,25 @@ class MembershipTest {
       nowNanos.addAndGet(interval.toNanos());
       nodes.forEach(this::runTick);
     }
+  }
+
+  @Test
+  void ignoresANodeOfAnEarlierFormat() {
+    addNodes(1);
+    Member oldMember = RoutePlannerTest.createMembers(2).getLast();
+    catalog.transact(
+        new Operation.Create(
+            Membership.MEMBERS_DIRECTORY + "/" + oldMember.name(),
+            oldMember.toMessage(/* isStandby= */ false).toBuilder()
+                .setFormatVersion(2)
+                .build()
+                .toByteString()));
+
+    runTicks(3, Duration.ofSeconds(1));
+
+    Membership node = nodes.getFirst();
+    assertThat(node.getView().getMembers()).containsExactly(node.getSelf());
+    node.checkMembersSupport(FeatureSet.SUPPORTED);
   }
 
   @Test

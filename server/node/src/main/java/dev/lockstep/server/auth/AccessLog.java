@@ -195,6 +195,8 @@ public final class AccessLog implements AutoCloseable {
     boolean isRewritten = !current.sentinel().map(sentinels::isOriginal).orElse(true);
     if (current.sequence() == 0) {
       changes.addAll(CatalogTokens.readTokens(catalog));
+      // A copy from before the log existed starts a log of its own.
+      changes.add(AccessState.createCopyChange(UUID.randomUUID().toString()));
     } else if (!isRewritten && !Collections.disjoint(addresses, current.storeAddresses())) {
       addresses.addAll(current.storeAddresses());
     } else if (!hasPointer) {

@@ -17,7 +17,7 @@ import java.util.Optional;
  * The result of the entries 1 to {@code sequence} of the {@link AccessLog}.
  *
  * @param storeAddresses where the log has been written; anywhere else it may be a backup
- * @param copyId changes whenever the log is opened as a backup
+ * @param copyId random for a new log, and changes whenever the log is opened as a backup
  */
 record AccessState(
     long sequence,

@@ -14,13 +14,21 @@ import java.util.UUID;
  * object and its write stamp, and each revocation replaces that object. An earlier copy can bring
  * the deleted object back, but the store then gives it a new stamp.
  */
-final class CopySentinels {
+public final class CopySentinels {
   private static final String PREFIX = "access/sentinels/";
 
   private final ObjectStore store;
 
   CopySentinels(ObjectStore store) {
     this.store = store;
+  }
+
+  /** Makes a catalog restore open {@code store} as a copy. */
+  public static void markAsCopy(ObjectStore store) {
+    store
+        .streamObjects(PREFIX)
+        .map(object -> CopySentinel.newBuilder().setKey(object.key()).build())
+        .forEach(new CopySentinels(store)::deleteSentinel);
   }
 
   CopySentinel createSentinel() {

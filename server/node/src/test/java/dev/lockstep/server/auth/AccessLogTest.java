@@ -10,9 +10,13 @@ import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult;
+import dev.lockstep.commit.runtime.SystemScheduler;
+import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.server.FormerStores;
+import dev.lockstep.server.StoreEndpoints;
 import dev.lockstep.server.proto.AccessEntry;
 import dev.lockstep.server.proto.GrantsMessage;
 import dev.lockstep.server.proto.TokenMessage;
@@ -21,10 +25,12 @@ import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.storage.RequestType;
+import java.net.URI;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -150,14 +156,39 @@ class AccessLogTest {
 
   @Test
   void givesOnlyACopyANewCopyId() {
-    assertThat(startNode().readCopyId()).isEmpty();
-    assertThat(startNode(catalog, "moved").readCopyId()).isEmpty();
-    assertThat(startNode(new InMemoryCatalog(), "moved").readCopyId()).isEmpty();
+    String firstId = startNode().readCopyId().orElseThrow();
+    assertThat(startNode(catalog, "moved").readCopyId()).contains(firstId);
+    assertThat(startNode(new InMemoryCatalog(), "moved").readCopyId()).contains(firstId);
 
     String copyId = startNode(new InMemoryCatalog(), "copy").readCopyId().orElseThrow();
 
+    assertThat(copyId).isNotEqualTo(firstId);
     assertThat(startNode(new InMemoryCatalog(), "copy").readCopyId()).contains(copyId);
     assertThat(startNode(new InMemoryCatalog(), "other").readCopyId()).get().isNotEqualTo(copyId);
+  }
+
+  @Test
+  void opensTheStoreThatAWarehouseHasLeftAsACopy() {
+    Warehouse.openWarehouse(catalog, objects, SystemScheduler.INSTANCE);
+    String token = createToken(startNode()).token();
+    URI formerEndpoint = URI.create("http://former");
+    List<URI> newEndpoints = List.of(URI.create("http://new"));
+    StoreEndpoints.read(catalog).replaceEndpoints(List.of(formerEndpoint));
+
+    assertThat(FormerStores.markAsCopies(catalog, objects, newEndpoints, _ -> objects)).isEmpty();
+    assertAccepted(startNode(new InMemoryCatalog(), "store"), token);
+
+    InMemoryObjectStore newStore = new InMemoryObjectStore();
+    assertThat(FormerStores.markAsCopies(catalog, newStore, newEndpoints, _ -> objects)).isEmpty();
+    assertRefused(startNode(new InMemoryCatalog(), "store"), token, ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void givesACopyFromBeforeTheLogAnotherCopyId() {
+    Optional<String> originalId = startNode().readCopyId();
+    var _ = objects.deleteObjects(objects.streamObjects("").map(ObjectSummary::key).toList());
+
+    assertThat(startNode(new InMemoryCatalog(), "copy").readCopyId()).isNotEqualTo(originalId);
   }
 
   @Test
