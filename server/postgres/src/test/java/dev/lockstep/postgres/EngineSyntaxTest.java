@@ -49,6 +49,12 @@ class EngineSyntaxTest extends EndpointTestBase {
           FROM (SELECT NULL::int AS z) UNPIVOT INCLUDE NULLS (v FOR n IN (z)) ==> z|null
           UNPIVOT (SELECT 0 k, 1 a, 2 b, NULL::int c) ON (a, b), (b, c) INTO NAME n VALUE x, y ==> 0|a_b|1|2
           UNPIVOT means ON COLUMNS(* EXCLUDE kind) ==> gps|mean|1.5
+          FROM means UNPIVOT (v FOR n IN ('mean')) ==> gps|mean|1.5
+          SELECT gps / 7 FROM (SELECT kind, id FROM t) PIVOT (avg(id) FOR kind IN ('gps')) ==> 0.21428571428571428571
+          SELECT gps / 7 FROM (PIVOT means ON kind IN ('gps') USING max(mean)) p ==> 0.21428571428571428571
+          SELECT mean / 7 FROM (TABLE means UNION ALL BY NAME SELECT 1 n UNION ALL BY NAME SELECT 2 m, 7.0 mean) u ORDER BY 1 ==> 0.21428571428571428571;1;null
+          SELECT mean / 7, b FROM (SELECT * EXCLUDE (kind) FROM means), (SELECT 1 b) ==> 0.21428571428571428571|1
+          SELECT (mean + 1)::hugeint, (mean + 1)::tinyint FROM means ==> 3|3
           SELECT round(avg(speed), 1) FROM (SELECT * REPLACE (upper(kind) AS kind) FROM t) ==> 62.3
           SELECT round(v, 1), at::date FROM (SELECT * RENAME (speed AS v, ts AS at) FROM t) WHERE id = 1 ==> 62.3|2026-07-02
           SELECT round(avg(fee), 2), max(('900719925474099' || id + 1)::numeric)::bigint FROM (SELECT * EXCLUDE (note) FROM t) ==> 1.01|9007199254740993
@@ -94,6 +100,7 @@ class EngineSyntaxTest extends EndpointTestBase {
         "MERGE INTO t USING (SELECT mean AS speed FROM means) s USING (speed) WHEN MATCHED THEN DELETE",
         "SELECT count(*) FROM means WHERE COLUMNS('mean') > 2",
         "SELECT #2 FROM means",
+        "CREATE VIEW v AS SELECT unnest(m) FROM means m",
         "SELECT round(#3, 1) FROM t",
         "SELECT (#3)::numeric FROM t",
         "SELECT (#5)::date FROM t",

@@ -154,7 +154,11 @@ final class Calls {
   }
 
   private static Call replaceKeys(Call call) {
-    if (FunctionRules.acceptsUnscaledNumeric(call.name())) {
+    // DuckDB expands a struct to columns whose types the translation does not track.
+    boolean expandsStruct =
+        call.name().equals("unnest")
+            && call.arguments().stream().anyMatch(value -> value.getKind() == Kind.OTHER);
+    if (FunctionRules.acceptsUnscaledNumeric(call.name()) && !expandsStruct) {
       return call;
     }
     return new Call(

@@ -193,7 +193,7 @@ final class FromParser {
         outer.setInvisibleCount(lateral.isEmpty() ? scope.getRelationCount() : 0);
         Query query = queries.readQuery(outer);
         cursor.expect(")");
-        List<Integer> scaledIndexes = isAtAlias() ? query.listScaledOutputs(context) : List.of();
+        List<Integer> scaledIndexes = query.listScaledOutputs(context);
         return readAlias(
             lateral + "(" + query.appendScales(scaledIndexes).render() + ")",
             new Relation(scope.getNextSubqueryName(), query::listColumns, scaledIndexes),
@@ -389,7 +389,11 @@ final class FromParser {
   private Source readPivot(Source source, int startIndex) {
     Query query =
         new PivotParser(cursor, context, scope.extractRelations(startIndex), source).readClause();
-    Relation relation = new Relation("unnamed_pivot" + cursor.getPosition(), query::listColumns);
-    return cursor.readNested(() -> readAlias("(" + query.render() + ")", relation, _ -> true));
+    List<Integer> scaledIndexes = query.listScaledOutputs(context);
+    Relation relation =
+        new Relation("unnamed_pivot" + cursor.getPosition(), query::listColumns, scaledIndexes);
+    return cursor.readNested(
+        () ->
+            readAlias("(" + query.appendScales(scaledIndexes).render() + ")", relation, _ -> true));
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Translates DuckDB's PIVOT to filtered aggregates, and UNPIVOT to {@code unnest}, so that their
@@ -208,6 +209,7 @@ final class PivotParser {
             ? cursor.readList(() -> getColumn(cursor.readName()))
             : listUnreadColumns();
     keys.forEach(Comparisons::checkGroupable);
+    keys.forEach(context::addGroupKey);
     List<Expression> items = new ArrayList<>(keys);
     items.addAll(cells);
     return createQuery(items, keys.isEmpty() ? "" : " GROUP BY " + Expression.joinSql(keys), "");
@@ -269,7 +271,8 @@ final class PivotParser {
     }
     int startIndex = inputs.getReferences().size();
     Expression value = expressions.readExpression();
-    List<Expression> values = value.isRow() ? value.getElements() : List.of(value);
+    List<Expression> operands = value.isRow() ? value.getElements() : List.of(value);
+    List<Expression> values = operands.stream().map(this::resolveColumnName).toList();
     List<String> names =
         inputs.getReferences().stream()
             .skip(startIndex)
@@ -279,6 +282,16 @@ final class PivotParser {
       throw new DialectException("42601", "each value of UNPIVOT must read exactly one column");
     }
     return List.of(new Entry(readAlias().orElse(String.join("_", names)), values));
+  }
+
+  /** A string names a column in UNPIVOT. */
+  private Expression resolveColumnName(Expression value) {
+    if (value.getKind() != SqlType.Kind.UNKNOWN || !value.isConstant()) {
+      return value;
+    }
+    Expression column = getColumn(value.findConstant().orElseThrow());
+    inputs.addReference(column.getLabel());
+    return column;
   }
 
   private Query createUnpivot(
@@ -331,6 +344,19 @@ final class PivotParser {
                 filter);
     List<Expression> outputs =
         items.stream().map(item -> Expression.of("", item.getType()).withLabelOf(item)).toList();
-    return new Query(_ -> sql, () -> outputs, false);
+    return new Query(
+        _ -> sql,
+        () -> outputs,
+        false,
+        new Query.ScaleOutputs(
+            index -> Scales.isKnown(context, items.get(index)),
+            indexes ->
+                createQuery(
+                    Stream.concat(
+                            items.stream(),
+                            Scales.listScaleOutputs(context, items, indexes).stream())
+                        .toList(),
+                    grouping,
+                    filter)));
   }
 }

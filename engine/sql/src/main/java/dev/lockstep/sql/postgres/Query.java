@@ -1,6 +1,7 @@
 package dev.lockstep.sql.postgres;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,9 +104,22 @@ record Query(
   /** Returns the query with the outputs that have {@code names}, and NULL for each absent one. */
   Query selectByName(List<String> names) {
     List<Expression> columns = outputs.get();
-    List<Expression> selected =
+    return selectOutputs(
         names.stream()
-            .map(name -> Scope.findColumn(columns, name).orElse(Expression.NULL.withLabel(name)))
+            .map(name -> Scope.findColumn(columns, name).map(columns::indexOf).orElse(-1))
+            .toList(),
+        names);
+  }
+
+  /** Selects the outputs at {@code positions}, where -1 stands for NULL, under {@code names}. */
+  private Query selectOutputs(List<Integer> positions, List<String> names) {
+    List<Expression> columns = outputs.get();
+    List<Expression> selected =
+        Streams.zip(
+                positions.stream(),
+                names.stream(),
+                (position, name) ->
+                    (position < 0 ? Expression.NULL : columns.get(position)).withAlias(name))
             .toList();
     List<String> aliases =
         IntStream.range(0, columns.size()).mapToObj(index -> "column_" + index).toList();
@@ -113,7 +127,7 @@ record Query(
         conversion -> {
           List<String> items = new ArrayList<>();
           for (Expression output : selected) {
-            int index = columns.indexOf(output);
+            int index = positions.get(items.size());
             // An untyped literal reads no column, and takes its type from the other operand.
             Expression value =
                 output.getKind() == Kind.UNKNOWN
@@ -128,7 +142,28 @@ record Query(
               .formatted(String.join(", ", items), render(), Cursor.quoteNames(aliases));
         },
         () -> selected,
-        false);
+        false,
+        scales == null
+            ? null
+            : new ScaleOutputs(
+                index -> positions.get(index) < 0 || scales.isKnown().test(positions.get(index)),
+                indexes -> selectWithScales(positions, names, indexes)));
+  }
+
+  private Query selectWithScales(
+      List<Integer> positions, List<String> names, List<Integer> indexes) {
+    List<Integer> scaledPositions = new ArrayList<>();
+    List<Integer> allPositions = new ArrayList<>(positions);
+    List<String> allNames = new ArrayList<>(names);
+    for (int index : indexes) {
+      int position = positions.get(index);
+      allPositions.add(position < 0 ? position : outputs.get().size() + scaledPositions.size());
+      allNames.add("lockstep_scale_" + index);
+      if (position >= 0) {
+        scaledPositions.add(position);
+      }
+    }
+    return appendScales(scaledPositions).selectOutputs(allPositions, allNames);
   }
 
   /** Returns the output whose position or name is {@code key}. */

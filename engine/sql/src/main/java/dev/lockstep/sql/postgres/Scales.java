@@ -137,4 +137,20 @@ public final class Scales {
     }
     return matcher.appendTail(result).toString();
   }
+
+  /**
+   * Returns the items that a query appends for the scales of its {@code outputs} at {@code
+   * indexes}.
+   */
+  static List<Expression> listScaleOutputs(
+      Context context, List<Expression> outputs, List<Integer> indexes) {
+    List<Expression> scales =
+        indexes.stream()
+            .map(
+                index ->
+                    computeScale(context, outputs.get(index)).withLabel("lockstep_scale_" + index))
+            .toList();
+    scales.forEach(context::chargeText);
+    return scales;
+  }
 }

@@ -96,13 +96,9 @@ final class SelectParser {
   }
 
   private List<Item> appendScaleItems(List<Integer> indexes) {
-    List<Expression> outputs = listOutputs();
     List<Item> allItems = new ArrayList<>(items);
-    for (int index : indexes) {
-      Expression scale = Scales.computeScale(context, outputs.get(index));
-      context.chargeText(scale);
-      allItems.add(new Item(scale.withLabel("lockstep_scale_" + index), null));
-    }
+    Scales.listScaleOutputs(context, listOutputs(), indexes)
+        .forEach(scale -> allItems.add(new Item(scale, null)));
     return allItems;
   }
 

@@ -190,7 +190,10 @@ record TypeName(String name, SqlType type, List<Integer> modifiers) {
                   context, value.getElements().stream().map(context::castToNumeric).toList());
     } else if (!TYPES.containsKey(name)) {
 
-      result = Casts.renderCast(Numerics.replaceKeys(context, value), type);
+      result =
+          value.getType().isUnscaled() && type.isNumber()
+              ? context.cast(value, type)
+              : Casts.renderCast(Numerics.replaceKeys(context, value), type);
     } else {
       result = applyModifier(context, context.cast(value, type));
     }
