@@ -4,15 +4,22 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.transaction.workspace.DatasetRights;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class CloneTest extends WarehouseTestBase {
   private long firstVersion;
@@ -98,6 +105,33 @@ class CloneTest extends WarehouseTestBase {
                         List.of(),
                         new DatasetRights(AccessPolicy.ofDatasets("test"::equals), _ -> true),
                         Operation.Sql.of("CREATE SCHEMA test CLONE fleet"))));
+  }
+
+  /** The erasure of deleted and replaced rows is due by these times. */
+  @Test
+  void keepsTheTimesOfTheEntries(@TempDir Path directory) {
+    AtomicReference<Duration> offset = new AtomicReference<>(Duration.ZERO);
+    try (TestWarehouse other =
+        new TestWarehouse(
+            directory,
+            ShiftedSchedulers.replaceWallClock(() -> Instant.now().plus(offset.get())))) {
+      other.execute("CREATE SCHEMA d", "CREATE TABLE d.t AS FROM range(10) AS r(id)");
+      other.execute("DELETE FROM d.t WHERE id = 1");
+      offset.set(Duration.ofDays(2));
+      other.execute("CREATE SCHEMA later");
+
+      Snapshot snapshot = other.getSnapshot(other.execute("CREATE TABLE d.copy CLONE d.t"));
+
+      assertThat(listEntryTimes(snapshot, "d.copy"))
+          .hasSize(2)
+          .isEqualTo(listEntryTimes(snapshot, "d.t"));
+    }
+  }
+
+  private static List<Long> listEntryTimes(Snapshot snapshot, String table) {
+    return snapshot.getTable(TableName.parse(table)).listEntries(_ -> true, 100).stream()
+        .map(FileEntry::epochSecond)
+        .toList();
   }
 
   private Set<FileLocation> listFiles(String table) {

@@ -281,9 +281,7 @@ final class RootEditor {
   private void restoreEntries(Change.RestoreEntries restore) {
     TableEditor editor = markChanged(open(restore.target()));
     for (FileEntry entry : restore.entries()) {
-      addedEntries.add(
-          editor.addReplacement(
-              entry.content(), entry.sequence(), entry.position(), entry.objectVersion()));
+      addedEntries.add(editor.addEquivalent(entry, entry.content()));
     }
   }
 

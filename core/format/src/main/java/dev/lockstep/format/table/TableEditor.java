@@ -115,7 +115,7 @@ public final class TableEditor {
     return entries;
   }
 
-  /** Adds an entry that takes the place of older ones: a compaction output or a restored entry. */
+  /** Adds a compaction output, which takes the place of older entries. */
   public FileEntry addReplacement(
       EntryContent content, long sequence, long position, long objectVersion) {
     FileEntry entry =
@@ -130,7 +130,7 @@ public final class TableEditor {
     return entry;
   }
 
-  /** Adds the entry {@code removed} again, with {@code content} that has the same rows. */
+  /** Adds a removed or restored entry again, with {@code content} that has the same rows. */
   public FileEntry addEquivalent(FileEntry removed, EntryContent content) {
     FileEntry entry =
         new FileEntry(
