@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OverlappingKeysTest extends ScanTestBase {
   private static final int FILE_COUNT = 100;
@@ -31,6 +32,20 @@ class OverlappingKeysTest extends ScanTestBase {
 
   @Test
   void comparesFewerThanAllPairsOfSegments() {
+    assertFewComparisons();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/overlapping-upserts-exceed-limits.md",
+      withExceptions = AssertionError.class)
+  void comparesFewerThanAllPairsWhenTheKeysExceedAQuarterOfTheCache() {
+    scanner = openScanner(store, "small", 10_000, LARGE_CACHE_BYTES);
+
+    assertFewComparisons();
+  }
+
+  private void assertFewComparisons() {
     history.createTable(1, List.of(BIGINT));
     for (long id = 1; id <= FILE_COUNT; id++) {
       long firstId = id;

@@ -18,14 +18,17 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ThrottleTest {
   /** About 8 MB. */
@@ -72,6 +75,27 @@ class ThrottleTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/overlapping-upserts-exceed-limits.md",
+      withExceptions = AssertionError.class)
+  void keepsTableWithinTwiceItsLiveBytesUnderConcurrentUpserts() {
+    int keyCount = 10 * ROWS_PER_UPSERT;
+    for (int start = 0; start < keyCount; start += ROWS_PER_UPSERT) {
+      warehouse.writeRows(table, createRows(LongStream.range(start, start + ROWS_PER_UPSERT)));
+    }
+    long liveBytes = getTableBytes();
+
+    Stream.generate(
+            () -> prepareUpsert(random.longs(0, keyCount).distinct().limit(ROWS_PER_UPSERT)))
+        .limit(12)
+        .flatMap(Optional::stream)
+        .toList()
+        .forEach(commit -> assertThat(commit.get()).isInstanceOf(Outcome.Committed.class));
+
+    assertThat((double) getTableBytes() / liveBytes).isLessThan(2.05);
+  }
+
+  @Test
   void admitsFirstLoadWithRandomKeysWithoutCompaction() {
     for (int index = 0; index < 16; index++) {
       assertThat(tryUpsert(random.longs(ROWS_PER_UPSERT))).isTrue();
@@ -98,8 +122,19 @@ class ThrottleTest {
                 .toList());
   }
 
+  private List<List<Object>> createRows(LongStream ids) {
+    return ids.mapToObj(id -> createRow(id, 1L, generatePayload())).toList();
+  }
+
   private boolean tryUpsert(LongStream ids) {
-    List<List<Object>> rows = ids.mapToObj(id -> createRow(id, 1L, generatePayload())).toList();
+    return prepareUpsert(ids)
+        .filter(commit -> commit.get() instanceof Outcome.Committed)
+        .isPresent();
+  }
+
+  /** Returns the commit of the upsert, if the throttle admits it. */
+  private Optional<Supplier<Outcome>> prepareUpsert(LongStream ids) {
+    List<List<Object>> rows = createRows(ids);
     List<EntryContent> contents = new ArrayList<>();
     Supplier<Outcome> commit =
         warehouse.prepare(
@@ -108,7 +143,7 @@ class ThrottleTest {
               contents.addAll(write.contents());
               return List.of(write);
             });
-    return isAdmitted(contents) && commit.get() instanceof Outcome.Committed;
+    return isAdmitted(contents) ? Optional.of(commit) : Optional.empty();
   }
 
   private boolean isAdmitted(List<EntryContent> contents) {
