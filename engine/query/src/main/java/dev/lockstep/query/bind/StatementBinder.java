@@ -18,6 +18,7 @@ import dev.lockstep.query.sql.FilterBinder;
 import dev.lockstep.query.sql.Fragment;
 import dev.lockstep.query.sql.HexLiterals;
 import dev.lockstep.query.sql.JsonNumbers;
+import dev.lockstep.query.sql.OffsetLiterals;
 import dev.lockstep.query.sql.RepeatedTotals;
 import dev.lockstep.query.sql.Scan;
 import dev.lockstep.query.sql.SessionKeywords;
@@ -227,6 +228,7 @@ public final class StatementBinder {
     // Some syntax takes a string but no parameter.
     Function<String, List<String>> typeInferrer = sql -> probes.describeParameters(sql, _ -> {});
     Arguments escaped = HexLiterals.escapeBlobs(arguments, renderer, typeInferrer);
+    OffsetLiterals.checkUses(escaped, renderer, typeInferrer);
     return castsJsonNumbers
         ? JsonNumbers.castComparedNumbers(
             template, escaped, renderer, typeInferrer, this::acceptsJsonComparisons)

@@ -15,6 +15,7 @@ import dev.lockstep.query.sql.ConstantFolder;
 import dev.lockstep.query.sql.ConstantFolder.Folded;
 import dev.lockstep.query.sql.FilterSql;
 import dev.lockstep.query.sql.HexLiterals;
+import dev.lockstep.query.sql.OffsetLiterals;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.util.List;
@@ -50,7 +51,13 @@ public final class PredicateCompiler {
   public Optional<RowPredicate> compile(String condition) {
     try {
       checkStorable(!HexLiterals.occursIn(condition));
-      Filter filter = parseCondition(new TokenRange(Lexer.tokenize(condition)), true, 0);
+      List<Token> tokens = Lexer.tokenize(condition);
+      Filter filter = parseCondition(new TokenRange(tokens), true, 0);
+      checkStorable(
+          filter.getColumnIds().stream()
+                  .map(id -> schema.getColumn(id).type().kind())
+                  .noneMatch(kind -> kind == TypeKind.TIMESTAMP || kind == TypeKind.DATE)
+              || !OffsetLiterals.hasUncastLiteral(tokens));
       return Optional.of(FilterSql.createCoveringPredicate(filter, schema))
           .filter(predicate -> predicate.filter().equals(filter));
     } catch (NotStorableException _) {

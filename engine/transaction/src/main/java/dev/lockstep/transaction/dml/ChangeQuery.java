@@ -123,7 +123,7 @@ record ChangeQuery(BoundTable table, Target target, ValueOrigins origins, boolea
     }
     return ExactCasts.canRound(column) && origins.isComputed(value)
         ? value.toString()
-        : ExactCasts.renderCast(value.toString(), column);
+        : ExactCasts.renderCast(value.toString(), column, table);
   }
 
   Map<Column, String> bindValues(List<Column> columns, List<SqlFragment> values) {

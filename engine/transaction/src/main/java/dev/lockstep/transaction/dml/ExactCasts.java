@@ -7,8 +7,14 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.value.ValueConverter;
+import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.query.sql.HexLiterals;
 import dev.lockstep.sql.SqlLiterals;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
+import dev.lockstep.transaction.workspace.BoundTable;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -38,34 +44,33 @@ final class ExactCasts {
   /** The binder decodes a string literal once it sees the cast to BLOB. */
   private static final Pattern BLOB_CONSTANT = Pattern.compile("\\(?(unhex\\()?'[^']*'\\)*");
 
-  /** Beyond its integers' range, a float's shortest text is another number than its value. */
-  private static final Loss FLOAT_DIGITS =
-      new Loss(
-          "abs(TRY_CAST(%1$s AS DOUBLE)) > CASE typeof(v) WHEN 'FLOAT' THEN 2 ** 24 WHEN 'DOUBLE' THEN 2 ** 53 END"
-              + " AND TRY_CAST(%1$s AS HUGEINT) <> TRY_CAST(v AS HUGEINT)",
-          "its floating-point type does not hold all of these digits; cast it");
-
-  /** {@code condition} is a format whose argument is the text of the value {@code v}. */
-  private record Loss(String condition, String reason) {}
+  /** Other values are not checked where only text can lose something, to keep them cheap. */
+  private static final Pattern COLUMN_NAME =
+      Pattern.compile("(?:(?:[A-Za-z_]\\w*+|\"[^\"]*+\")\\s*+\\.?\\s*+){1,4}");
 
   private ExactCasts() {}
 
-  /** Like {@link #renderCast(String, Column)}, for a value of DuckDB's {@code sourceType}. */
-  static String renderColumn(String value, String sourceType, boolean isComputed, Column column) {
+  /** Like {@link #renderCast}, for a value of DuckDB's {@code sourceType}. */
+  static String renderColumn(
+      String value, String sourceType, boolean isComputed, Column column, BoundTable table) {
     ColumnType type = column.type();
-    if (type.kind() == TypeKind.BLOB && sourceType.equals("VARCHAR")) {
+    boolean isText = sourceType.equals("VARCHAR");
+    if (type.kind() == TypeKind.BLOB && isText) {
       return HexLiterals.renderEscaping(value);
     }
     boolean isExact =
-        (isComputed && canRound(column))
+        (isComputed && (canRound(column) || (type.kind() == TypeKind.TIMESTAMP && !isText)))
             || sourceType.equals(type.toString())
             || (INTEGER_TYPE.matcher(sourceType).matches() && type.kind() != TypeKind.BOOLEAN);
-    return isExact ? value : renderCast(value, column);
+    return isExact ? value : renderCast(value, column, table);
   }
 
-  /** Returns whether a computed value may be rounded to fit. Storing 5 as true is no rounding. */
+  /**
+   * Returns whether a computed value may be rounded to fit. Storing 5 as true is no rounding, and
+   * neither is dropping an offset.
+   */
   static boolean canRound(Column column) {
-    return column.type().kind() != TypeKind.BOOLEAN;
+    return column.type().kind() != TypeKind.BOOLEAN && column.type().kind() != TypeKind.TIMESTAMP;
   }
 
   /** Decodes {@code value} as a file's BLOB if it is text. Its type is unknown before binding. */
@@ -83,10 +88,23 @@ final class ExactCasts {
   }
 
   /** Returns an expression that an ordinary cast to the type of {@code column} converts exactly. */
-  static String renderCast(String value, Column column) {
+  static String renderCast(String value, Column column, BoundTable table) {
     ColumnType type = column.type();
-    List<Loss> losses = listLosses(type);
-    if (losses.isEmpty() || isCastTo(value, type.toString())) {
+    if (type.kind() == TypeKind.VARCHAR
+        || type.kind() == TypeKind.BLOB
+        || isCastTo(value, type.toString())) {
+      return value;
+    }
+    ValueConverter converter = new ValueConverter(table.schema(), InputOptions.DEFAULT);
+    try {
+      findText(value).ifPresent(text -> converter.convertValue(text, column));
+    } catch (InvalidInputException e) {
+      throw e.withPosition("table " + table.name());
+    }
+    List<ValueLoss> losses = ValueLoss.listLosses(type, converter.isTimestampKey(column));
+    boolean isOnlyTextInexact =
+        !ValueLoss.affectsTypedValues(type) && !converter.isTimestampKey(column);
+    if (losses.isEmpty() || (isOnlyTextInexact && !COLUMN_NAME.matcher(value).matches())) {
       return value;
     }
     Optional<String> constant = findExactConstant(value, type);
@@ -104,8 +122,24 @@ final class ExactCasts {
                             SqlLiterals.quote("' is not a valid " + type + ": " + loss.reason())))
             .collect(Collectors.joining(" "));
     // The lambda evaluates a subquery once. Cast as text, 0.1 gains no digits of its binary form.
-    return "list_transform([(%s)], lambda v: CASE %s ELSE coalesce(TRY_CAST(v::VARCHAR AS %s), v::%3$s) END)[1]"
-        .formatted(value, refusals, type);
+    String cast =
+        isOnlyTextInexact
+            ? "v::" + type
+            : "coalesce(TRY_CAST(v::VARCHAR AS %1$s), v::%1$s)".formatted(type);
+    return "list_transform([(%s)], lambda v: CASE %s ELSE %s END)[1]"
+        .formatted(value, refusals, cast);
+  }
+
+  /** Returns the text of a string literal or parameter. */
+  private static Optional<String> findText(String value) {
+    if (!value.startsWith("'") && !value.startsWith("('")) {
+      return Optional.empty();
+    }
+    List<Token> tokens =
+        Lexer.tokenize(value).stream()
+            .filter(token -> !token.matches("(") && !token.matches(")"))
+            .toList();
+    return tokens.size() == 1 ? Optional.of(tokens.getFirst().getUnquotedText()) : Optional.empty();
   }
 
   /** Gives the failure of an exact cast the code and form of the same failure in a file. */
@@ -127,6 +161,7 @@ final class ExactCasts {
     }
     return switch (type.kind()) {
       case BOOLEAN -> Optional.empty();
+      case TIMESTAMPTZ -> findText(value).map(_ -> value);
       case DATE, TIMESTAMP ->
           Optional.of(UTC_TIMESTAMP.matcher(value))
               .filter(Matcher::matches)
@@ -152,38 +187,6 @@ final class ExactCasts {
       case "BIGINT" -> Longs.tryParse(digits) != null;
       case "DOUBLE" -> digits.length() <= MAX_EXACT_DOUBLE_DIGITS;
       default -> true;
-    };
-  }
-
-  private static List<Loss> listLosses(ColumnType type) {
-    return switch (type.kind()) {
-      case SMALLINT, INTEGER, BIGINT, DECIMAL ->
-          List.of(
-              new Loss(
-                  "length(regexp_extract(%1$s, '[.]([0-9]*[1-9])', 1)) - coalesce(TRY_CAST("
-                      + "regexp_extract(%1$s, '[1-9][0-9.]*[eE]([-+]?[0-9]+)', 1) AS BIGINT), 0) > "
-                      + type.scale(),
-                  type.scale() == 0
-                      ? "it has a fractional part; round or cast it"
-                      : "it has more than %d decimal places; round or cast it"
-                          .formatted(type.scale())),
-              FLOAT_DIGITS);
-      case BOOLEAN ->
-          List.of(
-              new Loss("TRY_CAST(%s AS DOUBLE) NOT IN (0, 1)", "it is neither 0 nor 1; cast it"));
-      case DATE ->
-          List.of(
-              new Loss(
-                  "TRY_CAST(%1$s AS TIMESTAMP) <> TRY_CAST(TRY_CAST(%1$s AS DATE) AS TIMESTAMP)",
-                  "it has a time of day; cast it to DATE"));
-      case TIMESTAMP ->
-          List.of(
-              new Loss(
-                  "NOT regexp_full_match(regexp_extract(%s, ':[0-9.]+ *([-+A-Za-z].*)', 1),"
-                      + " '(?i)(Z|(Etc/)?(UTC|GMT))?([-+][0:]+)? *')",
-                  "it has a UTC offset or a time zone; cast it to TIMESTAMPTZ to store the time in UTC, or to"
-                      + " TIMESTAMP to ignore the offset"));
-      default -> List.of();
     };
   }
 }

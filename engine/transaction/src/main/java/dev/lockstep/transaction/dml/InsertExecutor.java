@@ -135,7 +135,8 @@ final class InsertExecutor {
               String name = positionalNames.get(index);
               String sourceType = sourceColumns.get(index).type();
               Column column = columns.get(index);
-              return ExactCasts.renderColumn(name, sourceType, isComputed.get(index), column);
+              return ExactCasts.renderColumn(
+                  name, sourceType, isComputed.get(index), column, query.table());
             });
     String selectList =
         joinColumns(

@@ -255,7 +255,11 @@ final class MergeExecutor {
                   ResultColumn source = sourceColumns.get(index);
                   String value = sourceQualifier + "." + quote(source.name());
                   return ExactCasts.renderColumn(
-                      value, source.type(), isComputed.get(index), columns.get(index));
+                      value,
+                      source.type(),
+                      isComputed.get(index),
+                      columns.get(index),
+                      query.table());
                 });
         yield Optional.of(
             clause.matchKind() == MatchKind.MATCHED
