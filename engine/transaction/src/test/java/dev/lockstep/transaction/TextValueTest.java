@@ -152,6 +152,14 @@ class TextValueTest extends WarehouseTestBase {
   }
 
   @Test
+  void refusesToDeleteByTheDateOfAnInstantAndATextWithAnOffset() {
+    warehouse.execute("CREATE TABLE fleet.t (v TIMESTAMPTZ)");
+    String delete = "DELETE FROM fleet.t WHERE date(v) = '%s'".formatted(OFFSET_TEXT);
+
+    warehouse.assertRefused(ErrorCode.INVALID_SQL, () -> warehouse.execute(delete));
+  }
+
+  @Test
   void comparesATextWithAnOffsetWhereItsMeaningIsClear() {
     warehouse.execute(
         "CREATE TABLE fleet.t AS SELECT '%1$s' AS text, TIMESTAMPTZ '%1$s' AS instant, TIMESTAMP '%1$s' AS local_time"

@@ -53,16 +53,20 @@ public final class PredicateCompiler {
       checkStorable(!HexLiterals.occursIn(condition));
       List<Token> tokens = Lexer.tokenize(condition);
       Filter filter = parseCondition(new TokenRange(tokens), true, 0);
-      checkStorable(
-          filter.getColumnIds().stream()
-                  .map(id -> schema.getColumn(id).type().kind())
-                  .noneMatch(kind -> kind == TypeKind.TIMESTAMP || kind == TypeKind.DATE)
-              || !OffsetLiterals.hasUncastLiteral(tokens));
+      checkStorable(!(OffsetLiterals.hasUncastLiteral(tokens) && mayUseLocalTime(tokens, filter)));
       return Optional.of(FilterSql.createCoveringPredicate(filter, schema))
           .filter(predicate -> predicate.filter().equals(filter));
     } catch (NotStorableException _) {
       return Optional.empty();
     }
+  }
+
+  /** Returns whether a column or a conversion has a type without a time zone. */
+  private boolean mayUseLocalTime(List<Token> tokens, Filter filter) {
+    return tokens.stream().anyMatch(token -> token.matches("DATE") || token.matches("TIMESTAMP"))
+        || filter.getColumnIds().stream()
+            .map(id -> schema.getColumn(id).type().kind())
+            .anyMatch(kind -> kind == TypeKind.TIMESTAMP || kind == TypeKind.DATE);
   }
 
   private Filter parseCondition(TokenRange condition, boolean truthValue, int depth) {

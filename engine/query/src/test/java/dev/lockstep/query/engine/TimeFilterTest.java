@@ -50,10 +50,18 @@ final class TimeFilterTest extends EngineTestBase {
       for (String operand : OPERANDS) {
         for (String form : FORMS) {
           String constant = CONSTANTS.get(caseCount++ % CONSTANTS.size());
-          checkFilter(session, form.replace("#", operand).replace("?", constant));
+          String condition = form.replace("#", operand).replace("?", constant);
+          // An offset is refused beside a type that would ignore it.
+          checkFilter(
+              session, hasTimeZone(session, operand) ? condition : condition.replace("+02", ""));
         }
       }
     }
+  }
+
+  private static boolean hasTimeZone(InternalSession session, String operand) {
+    String sql = "SELECT typeof(%s) FROM t LIMIT 1".formatted(operand);
+    return session.query(sql).readAllRows().getFirst().contains("TIMESTAMP WITH TIME ZONE");
   }
 
   private void checkFilter(InternalSession session, String condition) {
