@@ -2,6 +2,7 @@ package dev.lockstep.postgres.dialect;
 
 import dev.lockstep.query.Cancellation;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TranslationMonitor implements AutoCloseable {
   private static final long REGISTRATION_DELAY_NANOS = Duration.ofMillis(50).toNanos();
-  private static final long QUANTUM_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long QUANTUM_NANOS = Duration.ofMillis(5).toNanos();
+  private static final long PAUSE_NANOS = Duration.ofMillis(1).toNanos();
 
   private final Supplier<Cancellation> cancellationSupplier;
   private final Function<Cancellation, Runnable> registrar;
@@ -28,7 +30,6 @@ final class TranslationMonitor implements AutoCloseable {
   }
 
   /** Throws if the statement has been cancelled, has timed out, or has lost its client or token. */
-  @SuppressWarnings("ThreadPriorityCheck")
   void runCheckpoint() {
     if (System.nanoTime() - nextCheckNanos < 0) {
       return;
@@ -38,7 +39,8 @@ final class TranslationMonitor implements AutoCloseable {
       deregistration = registrar.apply(cancellation);
     }
     cancellation.checkActive();
-    Thread.yield(); // Nothing preempts a virtual thread.
+    // Nothing preempts a virtual thread, and after a yield its carrier can pick it again at once.
+    LockSupport.parkNanos(PAUSE_NANOS);
     nextCheckNanos = System.nanoTime() + QUANTUM_NANOS;
   }
 
