@@ -6,8 +6,11 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.reader.NamedRow;
 import dev.lockstep.input.reader.NamedRowReader;
 import dev.lockstep.input.reader.RowFingerprint;
+import dev.lockstep.parquet.NestedValue;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -30,13 +33,46 @@ public final class MemoryRows implements RowSource {
   public static RowSource of(Iterable<? extends Map<String, ?>> rows) {
     return new MemoryRows(
         IterableRows.convertRows(
-            rows, row -> new NamedRow(List.copyOf(row.keySet()), row.values().toArray())));
+            rows, row -> createRow(List.copyOf(row.keySet()), row.values().toArray())));
   }
 
   /** Wraps rows that each have one value for each of {@code names}. */
   public static RowSource of(List<String> names, Iterable<@Nullable Object[]> rows) {
     List<String> sharedNames = List.copyOf(names);
-    return new MemoryRows(IterableRows.convertRows(rows, row -> new NamedRow(sharedNames, row)));
+    return new MemoryRows(IterableRows.convertRows(rows, row -> createRow(sharedNames, row)));
+  }
+
+  private static NamedRow createRow(List<String> names, @Nullable Object[] values) {
+    // The caller's array is copied only if a value changes.
+    @Nullable Object[] converted = null;
+    for (int index = 0; index < Math.min(values.length, names.size()); index++) {
+      if (values[index] instanceof Map || values[index] instanceof List) {
+        converted = converted == null ? values.clone() : converted;
+        converted[index] = toNestedValue(values[index], names.get(index), /* depth= */ 1);
+      }
+    }
+    return new NamedRow(names, converted == null ? values : converted);
+  }
+
+  private static @Nullable Object toNestedValue(@Nullable Object value, String name, int depth) {
+    if (depth > NestedValue.MAX_DEPTH) {
+      throw NestedValue.createDepthError(name);
+    }
+    return switch (value) {
+      case Map<?, ?> map ->
+          new NestedValue.Entries(
+              toElements(map.keySet(), name, depth), toElements(map.values(), name, depth));
+      case List<?> list -> new NestedValue.Array(toElements(list, name, depth));
+      case null, default -> value;
+    };
+  }
+
+  private static List<@Nullable Object> toElements(Collection<?> values, String name, int depth) {
+    List<@Nullable Object> elements = new ArrayList<>();
+    for (Object value : values) {
+      elements.add(toNestedValue(value, name, depth + 1));
+    }
+    return elements;
   }
 
   @Override

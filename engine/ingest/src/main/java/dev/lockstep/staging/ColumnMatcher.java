@@ -40,6 +40,10 @@ public final class ColumnMatcher {
     return schema.columns().get(index);
   }
 
+  public List<String> listColumnNames() {
+    return Lists.transform(schema.columns(), Column::name);
+  }
+
   public boolean hasColumn(String name) {
     return findIndex(name) != null;
   }
@@ -84,9 +88,7 @@ public final class ColumnMatcher {
       if (index == null) {
         throw new InvalidInputException(
             "the table has no column '%s'; its columns are %s"
-                .formatted(
-                    Ascii.truncate(name, MAX_QUOTED_LENGTH, "..."),
-                    Lists.transform(schema.columns(), Column::name)));
+                .formatted(Ascii.truncate(name, MAX_QUOTED_LENGTH, "..."), listColumnNames()));
       }
       if (matched.get(index)) {
         throw new InvalidInputException("column '%s' occurs twice".formatted(name));

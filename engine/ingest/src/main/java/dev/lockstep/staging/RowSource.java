@@ -7,6 +7,7 @@ import dev.lockstep.parquet.ColumnReader;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Rows that get their column order and types only once the schema of the target is known. */
@@ -41,8 +42,11 @@ public interface RowSource {
 
   /**
    * Returns the names and types of the columns to add to {@code schema} before the load, in order.
+   *
+   * @param addedColumnIds the columns that earlier inputs of the commit have added; a value that
+   *     does not have the type of such a column is refused, as it would be within one input
    */
-  default Map<String, ColumnType> inferNewColumns(TableSchema schema) {
+  default Map<String, ColumnType> inferNewColumns(TableSchema schema, Set<Integer> addedColumnIds) {
     return Map.of();
   }
 

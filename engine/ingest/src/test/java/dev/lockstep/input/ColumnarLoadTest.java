@@ -1,10 +1,12 @@
 package dev.lockstep.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
@@ -207,11 +209,25 @@ class ColumnarLoadTest {
   }
 
   @Test
-  void arrowFingerprintNamesRowOfUnsupportedValue() throws Exception {
+  void arrowFingerprintNamesRowOfUndecodableValue() throws Exception {
+    Path file =
+        writeFile(
+            "SELECT if(range = 53000, 'marker', NULL)::ENUM('marker') t FROM range(60000)", ARROW);
+    byte[] content = Files.readAllBytes(file);
+    content[Bytes.indexOf(content, "marker".getBytes(UTF_8))] = (byte) 0xff;
+    Files.write(file, content);
+
+    assertThatThrownBy(() -> TestInput.computeFingerprint(InputFiles.open(file)))
+        .hasMessageStartingWith("input.arrows, row 53001: column 't'");
+  }
+
+  @Test
+  void arrowLoadNamesRowOfUnsupportedValue() throws Exception {
     Path file =
         writeFile("SELECT if(range = 53000, INTERVAL 1 DAY, NULL) t FROM range(60000)", ARROW);
 
-    assertThatThrownBy(() -> TestInput.computeFingerprint(InputFiles.open(file)))
+    assertThatThrownBy(
+            () -> TestInput.readRows(InputFiles.open(file), TestInput.createSchema("t VARCHAR")))
         .hasMessageStartingWith("input.arrows, row 53001: column 't'");
   }
 

@@ -158,7 +158,6 @@ class CsvReaderTest {
         "ann;1\n",
         "ann,\n",
         ",1\n",
-        ",\n",
         "Exported by,ann\n"
       })
   void requiresAnOptionToSkipLinesThatMayBeRows(String prefix) throws IOException {

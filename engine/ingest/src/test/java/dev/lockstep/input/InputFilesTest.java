@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class InputFilesTest {
   @TempDir Path directory;
@@ -66,6 +67,24 @@ class InputFilesTest {
           .isInstanceOf(InvalidInputException.class)
           .hasMessageStartingWith("part");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/timestamp-partition-has-no-offset.md",
+      withExceptions = AssertionError.class)
+  void refusesPartitionValueOfUnknownTimeZone() {
+    RowSource source =
+        InputFiles.open(
+            "id\n1\n".getBytes(UTF_8),
+            InputFormat.CSV,
+            "hour=2027-01-07 12%3A00%3A00/part-0.csv",
+            InputOptions.DEFAULT);
+
+    assertThatThrownBy(
+            () ->
+                TestInput.readRows(source, TestInput.createSchema("id BIGINT", "hour TIMESTAMPTZ")))
+        .hasMessageContaining("hour");
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.lockstep.input;
 import static dev.lockstep.input.TestInput.computeFingerprint;
 import static dev.lockstep.input.TestInput.createSchema;
 import static dev.lockstep.input.TestInput.readRows;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -221,6 +222,59 @@ class NestedInputTest {
         openQuery(format, "SELECT 1 AS id, {id: 2, lat: 3, codes: ['NaN'::DOUBLE]} AS gps", IGNORE);
     assertThat(readRows(source, createSchema("id BIGINT", "gps_lat BIGINT")))
         .containsExactly(List.of(1L, 3L));
+  }
+
+  @Test
+  void ignoresRowWithOnlyUnknownFields() {
+    byte[] content = "{\"trace\":1} {\"id\":2} {\"trace\":3}".getBytes(UTF_8);
+    RowSource source = InputFiles.open(content, InputFormat.NDJSON, "input", IGNORE);
+
+    assertThat(readRows(source, createSchema("id BIGINT")))
+        .map(List::getFirst)
+        .containsExactly(null, 2L, null);
+  }
+
+  @Test
+  void ignoresUnknownColumnOfUnsupportedArrowType() throws Exception {
+    RowSource source =
+        openQuery(
+            InputFormat.ARROW,
+            "SELECT 1 AS id, INTERVAL 3 DAY AS a, [INTERVAL 1 DAY] AS b",
+            IGNORE);
+
+    assertThat(readRows(source, createSchema("id BIGINT"))).containsExactly(List.of(1L));
+    for (String column : List.of("a VARCHAR", "a BIGINT", "a JSON", "b JSON")) {
+      assertThatThrownBy(() -> readRows(source, createSchema(column)))
+          .hasMessageContaining("is not supported; convert it to text");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PARQUET, /nested.parquet", "ARROW, /nested.arrow"})
+  void ignoresUnknownDurationField(InputFormat format, String resourceName) throws Exception {
+    Path file = Path.of(requireNonNull(getClass().getResource(resourceName)).toURI());
+
+    assertThat(
+            readRows(
+                InputFiles.open(file, format, "input", IGNORE),
+                createSchema("fixed JSON", "trip_id BIGINT")))
+        .containsExactly(Arrays.asList("[1,2]", null));
+  }
+
+  @Test
+  void loadsJavaMapsAndCollectionsIntoJsonColumns() {
+    RowSource source =
+        MemoryRows.of(List.of(Map.of("a", Map.of("b", Arrays.asList(1, null, "x")))));
+    List<Object> cycle = new ArrayList<>();
+    cycle.add(cycle);
+
+    assertThat(readRows(source, createSchema("a JSON")))
+        .containsExactly(List.of("{\"b\":[1,null,\"x\"]}"));
+    assertThatThrownBy(() -> readRows(source, createSchema("a VARCHAR")))
+        .hasMessageContaining("needs the type JSON");
+    assertThatThrownBy(
+            () -> readRows(MemoryRows.of(List.of(Map.of("a", cycle))), createSchema("a JSON")))
+        .hasMessageContaining("nesting levels");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.lockstep.transaction;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.TableTarget;
@@ -26,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,9 @@ final class OperationExecutor {
   private final DdlExecutor ddlExecutor;
   private final TableRestorer restorer;
   private final @Nullable PendingResults pendingResults;
+
+  /** The columns that {@code unknown_columns=add} has added, by table id. */
+  private final SetMultimap<Long, Integer> addedColumnIds = HashMultimap.create();
 
   /** {@code isPreview} is set if the workspace serves a query of the client's attempt. */
   OperationExecutor(
@@ -214,7 +220,7 @@ final class OperationExecutor {
     }
     List<DdlStatement.Alteration> additions = new ArrayList<>();
     rowLoader
-        .inferNewColumns(table, source)
+        .inferNewColumns(table, source, Set.copyOf(addedColumnIds.get(table.id())))
         .forEach(
             (name, type) ->
                 additions.add(
@@ -228,7 +234,11 @@ final class OperationExecutor {
     var _ =
         ddlExecutor.execute(
             new DdlStatement.AlterTable(table.name(), /* ifExists= */ false, additions));
-    return workspace.resolveWritableTable(table.name());
+    BoundTable altered = workspace.resolveWritableTable(table.name());
+    List<Integer> columnIds = altered.schema().getColumnIds();
+    addedColumnIds.putAll(
+        altered.id(), columnIds.subList(table.schema().columns().size(), columnIds.size()));
+    return altered;
   }
 
   private OptionalLong writeRows(BoundTable originalTable, RowInput rows) {

@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -99,9 +100,10 @@ final class RowLoader {
     };
   }
 
-  Map<String, ColumnType> inferNewColumns(BoundTable table, RowSource source) {
+  Map<String, ColumnType> inferNewColumns(
+      BoundTable table, RowSource source, Set<Integer> addedColumnIds) {
     try {
-      return workspace.runLoad(() -> source.inferNewColumns(table.schema()));
+      return workspace.runLoad(() -> source.inferNewColumns(table.schema(), addedColumnIds));
     } catch (InvalidInputException e) {
       throw e.withPosition("table " + table.name());
     }

@@ -123,6 +123,55 @@ class UnknownColumnsTest extends WarehouseTestBase {
     assertThat(readTable(EVENTS)).isEqualTo(expectedRows);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      {'a':1.5} | {'a':9007199254740993}
+      {'a':1.5} | {'id':1} {'A':1234567890.123456789012}
+      {'a':{'b':1}} | {'a':'123'}
+      {'a':1} | {'a':'1'}
+      """)
+  void checksLaterFilesAgainstAddedColumns(String firstRows, String laterRows) {
+    List<String> expectedRows = readTable(EVENTS);
+
+    assertThatThrownBy(
+            () ->
+                warehouse.commit(
+                    BaseVersion.LATEST, createAppend(firstRows), createAppend(laterRows)))
+        .hasMessageContainingAll("cannot add column 'a'", "ALTER TABLE");
+
+    assertThat(readTable(EVENTS)).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void checksEveryRowOfALaterParquetFile() throws SQLException {
+    RowInput rows = writeParquet("FROM (VALUES (1), (9007199254740993)) t(a)", ADD);
+
+    assertThatThrownBy(
+            () ->
+                warehouse.commit(
+                    BaseVersion.LATEST,
+                    createAppend("{'a':1.5}"),
+                    new Operation.Append(TableName.parse(EVENTS), rows)))
+        .hasMessageContainingAll("row 2", "cannot add column 'a'");
+  }
+
+  @Test
+  void addsNoJsonColumnThatWouldReplaceFieldColumns() {
+    warehouse.execute("ALTER TABLE fleet.events ADD COLUMN gps_lat BIGINT");
+
+    assertThatThrownBy(
+            () ->
+                warehouse.commit(BaseVersion.LATEST, createAppend("{'gps':{'lat':1}} {'gps':[]}")))
+        .hasMessageContaining("cannot add column 'gps'");
+
+    warehouse.commit(BaseVersion.LATEST, createAppend("{'id':20,'gps':true,'gps_lat':1}"));
+    assertResult("SELECT gps, gps_lat FROM fleet.events WHERE id = 20", "SELECT true, 1");
+  }
+
   @Test
   void requiresTheRightToWrite() {
     DatasetRights rights = DatasetRights.ofReader(AccessPolicy.ALLOW_ALL);

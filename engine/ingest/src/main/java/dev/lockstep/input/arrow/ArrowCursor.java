@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import dev.lockstep.input.reader.NamedRow;
 import dev.lockstep.input.value.ArrowUuid;
 import dev.lockstep.input.value.ExtensionNumber;
+import dev.lockstep.input.value.UnsupportedValue;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.NestedBudget;
 import dev.lockstep.parquet.Utf8;
@@ -221,11 +222,10 @@ public final class ArrowCursor {
                 case Binary, LargeBinary, BinaryView -> index -> readBytes(vector, index);
                 case Bool, FloatingPoint, Decimal, FixedSizeBinary -> vector::getObject;
                 default ->
-                    _ -> {
-                      throw new InvalidInputException(
-                          "Arrow type %s is not supported; convert it to text"
-                              .formatted(vector.getField().getType()));
-                    };
+                    index ->
+                        new UnsupportedValue(
+                            vector.getField().getType().toString(),
+                            String.valueOf(vector.getObject(index)));
               };
         };
     return skipNulls(vector, values);

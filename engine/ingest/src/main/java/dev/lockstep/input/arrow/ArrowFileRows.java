@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,9 +54,9 @@ public final class ArrowFileRows implements RowSource {
   }
 
   @Override
-  public Map<String, ColumnType> inferNewColumns(TableSchema schema) {
+  public Map<String, ColumnType> inferNewColumns(TableSchema schema, Set<Integer> addedColumnIds) {
     try (FileReader reader = new FileReader(schema)) {
-      return reader.inferNewColumns(/* hasFixedNames= */ true);
+      return reader.inferNewColumns(addedColumnIds, /* hasFixedNames= */ true);
     }
   }
 

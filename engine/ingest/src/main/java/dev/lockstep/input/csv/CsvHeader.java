@@ -9,7 +9,10 @@ import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.staging.ColumnMatcher;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -34,8 +37,8 @@ record CsvHeader(
   private static final Pattern QUOTED_PLAIN_LINE = Pattern.compile("[\r\n]\"[^\",\r\n]+\"[\r\n]");
 
   /**
-   * Returns the candidate with the most names that are columns of the table. If it has other names
-   * too, matching it fails with a message that names them.
+   * Returns the only candidate under which the file could load. Without one, returns the candidate
+   * with the most columns of the table, so that matching it fails with the best message.
    */
   static CsvHeader find(InputFile file, InputOptions options, ColumnMatcher matcher)
       throws IOException {
@@ -47,29 +50,80 @@ record CsvHeader(
           /* lineNumber= */ 1,
           options.columns());
     }
-    CsvHeader best = null;
+    List<CsvHeader> candidates = listCandidates(file, options, matcher);
+    CsvHeader best =
+        Collections.max(candidates, Comparator.comparingLong(item -> item.countMatches(matcher)));
+    List<CsvHeader> loadable =
+        candidates.stream().filter(item -> item.isLoadable(options, matcher)).toList();
+    if (loadable.isEmpty()) {
+      return best;
+    }
+    CsvHeader header = loadable.getFirst();
+    for (CsvHeader other : loadable) {
+      if (!other.names().equals(header.names())) {
+        throw header.createAmbiguityError(other.delimiter());
+      }
+    }
+    if (options.delimiter() == null) {
+      header.checkIgnoredNames(matcher);
+    }
+    return header;
+  }
+
+  /** Returns at most one candidate for each delimiter, and at least one in all. */
+  private static List<CsvHeader> listCandidates(
+      InputFile file, InputOptions options, ColumnMatcher matcher) throws IOException {
+    List<CsvHeader> candidates = new ArrayList<>();
     InvalidInputException firstFailure = null;
     for (char delimiter : options.delimiter() == null ? DELIMITERS : List.of(options.delimiter())) {
       try {
         CsvHeader header = findCandidate(file, options, delimiter, matcher);
-        if (header != null
-            && (best == null || header.countMatches(matcher) > best.countMatches(matcher))) {
-          best = header;
+        if (header != null) {
+          candidates.add(header);
+          // Several names that are all columns leave no part of the line to another delimiter.
+          int nameCount = header.getColumnNames().size();
+          if (nameCount > 1 && header.countMatches(matcher) == nameCount) {
+            break;
+          }
         }
       } catch (InvalidInputException e) {
         // Quoted fields are malformed under every delimiter except the right one.
         firstFailure = firstFailure == null ? e : firstFailure;
       }
-      if (best != null && best.countMatches(matcher) == best.getColumnNames().size()) {
-        break;
-      }
     }
-    if (best == null) {
+    if (candidates.isEmpty()) {
       throw firstFailure != null
           ? firstFailure
           : new InvalidInputException("the file is empty; it needs a header with the column names");
     }
-    return best;
+    return candidates;
+  }
+
+  private boolean isLoadable(InputOptions options, ColumnMatcher matcher) {
+    long matchCount = countMatches(matcher);
+    return options.ignoresUnknownColumns() ? matchCount > 0 : matchCount == getColumnNames().size();
+  }
+
+  /** A comma is usual in a name, but another delimiter there may be that of the file. */
+  private void checkIgnoredNames(ColumnMatcher matcher) {
+    for (char other : DELIMITERS) {
+      if (other != ','
+          && other != delimiter
+          && names.stream()
+              .anyMatch(name -> name.indexOf(other) >= 0 && !matcher.hasColumn(name))) {
+        throw createAmbiguityError(other);
+      }
+    }
+  }
+
+  private InvalidInputException createAmbiguityError(char otherDelimiter) {
+    return new InvalidInputException(
+        "the header can be read with the delimiter %s or %s; set the option delimiter, or skip_lines if a title is above the header"
+            .formatted(describeDelimiter(delimiter), describeDelimiter(otherDelimiter)));
+  }
+
+  private static String describeDelimiter(char delimiter) {
+    return delimiter == '\t' ? "tab" : "'" + delimiter + "'";
   }
 
   private static @Nullable CsvHeader findCandidate(

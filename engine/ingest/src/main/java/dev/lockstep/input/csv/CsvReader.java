@@ -2,7 +2,6 @@ package dev.lockstep.input.csv;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.CharMatcher;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
@@ -24,6 +23,7 @@ final class CsvReader extends ConvertingReader {
   private final InputOptions options;
   private @Nullable CsvRecords records;
   private @Nullable NullValues nullValues;
+  private @Nullable LaterHeaders laterHeaders;
   private List<String> names = List.of();
   private int columnCount;
   private long lineNumber = 1;
@@ -97,6 +97,7 @@ final class CsvReader extends ConvertingReader {
       opened.readRecord();
     }
     marksNullRows = header.marksNullRows(opened);
+    laterHeaders = new LaterHeaders(header, getMatcher());
     if (options.nullValue() != null) {
       nullValues = register(new NullValues(file, options, header));
     }
@@ -223,13 +224,11 @@ final class CsvReader extends ConvertingReader {
     }
     @Nullable Object[] values = new Object[columnCount];
     int valueCount = 0;
-    boolean repeatsHeader = columnCount > 1;
     for (int i = 0; i < fields.length; i++) {
       String field = fields[i];
       if (i < names.size() && !names.get(i).isEmpty()) {
         Column column = findColumn(valueCount);
         if (column != null) {
-          repeatsHeader = repeatsHeader && field != null && isSameName(field, names.get(i));
           values[valueCount] = isNull(field, i, column) ? null : field;
         }
         valueCount++;
@@ -243,15 +242,8 @@ final class CsvReader extends ConvertingReader {
       throw new InvalidInputException(
           "the row has %d fields, but the header has %d".formatted(fields.length, names.size()));
     }
-    if (repeatsHeader) {
-      throw new InvalidInputException(
-          "the header occurs again; load concatenated files one by one");
-    }
+    requireNonNull(laterHeaders).checkRow(fields);
     return values;
-  }
-
-  private static boolean isSameName(String field, String name) {
-    return CharMatcher.is('\uFEFF').trimLeadingFrom(field).strip().equalsIgnoreCase(name.strip());
   }
 
   /** Writers that quote every field write NULL as "", which only text and bytes can hold. */

@@ -23,7 +23,6 @@ final class CsvTitle {
   private final CsvHeader header;
   private final ColumnMatcher matcher;
   private final Predicate<List<String>> canHoldRow;
-  private boolean hasText;
 
   CsvTitle(CsvHeader header, ColumnMatcher matcher, Predicate<List<String>> canHoldRow) {
     this.header = header;
@@ -35,11 +34,9 @@ final class CsvTitle {
   void checkRecord(@Nullable String[] record) {
     List<String> fields = Arrays.stream(record).map(Strings::nullToEmpty).toList();
     String text = String.join("", fields);
-    // An empty record between a title and the header belongs to the title.
-    if ((text.isBlank() && (hasText || fields.size() == 1)) || text.equals(DELIMITER_DIRECTIVE)) {
+    if (text.isBlank() || text.equals(DELIMITER_DIRECTIVE)) {
       return;
     }
-    hasText = !text.isBlank();
     Stream<List<String>> otherDialects =
         CsvHeader.DELIMITERS.stream()
             .filter(delimiter -> delimiter != header.delimiter())

@@ -15,6 +15,7 @@ import dev.lockstep.staging.RowSource;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A file of JSON objects, either one after another or in arrays. */
@@ -36,9 +37,9 @@ public record NdjsonRows(InputFile file, InputOptions options) implements RowSou
   }
 
   @Override
-  public Map<String, ColumnType> inferNewColumns(TableSchema schema) {
+  public Map<String, ColumnType> inferNewColumns(TableSchema schema, Set<Integer> addedColumnIds) {
     try (ObjectReader reader = new ObjectReader(schema)) {
-      return reader.inferNewColumns(/* hasFixedNames= */ false);
+      return reader.inferNewColumns(addedColumnIds, /* hasFixedNames= */ false);
     }
   }
 

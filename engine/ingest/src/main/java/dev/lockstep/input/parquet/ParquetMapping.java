@@ -47,10 +47,7 @@ record ParquetMapping(ImmutableMap<Integer, Column> columns, List<ImpliedColumn>
       return; // A malformed schema records no unit.
     }
     for (int index = 0; index < types.size(); index++) {
-      // An unnamed pandas index is not loaded.
-      if (matcher.hasColumn(names.get(index)) || matcher.hasFieldColumns(names.get(index))) {
-        types.get(index).checkLoadable(names.get(index));
-      }
+      types.get(index).checkLoadedFields(List.of(names.get(index)), matcher);
     }
   }
 

@@ -32,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -57,9 +58,9 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
   }
 
   @Override
-  public Map<String, ColumnType> inferNewColumns(TableSchema schema) {
+  public Map<String, ColumnType> inferNewColumns(TableSchema schema, Set<Integer> addedColumnIds) {
     try (FileReader reader = new FileReader(schema)) {
-      return reader.inferNewColumns(/* hasFixedNames= */ true);
+      return reader.inferNewColumns(addedColumnIds, /* hasFixedNames= */ true);
     }
   }
 

@@ -3,9 +3,11 @@ package dev.lockstep.input.parquet;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableList;
 import dev.lockstep.input.value.ExtensionNumber;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.NestedValue;
+import dev.lockstep.staging.ColumnMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -44,8 +46,28 @@ record RecordedType(
             .orElse(null));
   }
 
+  /** Checks the parts of the column or struct field at {@code path} that have a table column. */
+  void checkLoadedFields(List<String> path, ColumnMatcher matcher) {
+    String dottedName = String.join(".", path);
+    List<String> names = List.of(dottedName, String.join("_", path));
+    if (names.stream().anyMatch(matcher::hasColumn)) {
+      checkLoadable(dottedName);
+    } else if (typeId == Type.Struct_ && names.stream().anyMatch(matcher::hasFieldColumns)) {
+      checkOwnType(dottedName);
+      for (RecordedType child : children) {
+        child.checkLoadedFields(
+            ImmutableList.<String>builder().addAll(path).add(child.name).build(), matcher);
+      }
+    }
+  }
+
   /** Throws if the Parquet values of {@code columnName} are meaningless without this type. */
-  void checkLoadable(String columnName) {
+  private void checkLoadable(String columnName) {
+    checkOwnType(columnName);
+    children.forEach(child -> child.checkLoadable(columnName + "." + child.name));
+  }
+
+  private void checkOwnType(String columnName) {
     if (typeId == Type.Duration) {
       throw new InvalidInputException(
           "column '%s' is a duration, whose unit would be lost; convert it to a number, such as its total seconds"
@@ -57,6 +79,5 @@ record RecordedType(
       throw ExtensionNumber.createError(extensionName)
           .withPosition("column '%s'".formatted(columnName));
     }
-    children.forEach(child -> child.checkLoadable(columnName + "." + child.name));
   }
 }

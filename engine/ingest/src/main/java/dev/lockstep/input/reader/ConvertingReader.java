@@ -73,11 +73,17 @@ public abstract class ConvertingReader implements RowReader {
 
   /** Sets the names of the values that {@link #convertRow} gets from now on. */
   protected final void setColumnNames(List<String> names) {
-    impliedColumns = ImpliedColumn.selectOmitted(candidates, names, matcher);
     // Input without any known column would load as rows of NULLs.
-    boolean ignoresUnknown = ignoresUnknownColumns && names.stream().anyMatch(matcher::hasColumn);
+    setColumnNames(names, /* hasKnownName= */ names.stream().anyMatch(matcher::hasColumn));
+  }
+
+  /** {@code hasKnownName} tells whether the input as a whole names a column of the table. */
+  final void setColumnNames(List<String> names, boolean hasKnownName) {
+    impliedColumns = ImpliedColumn.selectOmitted(candidates, names, matcher);
     columnIndexes =
-        matcher.matchColumns(ImpliedColumn.appendNames(names, impliedColumns), ignoresUnknown);
+        matcher.matchColumns(
+            ImpliedColumn.appendNames(names, impliedColumns),
+            ignoresUnknownColumns && hasKnownName);
   }
 
   /** Returns the column of the value at {@code valueIndex}, or null if that value is ignored. */

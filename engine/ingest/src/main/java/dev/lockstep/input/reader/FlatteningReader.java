@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import dev.lockstep.common.LoadMemory;
+import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputOptions;
@@ -54,6 +55,8 @@ public abstract class FlatteningReader extends NamedRowReader {
   /** Receives the unknown values during {@link #inferNewColumns}. */
   private @Nullable ColumnInference inference;
 
+  private Set<Integer> addedColumnIds = Set.of();
+
   protected FlatteningReader(TableSchema schema, InputOptions options) {
     super(schema, options);
     this.inputOptions = options;
@@ -68,9 +71,12 @@ public abstract class FlatteningReader extends NamedRowReader {
   }
 
   /**
-   * Consumes the input. With {@code hasFixedNames}, all rows have the top-level names of the first.
+   * Consumes the input, for {@link dev.lockstep.staging.RowSource#inferNewColumns}. With {@code
+   * hasFixedNames}, all rows have the top-level names of the first.
    */
-  public final Map<String, ColumnType> inferNewColumns(boolean hasFixedNames) {
+  public final Map<String, ColumnType> inferNewColumns(
+      Set<Integer> addedColumnIds, boolean hasFixedNames) {
+    this.addedColumnIds = addedColumnIds;
     ColumnInference newColumns = new ColumnInference();
     inference = newColumns;
     LoadMemory memory = LoadMemory.getCurrent();
@@ -88,7 +94,9 @@ public abstract class FlatteningReader extends NamedRowReader {
   private NamedRow flattenRow(NamedRow row) {
     if (!row.names().equals(inputNames)) {
       inputNames = row.names();
-      hasAllColumns = inputNames.stream().allMatch(getMatcher()::hasColumn);
+      hasAllColumns =
+          inputNames.stream()
+              .allMatch(name -> getMatcher().hasColumn(name) && findAddedColumn(name) == null);
     }
     if (hasAllColumns) {
       return row;
@@ -98,6 +106,12 @@ public abstract class FlatteningReader extends NamedRowReader {
       builder.addValue(List.of(inputNames.get(index)), row.values()[index]);
     }
     return builder.buildRow();
+  }
+
+  private @Nullable Column findAddedColumn(String name) {
+    Integer index = addedColumnIds.isEmpty() ? null : getMatcher().findIndex(name);
+    Column column = index == null ? null : getMatcher().getColumn(index);
+    return column != null && addedColumnIds.contains(column.id()) ? column : null;
   }
 
   private final class RowBuilder {
@@ -118,7 +132,7 @@ public abstract class FlatteningReader extends NamedRowReader {
             && value != null
             && !match.name().equals(ColumnMatcher.UNNAMED_INDEX)
             && !(parsed instanceof NestedValue.Struct && match.hasFieldColumns())) {
-          inference.addValue(path, value);
+          inference.addValue(path, value, match.hasFieldColumns());
           return;
         }
         if (parsed instanceof NestedValue.Struct struct
@@ -137,6 +151,10 @@ public abstract class FlatteningReader extends NamedRowReader {
         if (match.unqualifiedIndex() != null) {
           ambiguousFields.add(match);
         }
+      }
+      Column added = findAddedColumn(match.name());
+      if (added != null && value != null) {
+        ColumnInference.checkValue(added, value);
       }
       names.add(match.name());
       values.add(value instanceof NestedValue.Json json ? json.text() : value);

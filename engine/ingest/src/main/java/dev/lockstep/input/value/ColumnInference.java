@@ -1,6 +1,7 @@
 package dev.lockstep.input.value;
 
 import com.google.common.base.Ascii;
+import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TypeKind;
@@ -33,31 +34,60 @@ public final class ColumnInference {
 
   private final Map<String, NewColumn> columnsByNormalizedName = new LinkedHashMap<>();
 
-  /** Adds a value of the column or struct field at {@code path}. */
-  public void addValue(List<String> path, Object value) {
+  /**
+   * Adds a value of the column or struct field at {@code path}.
+   *
+   * @param hasFieldColumns whether a struct at {@code path} loads into existing columns
+   */
+  public void addValue(List<String> path, Object value, boolean hasFieldColumns) {
     String name = String.join("_", path);
     try {
       if (TextValues.checkWellFormed(name).isBlank()
           || name.chars().anyMatch(Character::isISOControl)) {
         throw new InvalidInputException("its name is blank or has a control character");
       }
+      ColumnType type = inferType(value);
+      if (hasFieldColumns && type.kind() == TypeKind.JSON) {
+        throw createTypeError(
+            "a value is nested but no struct, and a JSON column would take all structs from the existing columns of their fields");
+      }
       columnsByNormalizedName.merge(
           Identifiers.normalize(name),
           new NewColumn(
-              name,
-              path.stream().map(Identifiers::normalize).toList(),
-              inferType(value),
-              fitsDouble(value)),
+              name, path.stream().map(Identifiers::normalize).toList(), type, fitsDouble(value)),
           ColumnInference::mergeColumns);
       if (columnsByNormalizedName.size() > MAX_COLUMN_COUNT) {
         throw new InvalidInputException(
             "the input has more than %d unknown columns".formatted(MAX_COLUMN_COUNT));
       }
     } catch (InvalidInputException e) {
-      throw e.withPosition(
-          "cannot add column '%s'"
-              .formatted(Ascii.truncate(name, ValueConverter.MAX_QUOTED_LENGTH, "...")));
+      throw describeFailure(name, e);
     }
+  }
+
+  /** Refuses a value for which an earlier input of the commit has chosen the wrong type. */
+  public static void checkValue(Column addedColumn, Object value) {
+    try {
+      ColumnType type = inferType(value);
+      boolean fits =
+          switch (addedColumn.type().kind()) {
+            case DOUBLE -> fitsDouble(value) || value instanceof Float || value instanceof Integer;
+            // Their conversion refuses what it would round.
+            case BIGINT, DECIMAL -> Number.class.isAssignableFrom(type.kind().getJavaClass());
+            default -> type.equals(addedColumn.type());
+          };
+      if (!fits) {
+        throw createMixedTypesError(addedColumn.type(), type);
+      }
+    } catch (InvalidInputException e) {
+      throw describeFailure(addedColumn.name(), e);
+    }
+  }
+
+  private static InvalidInputException describeFailure(String name, InvalidInputException reason) {
+    return reason.withPosition(
+        "cannot add column '%s'"
+            .formatted(Ascii.truncate(name, ValueConverter.MAX_QUOTED_LENGTH, "...")));
   }
 
   /** Returns the types by column name, in the order of the columns' first values. */
@@ -74,8 +104,7 @@ public final class ColumnInference {
     boolean fitsDouble = first.fitsDouble() && second.fitsDouble();
     boolean hasOneType = first.type().equals(second.type());
     if (!hasOneType && !fitsDouble) {
-      throw createTypeError(
-          "it has values of the types %s and %s".formatted(first.type(), second.type()));
+      throw createMixedTypesError(first.type(), second.type());
     }
     return new NewColumn(
         first.name(), first.normalizedPath(), hasOneType ? first.type() : DOUBLE, fitsDouble);
@@ -135,6 +164,10 @@ public final class ColumnInference {
   private static ColumnType createDecimalType(int scale) {
     return ColumnType.ofDecimal(
         ColumnType.MAX_DECIMAL_PRECISION, Math.clamp(scale, 0, ColumnType.MAX_DECIMAL_PRECISION));
+  }
+
+  private static InvalidInputException createMixedTypesError(ColumnType first, ColumnType second) {
+    return createTypeError("it has values of the types %s and %s".formatted(first, second));
   }
 
   private static InvalidInputException createTypeError(String problem) {

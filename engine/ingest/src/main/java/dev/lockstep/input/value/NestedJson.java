@@ -71,6 +71,7 @@ final class NestedJson {
       case byte[] bytes -> generator.writeBinary(bytes);
       case Temporal temporal -> generator.writeString(formatTemporal(temporal));
       case UUID _, ArrowUuid _ -> generator.writeString(value.toString());
+      case UnsupportedValue unsupported -> throw unsupported.createError();
       case ExtensionNumber number -> throw ExtensionNumber.createError(number.extensionName());
       default ->
           throw new InvalidInputException(

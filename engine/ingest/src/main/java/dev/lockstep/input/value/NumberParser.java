@@ -53,7 +53,7 @@ final class NumberParser {
   }
 
   BigDecimal parseDecimal(String text, ColumnType type) {
-    return Numbers.toDecimal(parseExactNumber(normalize(text, mayUseDecimalComma)), type);
+    return Numbers.toDecimalFromText(parseExactNumber(normalize(text, mayUseDecimalComma)), type);
   }
 
   private static BigDecimal parseExactNumber(String plain) {

@@ -56,6 +56,18 @@ final class Numbers {
     return rescale(value, type.precision() - type.scale(), type.scale());
   }
 
+  /**
+   * Like {@link #toDecimal}, for a parsed number. If its exponent stands for omitted digits, the
+   * text may be the shortest form of a double with other digits.
+   */
+  static BigDecimal toDecimalFromText(BigDecimal parsed, ColumnType type) {
+    BigDecimal decimal = toDecimal(parsed, type);
+    if (parsed.scale() < 0 && new BigDecimal(decimal.doubleValue()).compareTo(decimal) != 0) {
+      throw createInexactError();
+    }
+    return decimal;
+  }
+
   /** Checks digits before rescaling, which for an exponent such as 1e999999999 would not end. */
   private static BigDecimal rescale(BigDecimal value, int maxIntegerDigits, int scale) {
     if (value.signum() == 0) {

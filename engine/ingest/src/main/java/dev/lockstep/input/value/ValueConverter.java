@@ -81,6 +81,9 @@ public final class ValueConverter {
     if (value instanceof ExtensionNumber number) {
       throw ExtensionNumber.createError(number.extensionName());
     }
+    if (value instanceof UnsupportedValue unsupported) {
+      throw unsupported.createError();
+    }
     if (value instanceof ArrowUuid uuid) {
       return kind == TypeKind.VARCHAR
           ? uuid.toString()
@@ -91,10 +94,7 @@ public final class ValueConverter {
           case BOOLEAN -> toBoolean(value);
           case SMALLINT, INTEGER, BIGINT -> toInteger(value, kind);
           case FLOAT, DOUBLE -> toFloatingPoint(value, kind);
-          case DECIMAL -> {
-            BigDecimal number = toBigDecimal(value);
-            yield number == null ? null : Numbers.toDecimal(number, type);
-          }
+          case DECIMAL -> toDecimal(value, type);
           case VARCHAR -> toText(value);
           case JSON ->
               value instanceof JsonText || value instanceof Number || value instanceof Boolean
@@ -152,16 +152,31 @@ public final class ValueConverter {
     if (value instanceof Long || value instanceof Integer) {
       return Numbers.toInteger(((Number) value).longValue(), kind);
     }
-    // pandas stores an integer column that has NULLs as doubles.
-    if ((value instanceof Double wide && Math.abs(wide) >= Numbers.MAX_EXACT_DOUBLE)
-        || (value instanceof Float narrow && Math.abs(narrow) >= MAX_EXACT_FLOAT)) {
-      throw Numbers.createInexactError();
-    }
+    checkNoLargeFloat(value);
     if (value instanceof JsonText json && json.isNumber()) {
       return Numbers.parseInteger(json.text(), kind);
     }
     BigDecimal number = toBigDecimal(value);
     return number == null ? null : Numbers.toInteger(number, kind);
+  }
+
+  private static @Nullable BigDecimal toDecimal(Object value, ColumnType type) {
+    checkNoLargeFloat(value);
+    BigDecimal number = toBigDecimal(value);
+    if (number == null) {
+      return null;
+    }
+    return value instanceof JsonText
+        ? Numbers.toDecimalFromText(number, type)
+        : Numbers.toDecimal(number, type);
+  }
+
+  /** pandas stores an integer column that has NULLs as doubles. */
+  private static void checkNoLargeFloat(Object value) {
+    if ((value instanceof Double wide && Math.abs(wide) >= Numbers.MAX_EXACT_DOUBLE)
+        || (value instanceof Float narrow && Math.abs(narrow) >= MAX_EXACT_FLOAT)) {
+      throw Numbers.createInexactError();
+    }
   }
 
   private static @Nullable Object toFloatingPoint(Object value, TypeKind kind) {

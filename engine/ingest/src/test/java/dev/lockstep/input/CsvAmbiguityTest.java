@@ -1,0 +1,107 @@
+package dev.lockstep.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.parquet.InvalidInputException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Text columns accept any field, so only the reader can notice a wrong header or delimiter. */
+class CsvAmbiguityTest {
+  private static final TableSchema SCHEMA =
+      TestInput.createSchema("sender VARCHAR", "recipient VARCHAR", "folder VARCHAR", "id BIGINT");
+  private static final Map<String, String> IGNORE = Map.of("unknown_columns", "ignore");
+
+  private static List<List<Object>> readRows(String text, Map<String, String> options) {
+    return TestInput.readRows(
+        InputFiles.open(
+            text.getBytes(UTF_8), InputFormat.CSV, "a.csv", InputOptions.parse(options)),
+        SCHEMA);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sender, first\trecipient\nann, a\tbob\n",
+        "sender;city, folder\nann;Berlin, inbox\n",
+        "sender, first\tsubject\nann, a\thello\n",
+        "sender;recipient;city, folder\nann;bob;Berlin, inbox\n"
+      })
+  void refusesHeaderThatTwoDelimitersSplit(String text) {
+    assertThatThrownBy(() -> readRows(text, IGNORE))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("set the option delimiter");
+  }
+
+  @Test
+  void refusesTitleThatIsAHeaderUnderAnotherDelimiter() {
+    assertThatThrownBy(() -> readRows("Folder\nsender;recipient\nann;bob\n", Map.of()))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("skip_lines");
+  }
+
+  @Test
+  void readsHeaderWithACommaInAnUnknownName() {
+    List<Object> expected = Arrays.asList("ann", null, null, null);
+
+    assertThat(readRows("sender\tprice, net\nann\t1,50\n", IGNORE)).containsExactly(expected);
+    assertThat(
+            readRows(
+                "sender;city, folder\nann;Berlin, inbox\n",
+                Map.of("unknown_columns", "ignore", "delimiter", ";")))
+        .containsExactly(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sender,recipient\nann,bob\n\uFEFFRecipient,Sender\nbob,ann\n",
+        "sender,recipient\nann,bob\nfolder,sender\ninbox,ann\n"
+      })
+  void refusesSecondHeaderWithOtherColumns(String text) {
+    assertThatThrownBy(() -> readRows(text, Map.of()))
+        .hasMessageContainingAll("line 3", "concatenated");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sender,subject,recipient\nann,hello,bob\nsender,recipient,size\nann,bob,3\n",
+        "sender,subject\nann,hello\nsender,size\nann,3\n",
+        "Folder,North\nsender,recipient\nann,bob\n",
+        "Folder,North\nsender,subject\nann,hello\n",
+        "Folder,North\nMonth,May\nsender,recipient\nann,bob\n"
+      })
+  void refusesLaterHeaderAmongIgnoredColumns(String text) {
+    assertThatThrownBy(() -> readRows(text, IGNORE))
+        .hasMessageContainingAll("concatenated", "skip_lines");
+  }
+
+  @Test
+  void readsRowsWhoseValuesAreColumnNames() {
+    assertThat(readRows("id,sender,folder\n1,recipient,sender\n", Map.of()))
+        .containsExactly(Arrays.asList("recipient", null, "sender", 1L));
+    assertThat(readRows("sender,trace_id\nann,6\nSender,7\n", IGNORE))
+        .map(List::getFirst)
+        .containsExactly("ann", "Sender");
+    assertThat(
+            readRows(
+                "sender,recipient\nrecipient,sender\n",
+                Map.of("columns", "sender,recipient", "skip_lines", "1")))
+        .containsExactly(Arrays.asList("recipient", "sender", null, null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",\r\n", ",\r\n,\r\n", ",\r\nMail by id,\r\n,\r\n"})
+  void skipsEmptyRowsAboveTheHeader(String prefix) {
+    assertThat(readRows(prefix + "id,sender\r\n1,ann\r\n", Map.of()))
+        .containsExactly(Arrays.asList("ann", null, null, 1L));
+  }
+}

@@ -1,0 +1,61 @@
+package dev.lockstep.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.staging.RowSource;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The shortest text of a large floating-point number is another number than its value. */
+class LargeFloatTest {
+  private static final TableSchema SCHEMA =
+      TableSchema.create(
+          List.of(new Column(1, "a", ColumnType.ofDecimal(38, 0), true)), List.of(), List.of());
+
+  private static RowSource createRows(Object value) {
+    return MemoryRows.of(List.of(Map.of("a", value)));
+  }
+
+  static Stream<RowSource> listInexactSources() {
+    return Stream.of(
+        createRows(0x1p60),
+        createRows(-0x1p60),
+        createRows(0x1p27f),
+        createRows("1.152921504606847e+18"),
+        JsonRows.parse("[{\"a\": 1.152921504606847e+18}]"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listInexactSources")
+  void refusesLargeFloatForDecimal(RowSource source) {
+    assertThatThrownBy(() -> TestInput.readRows(source, SCHEMA))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("may have lost digits");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1152921504606847000", "1152921504606847001.0", "1e20", "1.5e3"})
+  void loadsNumberThatHasOneReading(String text) {
+    assertThat(TestInput.readRows(JsonRows.parse("[{\"a\": %s}]".formatted(text)), SCHEMA))
+        .containsExactly(List.of(new BigDecimal(text).setScale(0)));
+  }
+
+  @Test
+  void loadsFloatsBelowTheLimits() {
+    assertThat(TestInput.readRows(createRows(0x1p53 - 1), SCHEMA))
+        .containsExactly(List.of(BigDecimal.valueOf((1L << 53) - 1)));
+    assertThat(TestInput.readRows(createRows(0x1p24f - 1), SCHEMA))
+        .containsExactly(List.of(BigDecimal.valueOf((1 << 24) - 1)));
+  }
+}
