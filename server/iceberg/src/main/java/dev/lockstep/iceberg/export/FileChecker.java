@@ -5,11 +5,14 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import dev.lockstep.common.Futures;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.parquet.ParquetColumn;
 import dev.lockstep.parquet.ParquetFooter;
 import dev.lockstep.staging.StoredTail;
 import dev.lockstep.storage.ObjectStore;
@@ -25,6 +28,8 @@ import java.util.Set;
 final class FileChecker {
   private static final int MAX_CONCURRENT_READS = 32;
   private static final int MAX_CACHED_FILE_COUNT = 100_000;
+  private static final Set<TypeKind> INTEGER_KINDS =
+      Set.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
 
   private record Check(FileLocation location, List<Column> columns) {}
 
@@ -45,7 +50,8 @@ final class FileChecker {
             .filter(
                 entry ->
                     entry.content() instanceof EntryContent.Rows(DataFile file)
-                        && needsCheck(schema, file))
+                        && !file.location().isImported()
+                        && !file.location().isPacked())
             .toList();
     Set<Long> entryIds = new HashSet<>();
     for (List<FileEntry> batch : Lists.partition(candidates, MAX_CONCURRENT_READS)) {
@@ -60,25 +66,45 @@ final class FileChecker {
     return entryIds;
   }
 
-  private static boolean needsCheck(TableSchema schema, DataFile file) {
-    return !file.location().isImported()
-        && !file.location().isPacked()
-        && (WidenedColumns.mayBeAffected(schema, file)
-            || schema.columns().stream()
-                .anyMatch(column -> NegativeZeros.mayHoldZero(column, file.bounds())));
-  }
-
   private boolean isMisread(TableSchema schema, DataFile file) {
     Check check = new Check(file.location(), schema.columns());
     Boolean isMisread = results.getIfPresent(check);
     if (isMisread == null) {
       ParquetFooter footer = StoredTail.read(store, file.location()).parseFooter();
       isMisread =
-          WidenedColumns.isAffected(schema, file, footer)
+          hasForeignColumn(schema, file, footer)
+              || WidenedColumns.isAffected(schema, file, footer)
               || hidesNegativeZero(schema, file, footer);
       results.put(check, isMisread);
     }
     return isMisread;
+  }
+
+  /**
+   * A client can stage any file. Lockstep reads the columns of its description, by name and with a
+   * cast. Iceberg readers take every column by its field id, and convert few types.
+   */
+  private static boolean hasForeignColumn(TableSchema schema, DataFile file, ParquetFooter footer) {
+    for (ParquetColumn fileColumn : footer.getColumns()) {
+      int id = fileColumn.getElement().getField_id();
+      if (!file.columnIds().contains(id)
+          || !fileColumn.getName().equals(Column.getPhysicalName(id))
+          || schema.columns().stream()
+              .anyMatch(column -> column.id() == id && !hasOwnType(fileColumn, column))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether Lockstep may have written this type, perhaps before a column was widened. */
+  private static boolean hasOwnType(ParquetColumn fileColumn, Column column) {
+    if (!INTEGER_KINDS.contains(column.type().kind())) {
+      return fileColumn.hasTypeOf(column);
+    }
+    return INTEGER_KINDS.stream()
+        .map(kind -> new Column(column.id(), column.name(), ColumnType.of(kind), column.nullable()))
+        .anyMatch(fileColumn::hasTypeOf);
   }
 
   private boolean hidesNegativeZero(TableSchema schema, DataFile file, ParquetFooter footer) {

@@ -16,12 +16,6 @@ import java.util.List;
 final class WidenedColumns {
   private WidenedColumns() {}
 
-  /** Returns whether {@code file} may predate a widening that matters, without I/O. */
-  static boolean mayBeAffected(TableSchema schema, DataFile file) {
-    return file.schemaId() != schema.id()
-        && schema.columns().stream().anyMatch(column -> needsExactType(column, file));
-  }
-
   static boolean isAffected(TableSchema schema, DataFile file, ParquetFooter footer) {
     return schema.columns().stream()
         .filter(column -> needsExactType(column, file))
