@@ -4,13 +4,20 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import dev.lockstep.storage.RequestSigner;
 import dev.lockstep.storage.S3Config;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4FamilyHttpSigner;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.http.auth.spi.signer.HttpSigner;
 import software.amazon.awssdk.http.auth.spi.signer.SignedRequest;
 import software.amazon.awssdk.regions.PartitionMetadata;
 import software.amazon.awssdk.regions.Region;
@@ -23,21 +30,33 @@ public final class S3RequestSigner implements RequestSigner {
    * Unlike S3, MinIO obeys unsigned headers, and two turn a PUT into an unconditional write: the
    * copy of any object, or the extraction of an archive. With these signed, neither can succeed.
    */
-  private static final Map<String, String> PUT_GUARD_HEADERS =
-      Map.of(
-          "x-amz-copy-source-if-match",
-          "none",
-          "x-amz-copy-source-if-none-match",
-          "none",
-          "x-amz-meta-snowball-auto-extract",
-          "false");
+  private static final Map<String, String> COPY_GUARD_HEADERS =
+      Map.of("x-amz-copy-source-if-match", "none", "x-amz-copy-source-if-none-match", "none");
+
+  /** S3 refuses metadata on a part, and MinIO extracts none. */
+  private static final String EXTRACTION_GUARD_HEADER = "x-amz-meta-snowball-auto-extract";
+
+  /** Not every host below amazonaws.com is S3: a load balancer there may lead to MinIO. */
+  private static final Pattern AMAZON_HOST =
+      Pattern.compile(
+          "(?i)(.+\\.)?s3(-fips)?(\\.dualstack)?(\\.[a-z]+(-[a-z]+)+-\\d+)?(\\.vpce)?\\.amazonaws\\.com(\\.cn)?");
 
   private final boolean isAmazon;
   private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
   private final AwsCredentialsProvider credentials;
+  private final Supplier<Optional<Instant>> storeTime;
 
-  public S3RequestSigner(S3Config config) {
-    this.isAmazon = config.endpoints().isEmpty();
+  /**
+   * Creates a signer for the store of {@code config}.
+   *
+   * @param storeTime the time on the clock by which the store judges a signature's age, if known
+   */
+  public S3RequestSigner(S3Config config, Supplier<Optional<Instant>> storeTime) {
+    this.isAmazon =
+        config.endpoints().stream()
+            .allMatch(
+                endpoint -> AMAZON_HOST.matcher(String.valueOf(endpoint.getHost())).matches());
+    this.storeTime = storeTime;
     this.credentials = S3Clients.createCredentialsProvider(config);
   }
 
@@ -55,15 +74,16 @@ public final class S3RequestSigner implements RequestSigner {
             .headers(request.headers())
             .build();
     SdkHttpRequest guardedHead =
-        head.method() == SdkHttpMethod.PUT && !isAmazon
-            ? head.copy(builder -> PUT_GUARD_HEADERS.forEach(builder::putHeader))
-            : head;
+        head.method() == SdkHttpMethod.PUT && !isAmazon ? addGuardHeaders(head) : head;
+    Clock clock =
+        storeTime.get().map(time -> Clock.fixed(time, ZoneOffset.UTC)).orElseGet(Clock::systemUTC);
     SignedRequest signed =
         signer.sign(
             builder ->
                 builder
                     .identity(credentials.resolveCredentials())
                     .request(guardedHead)
+                    .putProperty(HttpSigner.SIGNING_CLOCK, clock)
                     .putProperty(AwsV4HttpSigner.REGION_NAME, request.region())
                     .putProperty(AwsV4FamilyHttpSigner.SERVICE_SIGNING_NAME, "s3")
                     .putProperty(AwsV4FamilyHttpSigner.PAYLOAD_SIGNING_ENABLED, false)
@@ -73,5 +93,14 @@ public final class S3RequestSigner implements RequestSigner {
     return Maps.filterKeys(
         signed.request().headers(),
         name -> !Ascii.equalsIgnoreCase(name, "host") && head.firstMatchingHeader(name).isEmpty());
+  }
+
+  private static SdkHttpRequest addGuardHeaders(SdkHttpRequest put) {
+    SdkHttpRequest.Builder guarded = put.toBuilder();
+    COPY_GUARD_HEADERS.forEach(guarded::putHeader);
+    if (!put.rawQueryParameters().keySet().containsAll(List.of("partNumber", "uploadId"))) {
+      guarded.putHeader(EXTRACTION_GUARD_HEADER, "false");
+    }
+    return guarded.build();
   }
 }

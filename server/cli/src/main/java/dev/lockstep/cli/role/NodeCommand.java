@@ -182,7 +182,7 @@ public final class NodeCommand implements Callable<Integer> {
                     S3ObjectStore.open(
                         storeConfig.withEndpoints(endpoints), ENDPOINT_CHECK_TIMEOUT),
                 backups.createLocations(storeConfig),
-                new S3RequestSigner(storeConfig)),
+                new S3RequestSigner(storeConfig, store::estimateServerTime)),
             services -> List.of(IcebergApi.createRouteGroup(services)),
             SyntheticSessions::new);
     postgres.serve(node.getServices());

@@ -15,6 +15,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -90,7 +91,8 @@ class MinioContractTest extends S3Contract {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(uri).PUT(BodyPublishers.noBody()).headers(unsignedHeaders);
     new S3RequestSigner(
-            S3Config.forEndpoints("s3://" + BUCKET, getEndpoints(), TestCluster.CREDENTIALS))
+            S3Config.forEndpoints("s3://" + BUCKET, getEndpoints(), TestCluster.CREDENTIALS),
+            Optional::empty)
         .signRequest(new RequestSigner.Request("PUT", uri, S3Config.DEFAULT_REGION, Map.of()))
         .forEach((header, values) -> request.header(header, values.getFirst()));
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
