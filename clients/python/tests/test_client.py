@@ -23,6 +23,7 @@ from lockstep.operations import ARROW_STREAM, encode_commit
 
 COMMITTED = (200, {"version": 7, "replayed": True})
 NO_RESPONSE = (0, b"")
+CUT_CONFLICT = (409, b"")
 
 
 def create_error(status: int, code: str) -> tuple[int, Any]:
@@ -218,6 +219,43 @@ def test_retries_truncated_responses(node: ScriptedNode) -> None:
     assert client.query("FROM d.t").table == table
     assert client.commit("k", [lockstep.Sql("")]).version == 7
     assert client.find_outcome("k").state == "absent"
+
+
+def test_retries_error_response_that_is_cut_within_its_headers(node: ScriptedNode) -> None:
+    node.responses += [CUT_CONFLICT, create_error(409, "CONFLICT")]
+
+    with pytest.raises(lockstep.ConflictError):
+        lockstep.Client(node.url, "t").commit("k", [lockstep.Sql("")])
+
+
+@pytest.mark.parametrize("omitted_bytes", [8, 9, 20, 150])
+def test_retries_only_a_retryable_error_at_the_end_of_a_result(
+    node: ScriptedNode, omitted_bytes: int
+) -> None:
+    stream = encode_table(pa.table({"id": [1]}))[:-omitted_bytes]
+    for status, body in (create_error(503, "UNAVAILABLE"), create_error(400, "INVALID_SQL")):
+        suffix = f"\nLockstep-Error: {status} {json.dumps(body)}\n"
+        node.responses.append((200, stream + suffix.encode()))
+
+    with pytest.raises(lockstep.LockstepError) as failure:
+        lockstep.Client(node.url, "t", retry_timeout_s=20).query("FROM d.t")
+
+    assert (failure.value.code, len(node.requests)) == ("INVALID_SQL", 2)
+
+
+def test_reads_result_whose_value_looks_like_an_error(node: ScriptedNode) -> None:
+    table = pa.table({"text": ['\nLockstep-Error: 400 {"error": {}}\n']})
+    node.responses.append((200, encode_table(table)))
+
+    assert lockstep.Client(node.url, "t").query("FROM d.t").table == table
+
+
+@pytest.mark.parametrize("values", [[{"a": 1}, {"b": 1}], [{1: 2}], [[1, "a"]], [[1], {"a": 1}]])
+def test_rejects_nested_values_without_one_type(values: list[object]) -> None:
+    frame = pd.DataFrame({"at": pd.Series(values, dtype=object)})
+
+    with pytest.raises(ValueError, match="column 'at' "):
+        encode_commit({}, [lockstep.Append("d.t", frame)])
 
 
 def test_rejects_timestamp_without_time_zone(node: ScriptedNode) -> None:

@@ -80,6 +80,33 @@ def test_ignores_unnamed_index_only_if_no_column_is_omitted(
     assert read_rows(client, wider) == [(1, None), (2, None), (3, None)]
 
 
+def test_loads_nested_columns_of_a_frame_like_those_of_a_table(client: lockstep.Client) -> None:
+    source = pa.table(
+        {
+            "id": [1, 2, 3],
+            "gps": [{"lat": 1.5, "tags": ["a", None]}, None, {"lat": None, "tags": []}],
+            "codes": [[2**60 + 1, 2], [], None],
+            "trip": [{"stop": "a"}, {"stop": None}, None],
+        }
+    )
+    tables = [create_table(client, "id INT, gps JSON, codes JSON, trip_stop TEXT") for _ in "ab"]
+
+    client.commit(
+        f"{tables[0]}-rows", [Append(tables[0], source), Append(tables[1], source.to_pandas())]
+    )
+
+    assert read_rows(client, tables[1]) == read_rows(client, tables[0])
+
+
+def test_reports_error_after_the_first_batch(client: lockstep.Client) -> None:
+    with pytest.raises(lockstep.LockstepError, match="n/a") as failure:
+        client.query(
+            "SELECT if(i < 2999999, i::VARCHAR, 'n/a')::BIGINT FROM range(3000000) AS t(i)"
+        )
+
+    assert failure.value.code == "INVALID_SQL"
+
+
 def test_round_trips_every_type(client: lockstep.Client) -> None:
     instant = datetime.datetime(1969, 7, 20, 20, 17, 40, 123456, datetime.UTC)
     columns = {

@@ -3,7 +3,6 @@
 import base64
 import datetime
 import decimal
-import http.client
 import json
 import re
 import ssl
@@ -20,7 +19,8 @@ import pyarrow as pa
 from lockstep.errors import ConflictError, LockstepError, OutcomeUnknownError
 from lockstep.history import CallHistory
 from lockstep.nodes import guess_dataset
-from lockstep.operations import ARROW_STREAM, EncodedCommit, Operation, Read, encode_commit
+from lockstep.operations import EncodedCommit, Operation, Read, encode_commit
+from lockstep.results import RESULT_HEADERS, read_table
 from lockstep.transport import Attempts, RetriesExhaustedError, Transport, compute_backoff
 
 # Well within the 24 hours for which a refusal is kept after it was last read.
@@ -288,34 +288,13 @@ class Client:
         }
         body = json.dumps(_drop_none_values(request)).encode()
         response = self._transport.send_request(
-            "POST", "/v1/query", [body], {"Accept": ARROW_STREAM}, _read_table, guess_dataset(sql)
+            "POST", "/v1/query", [body], RESULT_HEADERS, read_table, guess_dataset(sql)
         )
         return QueryResult(int(response.headers["Lockstep-Version"]), response.body)
 
     def open_snapshot(self) -> Snapshot:
         """Returns the latest version, which stays readable for the retention period."""
         return Snapshot(self, self.query("SELECT 1").version)
-
-
-class _CompleteStream:
-    """Fails at the end of its input, which pyarrow would take for the end of the result."""
-
-    closed = False
-
-    def __init__(self, response: http.client.HTTPResponse) -> None:
-        self._response = response
-
-    def read(self, byte_count: int) -> bytes:
-        data = self._response.read(byte_count)
-        if len(data) < byte_count:
-            raise http.client.HTTPException("the result stream ended before its last batch")
-        return data
-
-
-def _read_table(response: http.client.HTTPResponse) -> pa.Table:
-    table = pa.ipc.open_stream(pa.PythonFile(_CompleteStream(response), mode="r")).read_all()
-    response.read()  # Closing a socket with unread bytes would reset the connection.
-    return table
 
 
 def _encode_request(

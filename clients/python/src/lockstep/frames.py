@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import itertools
 import uuid
 from typing import Any
 
@@ -19,6 +20,8 @@ _CLASSES_BY_KIND: dict[str, tuple[type, ...]] = {
     "dates": (datetime.date, np.datetime64),
     "times": (datetime.time,),
     "UUIDs": (uuid.UUID,),
+    "dicts": (dict,),
+    "lists": (list, tuple, np.ndarray),
 }
 
 
@@ -61,10 +64,31 @@ def _convert_objects(values: list[Any]) -> pa.Array:
             raise ValueError("the unit of a duration would be lost; convert it to a number")
         case ["times"] if any(value.tzinfo is not None for value in values):
             raise ValueError("the zone of a time would be lost; convert it to text")
+        case ["dicts"]:
+            return _convert_dicts(values)
+        case ["lists"]:
+            offsets = pa.array([0, *itertools.accumulate(map(len, values))], pa.int32())
+            elements = [element for value in values for element in value]
+            return pa.ListArray.from_arrays(offsets, _convert_elements(elements))
         case [_]:
             return pa.array(values)
         case kinds:
             raise ValueError(f"it mixes {' and '.join(kinds)}; convert its values to one type")
+
+
+def _convert_dicts(values: list[dict[Any, Any]]) -> pa.Array:
+    """A struct has each field in every row, so it would add the keys that a dict lacks."""
+    keys = values[0].keys()
+    if any(value.keys() != keys for value in values) or not all(isinstance(k, str) for k in keys):
+        raise ValueError("its dicts differ in their keys, or a key is no str; convert them to JSON")
+    if not keys:
+        return pa.array(values, pa.struct([]))
+    fields = [_convert_elements([value[key] for value in values]) for key in keys]
+    return pa.StructArray.from_arrays(fields, names=list(keys))
+
+
+def _convert_elements(values: list[Any]) -> pa.Array:
+    return _convert_column(pd.Series(values, dtype=object))
 
 
 def _get_kind(value_class: type) -> str:

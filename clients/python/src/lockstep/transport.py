@@ -41,6 +41,15 @@ class RetriesExhaustedError(LockstepError):
     """No node gave a final answer within the retry timeout."""
 
 
+class FailedResponseError(Exception):
+    """Raised by ``read_body`` if the body of a successful response ends with an error."""
+
+    def __init__(self, status: int, body: bytes) -> None:
+        super().__init__(status, body)
+        self.status = status
+        self.body = body
+
+
 @dataclass(frozen=True)
 class _Request:
     method: str
@@ -64,6 +73,13 @@ def _read_json(response: http.client.HTTPResponse) -> Any:
     except ValueError as error:
         # http.client takes a connection that closes within the headers for an empty body.
         raise http.client.HTTPException(f"the response is not complete JSON: {error}") from error
+
+
+def _read_error_body(response: http.client.HTTPResponse) -> bytes:
+    body = response.read()
+    if not body and response.length is None and not response.chunked:
+        raise http.client.HTTPException(f"the response {response.status} ended within its headers")
+    return body
 
 
 class Transport:
@@ -118,6 +134,7 @@ class Transport:
         )
         if response := self._try_replica(request):
             return response
+        refused_urls: set[str] = set()
         for retry_count in itertools.count():
             node_index = self._node_index
             node = self._nodes[node_index]
@@ -125,11 +142,13 @@ class Transport:
             if isinstance(result, Response):
                 return result
             failure = result.error
-            if isinstance(failure, ssl.SSLCertVerificationError):
-                raise failure
             delay_s = compute_backoff(retry_count // len(self._nodes)) + result.retry_after_s
             self._node_index = (node_index + 1) % len(self._nodes)
             has_tried_all_nodes = retry_count + 1 >= len(self._nodes)
+            if isinstance(failure, ssl.SSLCertVerificationError):
+                refused_urls.add(node.url)
+                if refused_urls == {other.url for other in self._nodes}:
+                    raise failure
             if has_tried_all_nodes and time.monotonic() + delay_s > deadline:
                 break
             time.sleep(delay_s)
@@ -162,19 +181,21 @@ class Transport:
                 self._request_timeout_s,
                 request.attempts.record_send,
             ) as reply:
-                body: Any = request.read_body(reply) if reply.status < 300 else reply.read()
+                status = reply.status
+                body: Any = (request.read_body if status < 300 else _read_error_body)(reply)
+        except FailedResponseError as error:
+            status, body = error.status, error.body
         except (OSError, http.client.HTTPException) as error:
             return _RetryableFailure(error)
-        response = Response(reply.headers, body)
-        if reply.status < 300:
+        if status < 300:
             if request.dataset:
                 header = reply.headers.get("Lockstep-Preferred-Nodes", "")
                 self._replicas.record_replicas(request.dataset, node, header)
-            return response
-        failure = _parse_error(reply.status, body)
-        if reply.status < 500 or failure.code == "DATA_CORRUPTED":
+            return Response(reply.headers, body)
+        failure = _parse_error(status, body)
+        if status < 500 or failure.code == "DATA_CORRUPTED":
             request.attempts.unresolved_count -= 1
-        if reply.status not in _RETRYABLE_STATUSES:
+        if status not in _RETRYABLE_STATUSES:
             raise failure
         retry_after = reply.headers.get("Retry-After", "")
         return _RetryableFailure(failure, int(retry_after) if retry_after.isdecimal() else 0)

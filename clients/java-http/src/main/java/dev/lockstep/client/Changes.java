@@ -1,7 +1,9 @@
 package dev.lockstep.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.POJONode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.Arrays;
 import java.util.List;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The operations of one commit, which apply in the order of the calls. Not thread-safe.
  *
  * <p>A row is a map, a record or anything else that Jackson writes as an object. Rows are encoded
- * when the commit is sent.
+ * when the commit is sent. A value that its column would store as another one is refused.
  */
 public final class Changes {
   private final ObjectNode body = Json.createObject().put("base_version", "latest");
@@ -91,8 +93,16 @@ public final class Changes {
     return this;
   }
 
-  ObjectNode getBody() {
-    return body;
+  /** Returns the request, in which {@code encoder} has replaced the caller's rows. */
+  ObjectNode encodeBody(RowEncoder encoder) {
+    ObjectNode encoded = body.deepCopy();
+    for (JsonNode operation : encoded.required("operations")) {
+      if (operation.get("rows") instanceof POJONode rows) {
+        ((ObjectNode) operation)
+            .set("rows", encoder.encodeRows(operation.required("table").asText(), rows.getPojo()));
+      }
+    }
+    return encoded;
   }
 
   private ObjectNode addOperation(String name) {

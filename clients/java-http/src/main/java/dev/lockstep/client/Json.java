@@ -3,18 +3,12 @@ package dev.lockstep.client;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.lockstep.client.http.ClusterHttpClient;
-import java.time.temporal.Temporal;
 
 /** The JSON mapper that all requests share. */
 final class Json {
-  static final ObjectMapper MAPPER =
-      ClusterHttpClient.createJsonMapper()
-          .registerModule(
-              new SimpleModule().addSerializer(Temporal.class, ToStringSerializer.instance));
+  static final ObjectMapper MAPPER = ClusterHttpClient.createJsonMapper();
 
   private Json() {}
 

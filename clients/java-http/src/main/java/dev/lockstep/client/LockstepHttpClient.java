@@ -31,7 +31,10 @@ public final class LockstepHttpClient implements AutoCloseable {
    */
   @CanIgnoreReturnValue
   public long commitChanges(String key, Changes changes) {
-    return transport.sendCommit(key, changes.getBody()).required("version").asLong();
+    return transport
+        .sendCommit(key, () -> changes.encodeBody(new RowEncoder(this)))
+        .required("version")
+        .asLong();
   }
 
   public KeyStatus findOutcome(String key) {

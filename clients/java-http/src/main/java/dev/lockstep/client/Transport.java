@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -71,8 +72,13 @@ final class Transport implements AutoCloseable {
 
   /** Like {@link #sendRequest}, but every retryable failure is {@code OUTCOME_UNKNOWN}. */
   JsonNode sendCommit(String key, JsonNode body) {
+    return sendCommit(key, () -> body);
+  }
+
+  /** If a request of {@code encoder} fails, an earlier call with this key may still commit. */
+  JsonNode sendCommit(String key, Supplier<JsonNode> encoder) {
     try {
-      return sendRequest(new Request("POST", "/v1/commits", key, body));
+      return sendRequest(new Request("POST", "/v1/commits", key, encoder.get()));
     } catch (LockstepException e) {
       if (!e.getCode().isRetryable()) {
         throw e;

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Enums;
+import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
@@ -30,6 +31,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -186,7 +188,7 @@ public final class ClusterHttpClient implements AutoCloseable {
         Duration delay =
             policy.backoff.getDelay((attemptCount - 1) / urls.size(), random).plus(retryAfter);
         if (attemptCount >= urls.size()
-            && (failure instanceof SSLHandshakeException
+            && (hasRefusedCertificate()
                 || unresponsiveCount >= urls.size()
                 || attemptCount >= policy.maxAttemptCount
                 || clock.hasElapsed(startNanos, policy.retryTimeout.minus(delay)))) {
@@ -203,6 +205,13 @@ public final class ClusterHttpClient implements AutoCloseable {
         }
         sleep(delay);
       }
+    }
+
+    /** A connection that closes during the handshake is an {@link SSLHandshakeException} too. */
+    private boolean hasRefusedCertificate() {
+      return failure != null
+          && Throwables.getCausalChain(failure).stream()
+              .anyMatch(CertificateException.class::isInstance);
     }
 
     /** Returns null after a retryable failure, which it records. */

@@ -2,6 +2,7 @@ package dev.lockstep.client.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -11,10 +12,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -86,6 +90,49 @@ class ClusterHttpClientTest {
         assertThat(sendQuery(client, "fleet")).isEqualTo("entry");
       }
       assertThat(replica.tokenCount).hasValue(0);
+    }
+  }
+
+  @Test
+  void retriesConnectionThatClosesDuringTheTlsHandshake() throws IOException {
+    ClusterHttpClient.RetryPolicy policy =
+        new ClusterHttpClient.RetryPolicy(
+            Duration.ofMinutes(5),
+            null,
+            Duration.ofMinutes(5),
+            3,
+            new Backoff(Duration.ofMillis(1), Duration.ofMillis(1)));
+    try (ServerSocket balancer = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        ClusterHttpClient client =
+            new ClusterHttpClient(
+                List.of(URI.create("https://127.0.0.1:" + balancer.getLocalPort())),
+                "token",
+                null,
+                MonotonicClock.SYSTEM,
+                new Random(1))) {
+      new Thread(() -> closeConnections(balancer)).start();
+
+      assertThatThrownBy(
+              () ->
+                  client.sendRequest(
+                      HttpRequest.newBuilder(),
+                      "/v1/query",
+                      "SELECT 1",
+                      BodyHandlers.ofInputStream(),
+                      policy))
+          .hasMessageContaining("failed 3 times");
+    }
+  }
+
+  /** Reads each connection to its end, because unread bytes would turn the close into a reset. */
+  private static void closeConnections(ServerSocket server) {
+    while (!server.isClosed()) {
+      try (Socket connection = server.accept()) {
+        connection.shutdownOutput();
+        connection.getInputStream().readAllBytes();
+      } catch (IOException e) {
+        // The client has reset the connection, or the test has closed the server.
+      }
     }
   }
 

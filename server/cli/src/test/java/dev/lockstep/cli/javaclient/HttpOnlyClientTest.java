@@ -12,6 +12,7 @@ import dev.lockstep.client.TableDescription.Column;
 import dev.lockstep.common.ErrorCode;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.sql.Timestamp;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -52,6 +53,65 @@ class HttpOnlyClientTest extends JavaClientTestBase {
     assertThat(table.primaryKey()).containsExactly("a");
     assertThat(table.columns())
         .startsWith(new Column("a", "VARCHAR", false), new Column("b", "DECIMAL(30,2)", true));
+  }
+
+  @Test
+  void storesFloatsBytesAndInfiniteDatesExactly() {
+    String table =
+        createTable("a DOUBLE, b FLOAT, c DECIMAL(9,2), d BIGINT, e BLOB, f DATE, g JSON");
+    byte[] bytes = {0, -1};
+    Map<String, Object> row =
+        Map.of(
+            "A",
+            0.1f,
+            "b",
+            0.1f,
+            "c",
+            19.99f,
+            "d",
+            0x1.d6f346p26f,
+            "e",
+            bytes,
+            "f",
+            LocalDate.MAX,
+            "g",
+            List.of(0.1f, new BigDecimal("1.50")));
+
+    http.commitChanges(table, new Changes().appendRows(table, List.of(row)));
+
+    assertThat(
+            http.query(Query.of("SELECT a, b = 0.1::FLOAT, c, d, e, f, g::VARCHAR FROM " + table))
+                .getRows())
+        .map(List::toArray)
+        .containsExactly(
+            new Object[] {
+              (double) 0.1f,
+              true,
+              new BigDecimal("19.99"),
+              123456792L,
+              bytes,
+              LocalDate.MAX,
+              "[0.1,1.50]"
+            });
+  }
+
+  @Test
+  void refusesValuesWhoseJsonFormWouldLoadAsAnotherValue() {
+    String table = createTable("name VARCHAR, extra JSON, total BIGINT, day DATE");
+
+    for (Map<String, ?> row :
+        List.<Map<String, ?>>of(
+            Map.of("name", new byte[] {'N'}),
+            Map.of("name", Double.NaN),
+            Map.of("day", Float.POSITIVE_INFINITY),
+            Map.of("extra", Map.of("speed", List.of(Double.NaN))),
+            Map.of("total", Timestamp.from(Instant.EPOCH)))) {
+      assertThatThrownBy(
+              () -> http.commitChanges(table, new Changes().appendRows(table, List.of(row))))
+          .as("%s", row)
+          .isInstanceOf(IllegalArgumentException.class);
+    }
+    assertThat(http.query(Query.of("FROM " + table)).getRows()).isEmpty();
   }
 
   @Test

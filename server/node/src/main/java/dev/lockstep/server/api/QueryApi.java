@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import com.google.common.io.CountingOutputStream;
 import com.google.common.net.HttpHeaders;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
@@ -28,7 +29,6 @@ import dev.lockstep.transaction.BaseVersion;
 import dev.lockstep.transaction.CommitRequest;
 import dev.lockstep.transaction.Transaction;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.util.List;
@@ -141,14 +141,20 @@ final class QueryApi {
       throws IOException {
     if (acceptsArrow(exchange)) {
       QueryRequest request = fields.toRequest(source, ResultFormat.ARROW);
-      OutputStream output =
-          exchange.openStream(
-              ARROW_MEDIA_TYPE,
-              WriteTimeouts.getPauseTimeout(request.timeout()),
-              caller.cancellation());
+      CountingOutputStream output =
+          new CountingOutputStream(
+              exchange.openStream(
+                  ARROW_MEDIA_TYPE,
+                  WriteTimeouts.getPauseTimeout(request.timeout()),
+                  caller.cancellation()));
       try (Page page = openPage(exchange, caller, request)) {
         exchange.setHeader(VERSION, Long.toString(page.getVersion()));
         page.writeResults(output);
+      } catch (LockstepException e) {
+        if (output.getCount() == 0 || !StreamErrors.isRequested(exchange)) {
+          throw e;
+        }
+        StreamErrors.writeError(e, output);
       }
       output.close();
       return;

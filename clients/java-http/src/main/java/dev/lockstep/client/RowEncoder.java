@@ -1,0 +1,169 @@
+package dev.lockstep.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.google.common.base.Ascii;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.temporal.Temporal;
+import java.util.Calendar;
+import java.util.Date;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Encodes the rows of one commit. JSON hides from the node that a string is bytes or NaN, and that
+ * a number is a float. For such a value the encoder asks for the table's column types.
+ */
+final class RowEncoder {
+  private static final float MAX_EXACT_FLOAT = 0x1p24f;
+  private static final String NAME_PART = "(\"(?:[^\"]|\"\")++\"|[^\".]++)";
+  private static final Pattern TABLE_NAME = Pattern.compile(NAME_PART + "\\." + NAME_PART);
+  private static final Map<Temporal, String> INFINITIES =
+      Map.of(
+          LocalDate.MIN, "-infinity",
+          LocalDate.MAX, "infinity",
+          LocalDateTime.MIN, "-infinity",
+          LocalDateTime.MAX, "infinity",
+          Instant.MIN, "-infinity",
+          Instant.MAX, "infinity");
+  private static final ObjectMapper MAPPER =
+      Json.MAPPER
+          .copy()
+          .configure(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES, false)
+          .registerModule(
+              new SimpleModule("rows")
+                  .addSerializer(Temporal.class, new TemporalSerializer())
+                  .addSerializer(Date.class, new LegacyDateSerializer())
+                  .addSerializer(Calendar.class, new LegacyDateSerializer()));
+
+  private final LockstepHttpClient client;
+  private final Map<String, List<TableDescription.Column>> columnsByTable = new HashMap<>();
+
+  RowEncoder(LockstepHttpClient client) {
+    this.client = client;
+  }
+
+  /** Throws {@link IllegalArgumentException} for a value that would be stored as another one. */
+  JsonNode encodeRows(String table, Object rows) {
+    JsonNode encoded = MAPPER.valueToTree(rows);
+    for (JsonNode row : encoded) {
+      for (Map.Entry<String, JsonNode> field : row.properties()) {
+        field.setValue(encodeValue(table, field.getKey(), field.getValue()));
+      }
+    }
+    return encoded;
+  }
+
+  private JsonNode encodeValue(String table, String column, JsonNode value) {
+    if (value.isContainerNode()) {
+      checkFiniteElements(column, value);
+    } else if (value.isBinary()) {
+      checkType(table, column, "bytes", List.of("BLOB"));
+    } else if (isNonFinite(value)) {
+      checkType(table, column, value.asText(), List.of("FLOAT", "DOUBLE"));
+    } else if (value.isFloat() && needsWidening(table, column, value.floatValue())) {
+      return DoubleNode.valueOf(value.doubleValue());
+    }
+    return value;
+  }
+
+  /** A float's shortest text suits DECIMAL and JSON, but is another number than its value. */
+  private boolean needsWidening(String table, String column, float value) {
+    return Math.abs(value) >= MAX_EXACT_FLOAT
+        || (Double.parseDouble(Float.toString(value)) != value
+            && findType(table, column).filter("DOUBLE"::equals).isPresent());
+  }
+
+  private static boolean isNonFinite(JsonNode value) {
+    return (value.isFloat() || value.isDouble()) && !Double.isFinite(value.doubleValue());
+  }
+
+  private static void checkFiniteElements(String column, JsonNode value) {
+    if (isNonFinite(value)) {
+      throw new IllegalArgumentException(
+          "column '%s': JSON cannot represent %s; replace it with null or text"
+              .formatted(column, value.asText()));
+    }
+    value.forEach(element -> checkFiniteElements(column, element));
+  }
+
+  private void checkType(String table, String column, String valueName, List<String> validTypes) {
+    Optional<String> type = findType(table, column);
+    if (type.isPresent() && !validTypes.contains(type.get())) {
+      throw new IllegalArgumentException(
+          "column '%s' of %s has type=%s, and only %s can take %s"
+              .formatted(column, table, type.get(), String.join(" or ", validTypes), valueName));
+    }
+  }
+
+  /** Returns empty for a column that the commit itself adds, or that the node will refuse. */
+  private Optional<String> findType(String table, String name) {
+    List<TableDescription.Column> columns =
+        columnsByTable.computeIfAbsent(table, this::fetchColumns);
+    return columns.stream()
+        .filter(column -> Ascii.equalsIgnoreCase(column.name(), name))
+        .findFirst()
+        .or(
+            () ->
+                columns.stream().filter(column -> column.name().equalsIgnoreCase(name)).findFirst())
+        .map(TableDescription.Column::type);
+  }
+
+  private List<TableDescription.Column> fetchColumns(String table) {
+    Matcher name = TABLE_NAME.matcher(table);
+    try {
+      return name.matches()
+          ? client.describeTable(parsePart(name, 1), parsePart(name, 2)).columns()
+          : List.of();
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.TABLE_NOT_FOUND) {
+        throw e;
+      }
+      return List.of();
+    }
+  }
+
+  private static String parsePart(Matcher name, int group) {
+    String part = requireNonNull(name.group(group));
+    return part.startsWith("\"")
+        ? part.substring(1, part.length() - 1).replace("\"\"", "\"")
+        : part;
+  }
+
+  private static final class TemporalSerializer extends JsonSerializer<Temporal> {
+    @Override
+    public void serialize(Temporal value, JsonGenerator output, SerializerProvider provider)
+        throws IOException {
+      output.writeString(INFINITIES.getOrDefault(value, value.toString()));
+    }
+  }
+
+  /** Jackson would write milliseconds, which a numeric column accepts. */
+  private static final class LegacyDateSerializer extends JsonSerializer<Object> {
+    @Override
+    public void serialize(Object value, JsonGenerator output, SerializerProvider provider)
+        throws IOException {
+      throw JsonMappingException.from(
+          output,
+          "a row cannot hold a %s; use a class of java.time".formatted(value.getClass().getName()));
+    }
+  }
+}
