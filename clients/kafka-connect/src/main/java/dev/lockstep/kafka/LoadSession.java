@@ -50,6 +50,11 @@ final class LoadSession implements AutoCloseable {
   private static final Set<ErrorCode> RECORD_ERROR_CODES =
       Set.of(ErrorCode.INVALID_DATA, ErrorCode.INVALID_SQL, ErrorCode.LIMIT_EXCEEDED);
 
+  /**
+   * A restore disables every token until an admin enables it. That error has no code of its own.
+   */
+  private static final String DISABLED_TOKEN_TEXT = "is disabled until an admin";
+
   private record RunningCommit(Batch batch, Future<Long> version) {}
 
   private final TaskServices services;
@@ -102,7 +107,10 @@ final class LoadSession implements AutoCloseable {
 
   /** Returns whether a new session can continue after {@code error}. */
   static boolean isRecoverable(LockstepException error) {
-    return error.getCode().isRetryable() || error.getCode() == ErrorCode.CONFLICT;
+    return error.getCode().isRetryable()
+        || error.getCode() == ErrorCode.CONFLICT
+        || (error.getCode() == ErrorCode.UNAUTHENTICATED
+            && error.getMessage().contains(DISABLED_TOKEN_TEXT));
   }
 
   void loadRecords(Collection<SinkRecord> records) {

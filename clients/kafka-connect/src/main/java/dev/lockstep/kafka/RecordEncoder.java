@@ -136,10 +136,13 @@ final class RecordEncoder {
             "none of the tables %s has a column '%s'; add it, or set %s=true"
                 .formatted(route.tables, field.name(), SinkConfig.ADD_COLUMNS));
       }
-      columns.put(
-          field.name(),
-          new TargetTable.Column(
-              field.name(), ConnectValues.inferColumnType(field.schema(), field.value()), -1));
+      String type = ConnectValues.inferColumnType(field.schema(), field.value());
+      if (type.equals("JSON") && route.tables.get(0).hasFieldColumns(field.name())) {
+        throw new DataException(
+            "a JSON column '%s' would take the structs of files from the existing columns of their fields; flatten the record, or add the column with ALTER TABLE"
+                .formatted(field.name()));
+      }
+      columns.put(field.name(), new TargetTable.Column(field.name(), type, -1));
     }
     return columns;
   }

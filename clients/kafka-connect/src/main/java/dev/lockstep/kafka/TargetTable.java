@@ -43,6 +43,13 @@ final class TargetTable {
     return column != null ? column : columnsByLowerCaseName.get(Ascii.toLowerCase(fieldName));
   }
 
+  /** Returns whether a file's struct {@code name} loads into columns such as {@code name_id}. */
+  boolean hasFieldColumns(String name) {
+    String prefix = Ascii.toLowerCase(name);
+    return columnsByLowerCaseName.keySet().stream()
+        .anyMatch(column -> column.startsWith(prefix + "_") || column.startsWith(prefix + "."));
+  }
+
   TableDescription getDescription() {
     return description;
   }

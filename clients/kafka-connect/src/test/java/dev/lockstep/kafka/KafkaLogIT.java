@@ -234,6 +234,113 @@ class KafkaLogIT extends KafkaTestBase {
     assertThat(dataset.queryColumn("FROM ds.events")).containsExactly(0L);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/kafka-converter-dead-letter-is-lost.md",
+      withExceptions = AssertionFailedError.class)
+  void stopsAtARecordOfTheConverterThatTheDeadLetterQueueRefuses() throws Exception {
+    TestCluster.Dataset dataset = cluster.createDataset("events (id BIGINT)");
+    kafka.createTopic(dataset.name, 1);
+    sendValues(dataset.name, "{\"id\":0}", "x".repeat(1_047_500), "{\"id\":2}");
+
+    kafka.createConnector(
+        dataset.createConnectorConfig(
+            "lockstep.tables=" + dataset.name + "=events",
+            "value.converter=org.apache.kafka.connect.json.JsonConverter",
+            "value.converter.schemas.enable=false",
+            "errors.tolerance=all",
+            "errors.deadletterqueue.topic.name=refused",
+            "errors.deadletterqueue.topic.replication.factor=1",
+            "errors.deadletterqueue.context.headers.enable=true"));
+
+    TestCluster.waitUntil(
+        "the task fails or loads the last record",
+        () -> hasFailed(dataset.name) || dataset.listPositions().containsValue(3L));
+    assertThat(dataset.listPositions().containsValue(3L)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/kafka-expired-tombstone-is-skipped.md",
+      withExceptions = AssertionFailedError.class)
+  void failsIfCompactionHasRemovedAnUnreadTombstone() throws Exception {
+    TestCluster.Dataset dataset = cluster.createDataset("vehicles (id BIGINT PRIMARY KEY)");
+    String topic = dataset.name;
+    Map<String, String> settings =
+        Map.of(
+            "cleanup.policy", "compact",
+            "segment.ms", "100",
+            "min.cleanable.dirty.ratio", "0",
+            "delete.retention.ms", "100");
+    kafka
+        .getAdmin()
+        .createTopics(List.of(new NewTopic(topic, 1, (short) 1).configs(settings)))
+        .all()
+        .get();
+    try (var producer = kafka.createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>(topic, "1", "{\"id\":1}")).get();
+      kafka.createConnector(
+          dataset.createConnectorConfig("lockstep.tables=" + topic + "=vehicles"));
+      TestCluster.waitUntil("the row is loaded", () -> dataset.countRows("vehicles") == 1);
+      var _ = kafka.sendRequest(0, "PUT", "/connectors/" + topic + "/stop", "");
+      TestCluster.waitUntil("the task stops", () -> kafka.listTasks(0, topic).isEmpty());
+
+      producer.send(new ProducerRecord<>(topic, "1", null)).get();
+      TestCluster.waitUntil(
+          "the broker removes the tombstone",
+          () -> {
+            // The broker compacts only the segments before the active one.
+            producer.send(new ProducerRecord<>(topic, "2", "{\"id\":2}")).get();
+            return fetchFirstKey(topic).equals("2");
+          });
+    }
+    var _ = kafka.sendRequest(0, "PUT", "/connectors/" + topic + "/resume", "");
+
+    TestCluster.waitUntil(
+        "the task fails or continues",
+        () -> hasFailed(topic) || dataset.queryColumn("FROM ds.vehicles").contains(2L));
+    assertThat(hasFailed(topic) || !dataset.queryColumn("FROM ds.vehicles").contains(1L)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/kafka-resumed-task-waits.md",
+      withExceptions = AssertionFailedError.class)
+  void noticesAMovedPositionSoonAfterAResume() throws Exception {
+    TestCluster.Dataset dataset = cluster.createDataset("events (id BIGINT)");
+    String path = "/connectors/" + dataset.name;
+    kafka.createTopic(dataset.name, 1);
+    sendValues(dataset.name, "{\"id\":0}");
+    kafka.createConnector(
+        dataset.createConnectorConfig("lockstep.tables=" + dataset.name + "=events"));
+    TestCluster.waitUntil("the row is loaded", () -> dataset.countRows("events") == 1);
+    var _ = kafka.sendRequest(0, "PUT", path + "/pause", "");
+    TestCluster.waitUntil(
+        "the task pauses", () -> kafka.listTasks(0, dataset.name).toString().contains("PAUSED"));
+    dataset.movePosition(0L);
+
+    var _ = kafka.sendRequest(0, "PUT", path + "/resume", "");
+
+    // The promised 10 s with a margin, and below the worker's offset.flush.interval.ms.
+    Thread.sleep(Duration.ofSeconds(15));
+    assertThat(dataset.countRows("events")).isEqualTo(2);
+  }
+
+  private String fetchFirstKey(String topic) {
+    try (var consumer =
+        new KafkaConsumer<>(
+            kafka.createClientConfig(Map.of("auto.offset.reset", "earliest")),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      consumer.assign(Set.of(new TopicPartition(topic, 0)));
+      return consumer.poll(Duration.ofMinutes(1)).iterator().next().key();
+    }
+  }
+
+  private boolean hasFailed(String connector) throws InterruptedException {
+    return kafka.listTasks(0, connector).toString().contains("FAILED");
+  }
+
   private void sendValues(String topic, String... values) throws Exception {
     try (var producer = kafka.createProducer(Map.of())) {
       for (String value : values) {

@@ -403,6 +403,19 @@ class RecordMappingTest extends SinkTestBase {
   }
 
   @Test
+  void addsNoJsonColumnThatWouldTakeTheStructsOfFilesFromFieldColumns() throws Exception {
+    dataset = cluster.createDataset("t (gps_lat DOUBLE)");
+    topics.addRecord("t", null, "{'GPS': {'lat': 1}}");
+    topics.addRecord("t", null, "{'gps_lat': 2, 'trip': {'id': 3}}");
+    FakeWorker worker = startWorker("lockstep.add-columns=true", DEAD_LETTER_QUEUE);
+
+    worker.loadAllRecords();
+
+    assertThat(worker.deadLetters).containsOnlyKeys(0L);
+    assertThat(dataset.queryRows("FROM ds.t")).containsExactly(List.of(2.0, "{\"id\":3}"));
+  }
+
+  @Test
   void encodesForColumnThatWasReplaced() throws Exception {
     dataset = cluster.createDataset("t (note VARCHAR)");
     topics.addRecord("t", null, "{'note': '1'}");
