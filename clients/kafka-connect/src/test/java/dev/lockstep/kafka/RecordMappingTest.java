@@ -83,7 +83,7 @@ class RecordMappingTest extends SinkTestBase {
         "events",
         null,
         new Struct(schema)
-            .put("number", 123456792f)
+            .put("number", 0x1.d6f346p26f)
             .put("text", Time.toLogical(Time.SCHEMA, 86_400_000)));
     FakeWorker worker = startWorker(DEAD_LETTER_QUEUE);
 
