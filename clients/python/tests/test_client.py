@@ -345,13 +345,31 @@ def test_sends_rows_of_reader_again_after_unknown_outcome(node: ScriptedNode) ->
     assert pa.ipc.open_stream(parts[1]).read_all() == table
 
 
-@pytest.mark.parametrize("is_transaction", [False, True])
-def test_rejects_iterator_wrapped_again_after_unknown_outcome(
-    node: ScriptedNode, is_transaction: bool
-) -> None:
+def test_transaction_resends_its_commit_after_unknown_outcome(node: ScriptedNode) -> None:
+    absent, snapshot = (200, {"state": "absent"}), (200, encode_table(pa.table({"one": [1]})))
+    node.responses += [absent, snapshot, NO_RESPONSE, absent, NO_RESPONSE, absent, COMMITTED]
+    node.responses += [(200, {"state": "committed", "version": 9}), snapshot]
+    node.responses.append(create_error(422, "IDEMPOTENCY_KEY_REUSED"))
+    client = lockstep.Client(node.url, "t", retry_timeout_s=0)
+    ids = iter([1, 2])
+
+    def append_next_id(_: object) -> list[lockstep.Operation]:
+        return [lockstep.Append("d.t", pa.table({"id": [next(ids)]}))]
+
+    for _ in range(2):
+        with pytest.raises(lockstep.OutcomeUnknownError):
+            client.run_transaction("k", append_next_id)
+    with pytest.raises(lockstep.LockstepError, match="IDEMPOTENCY_KEY_REUSED"):
+        client.run_transaction("k", append_next_id)
+
+    commits = [request for request in node.requests if request.path == "/v1/commits"]
+    sent_ids = [pa.ipc.open_stream(item.parse_parts()[1]).read_all()[0][0] for item in commits]
+    assert [value.as_py() for value in sent_ids] == [1, 1, 1, 2]
+
+
+def test_rejects_iterator_wrapped_again_after_unknown_outcome(node: ScriptedNode) -> None:
     table = pa.table({"id": [1, 2]})
-    lookup = [(200, {"state": "absent"}), (200, encode_table(table))] * is_transaction
-    node.responses += [*lookup, NO_RESPONSE, *lookup[:1], COMMITTED]
+    node.responses += [NO_RESPONSE, COMMITTED]
     batches = iter(table.to_batches())
     client = lockstep.Client(node.url, "t", retry_timeout_s=0)
 
@@ -359,14 +377,11 @@ def test_rejects_iterator_wrapped_again_after_unknown_outcome(
         return [lockstep.Append("d.t", pa.RecordBatchReader.from_batches(table.schema, batches))]
 
     def run_job() -> lockstep.CommitResult:
-        if is_transaction:
-            return client.run_transaction("k", build_operations)
         return client.commit("k", build_operations(None))
 
     with pytest.raises(lockstep.OutcomeUnknownError):
         run_job()
-    message = "has run its function" if is_transaction else r"a write to d\.t has no rows"
-    with pytest.raises(ValueError, match=message):
+    with pytest.raises(ValueError, match=r"a write to d\.t has no rows"):
         run_job()
 
     assert node.responses == [COMMITTED]

@@ -17,7 +17,7 @@ from urllib.parse import quote
 import pyarrow as pa
 
 from lockstep.errors import ConflictError, LockstepError, OutcomeUnknownError
-from lockstep.history import CallHistory
+from lockstep.history import CallHistory, UnknownCommits
 from lockstep.nodes import guess_dataset
 from lockstep.operations import EncodedCommit, Operation, Read, encode_commit
 from lockstep.results import RESULT_HEADERS, read_table
@@ -107,6 +107,7 @@ class Client:
         )
         self._commit_history = CallHistory()
         self._transaction_history = CallHistory()
+        self._unknown_commits = UnknownCommits()
 
     @classmethod
     def from_cluster_directory(cls, directory: str | Path) -> Self:
@@ -194,7 +195,8 @@ class Client:
         final. So at most one run commits, even if the job restarts and calls this again.
 
         If the key has committed, ``build_operations`` reads the preceding version, and its result
-        is compared with the committed operations instead of being applied.
+        is compared with the committed operations instead of being applied. After an unknown
+        outcome, the commit of a function that is not ``repeatable`` is first sent again.
 
         Raises:
             ConflictError: the last run has met a conflict.
@@ -208,12 +210,21 @@ class Client:
         while True:
             run_key = f"{key}#{run_index}"
             outcome = self.find_outcome(run_key)
+            if outcome.state in ("committed", "refused"):
+                self._unknown_commits.remove_key(run_key)
             if outcome.state == "refused":
                 run_index += 1
                 continue
             is_replay = outcome.state == "committed"
             if not (repeatable or is_replay):
-                self._check_first_run(key, outcome)
+                if run_key in self._unknown_commits:
+                    self._resend_commit(run_key)
+                    continue
+                if key in self._transaction_history:
+                    raise ValueError(
+                        f"key={key!r} has not committed, and an earlier call has run its function; "
+                        + _RERUN_ADVICE
+                    )
             snapshot = self._open_snapshot_before(outcome.version)
             try:
                 operations = build_operations(snapshot)
@@ -226,7 +237,9 @@ class Client:
                     raise ConflictError(
                         "CONFLICT", f"the refusal of an earlier run of key={key!r} has expired"
                     )
-                return self._send_commit(run_key, commit)
+                if repeatable or is_replay:
+                    return self._send_commit(run_key, commit)
+                return self._send_only_run(run_key, commit)
             except BaseException as error:
                 if not repeatable:
                     self._transaction_history.record_call(key)
@@ -242,15 +255,27 @@ class Client:
                     raise
             time.sleep(compute_backoff(conflict_count - 1))
 
-    def _check_first_run(self, key: str, outcome: Outcome) -> None:
-        if key not in self._transaction_history:
-            return
-        if outcome.state == "pending":
-            raise OutcomeUnknownError("OUTCOME_UNKNOWN", f"key={key!r} is pending; call again")
-        raise ValueError(
-            f"key={key!r} has not committed, and an earlier call has run its function; "
-            + _RERUN_ADVICE
-        )
+    def _send_only_run(self, run_key: str, commit: EncodedCommit) -> CommitResult:
+        """Keeps a commit that may still arrive, since its function cannot build it again."""
+        try:
+            return self._send_commit(run_key, commit)
+        except BaseException as error:
+            if isinstance(error, OutcomeUnknownError) or not isinstance(error, LockstepError):
+                self._unknown_commits.add_commit(run_key, commit)
+            raise
+
+    def _resend_commit(self, run_key: str) -> None:
+        """Returns once ``run_key`` has committed. Only a final outcome rules out a late arrival."""
+        commit = self._unknown_commits.find_commit(run_key)
+        advice = f"the commit of key={run_key!r} may still arrive; {_RERUN_ADVICE}"
+        if commit is None:
+            raise OutcomeUnknownError("OUTCOME_UNKNOWN", advice)
+        try:
+            self._send_commit(run_key, commit)
+        except LockstepError as error:
+            if error.code in _OUTCOME_CODES:
+                raise type(error)(error.code, f"{error.message}; {_RERUN_ADVICE}") from error
+            raise OutcomeUnknownError("OUTCOME_UNKNOWN", f"{error}; {advice}") from error
 
     def _are_runs_refused(self, key: str, run_count: int) -> bool:
         states = (self.find_outcome(f"{key}#{index}").state for index in range(run_count))

@@ -3,9 +3,13 @@
 import threading
 from collections import Counter
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import TypeAlias
 
+from lockstep.operations import EncodedCommit
+
 _MAX_KEY_COUNT = 10_000
+_MAX_KEPT_COMMIT_COUNT = 16
 
 WriteId: TypeAlias = tuple[str, int]
 """A table, and the ordinal among a commit's writes to it."""
@@ -47,3 +51,37 @@ class CallHistory:
     def remove_key(self, key: str) -> None:
         with self._lock:
             self._nonempty_writes.pop(key, None)
+
+
+class UnknownCommits:
+    """The keys whose outcome is unknown, and the requests of the latest ones. Thread-safe."""
+
+    def __init__(self) -> None:
+        self._commits: dict[str, EncodedCommit | None] = {}
+        self._lock = threading.Lock()
+
+    def __reduce__(self) -> tuple[type["UnknownCommits"], tuple[()]]:
+        return UnknownCommits, ()
+
+    def __contains__(self, key: str) -> bool:
+        with self._lock:
+            return key in self._commits
+
+    def add_commit(self, key: str, commit: EncodedCommit) -> None:
+        # The chunks refer to the caller's buffers, which can change.
+        copy = replace(commit, body_chunks=[b"".join(commit.body_chunks)])
+        with self._lock:
+            self._commits[key] = copy
+            keys = list(self._commits)
+            if len(keys) > _MAX_KEPT_COMMIT_COUNT:
+                self._commits[keys[-_MAX_KEPT_COMMIT_COUNT - 1]] = None
+            if len(keys) > _MAX_KEY_COUNT:
+                del self._commits[keys[0]]
+
+    def find_commit(self, key: str) -> EncodedCommit | None:
+        with self._lock:
+            return self._commits.get(key)
+
+    def remove_key(self, key: str) -> None:
+        with self._lock:
+            self._commits.pop(key, None)
