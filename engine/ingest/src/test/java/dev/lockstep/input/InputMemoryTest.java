@@ -1,15 +1,20 @@
 package dev.lockstep.input;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.ByteSource;
 import com.sun.management.ThreadMXBean;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.input.arrow.ArrowStream;
+import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.staging.Stager;
@@ -17,19 +22,23 @@ import dev.lockstep.storage.InMemoryObjectStore;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.channels.Channels;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
+import org.apache.arrow.compression.CommonsCompressionFactory;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.IntVector;
 import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.compression.CompressionUtil.CodecType;
 import org.apache.arrow.vector.dictionary.Dictionary;
 import org.apache.arrow.vector.dictionary.DictionaryProvider.MapDictionaryProvider;
 import org.apache.arrow.vector.ipc.ArrowStreamWriter;
+import org.apache.arrow.vector.ipc.message.IpcOption;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -38,6 +47,7 @@ import org.apache.arrow.vector.types.pojo.Schema;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What readers declare to the memory budget of a node with the least supported heap. */
@@ -143,6 +153,35 @@ class InputMemoryTest {
             () ->
                 budget.getLoadQueue().runLoad(() -> {}, () -> TestInput.computeFingerprint(source)))
         .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  /** Closing the stream's allocator throws if any of its native memory remains. */
+  @ParameterizedTest
+  @EnumSource(names = {"ZSTD", "LZ4_FRAME"})
+  void freesABatchThatCannotBeDecompressed(CodecType codec) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (BufferAllocator allocator = new RootAllocator();
+        IntVector values = new IntVector("v", allocator)) {
+      IntStream.range(0, 10_000).forEach(row -> values.setSafe(row, row % 7));
+      values.setValueCount(10_000);
+      try (ArrowStreamWriter writer =
+          new ArrowStreamWriter(
+              VectorSchemaRoot.of(values),
+              null,
+              Channels.newChannel(output),
+              IpcOption.DEFAULT,
+              CommonsCompressionFactory.INSTANCE,
+              codec)) {
+        writer.writeBatch();
+      }
+    }
+    byte[] bytes = output.toByteArray();
+    String frameMagic = codec == CodecType.ZSTD ? "(\u00b5/\u00fd" : "\u0004\"M\u0018";
+    bytes[new String(bytes, ISO_8859_1).lastIndexOf(frameMagic)] ^= 1;
+    ArrowStream stream = new ArrowStream(new InputFile(null, ByteSource.wrap(bytes), "input"));
+
+    assertThatThrownBy(stream::readBatch).hasMessageContaining("not a valid Arrow stream");
+    assertThatCode(stream::close).doesNotThrowAnyException();
   }
 
   /** Returns one Arrow batch whose columns share a dictionary of {@code entries}. */

@@ -15,15 +15,12 @@ import java.util.Optional;
 import org.apache.arrow.compression.CommonsCompressionFactory;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.OutOfMemoryException;
-import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.apache.arrow.vector.util.ValueVectorUtility;
 import org.apache.arrow.vector.validate.ValidateVectorBufferVisitor;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Reads the rows of an Arrow IPC stream, holding one record batch in memory. */
 public final class ArrowStream implements ArrowColumnReader.Batches {
@@ -32,10 +29,8 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
   /** Longer rows are hashed on one thread, because the load reserves the heap of only one. */
   private static final long MAX_PARALLEL_ROW_BYTES = 1 << 20;
 
-  private static final Logger LOG = LoggerFactory.getLogger(ArrowStream.class);
-
   private final InputFile file;
-  private final BufferAllocator allocator = new RootAllocator(MAX_BATCH_BYTES);
+  private final BufferAllocator allocator = new ReclaimingAllocator(MAX_BATCH_BYTES);
   private @Nullable ArrowStreamReader reader;
   private @Nullable ArrowCursor cursor;
   private long earlierRowCount;
@@ -180,16 +175,10 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
 
   @Override
   public void close() throws IOException {
-    if (reader != null) {
-      reader.close();
-    }
-    try {
-      allocator.close();
-    } catch (IllegalStateException e) {
-      // Arrow does not release a message that it fails to decode. That failure is the one to
-      // report.
-      LOG.warn(
-          "Arrow did not release the memory of a damaged message in {}", file.displayName(), e);
+    try (allocator) {
+      if (reader != null) {
+        reader.close();
+      }
     }
   }
 }
