@@ -11,6 +11,7 @@ import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.parquet.RowGroupLimits;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.sql.SqlLiterals;
 import java.util.Collection;
@@ -37,6 +38,11 @@ final class FileWeights {
   private static final int MAX_MEASURED_FILE_COUNT = 65_536;
 
   private final long maxOutputWeight;
+
+  /** Apart from the memory of merges, so that no minor round waits for a long rewrite. */
+  private final MergeMemory measurementMemory =
+      new MergeMemory(Runtime.getRuntime().maxMemory() / 8);
+
   private final Cache<FileLocation, Long> measuredBytes =
       CacheBuilder.newBuilder().maximumSize(MAX_MEASURED_FILE_COUNT).build();
 
@@ -80,9 +86,12 @@ final class FileWeights {
     DataFile file = getFile(entry);
     long decodedBytes = getDecodedBytes(entry);
     return Longs.max(
-        file.location().length(),
-        decodedBytes / DECODED_BYTES_PER_WEIGHT,
-        decodedBytes - file.rowCount() * MAX_NARROW_ROW_BYTES);
+        file.location().length(), decodedBytes / DECODED_BYTES_PER_WEIGHT, getWideBytes(entry));
+  }
+
+  /** Returns the decoded bytes beyond those of narrow rows, which may be negative. */
+  long getWideBytes(FileEntry entry) {
+    return getDecodedBytes(entry) - getFile(entry).rowCount() * MAX_NARROW_ROW_BYTES;
   }
 
   long sumWeights(Collection<FileEntry> entries) {
@@ -152,7 +161,9 @@ final class FileWeights {
                   InternalSession.SEQUENCE_COLUMN,
                   renderLengthSum(stringColumns),
                   session.bindFiles(stringColumns, entries));
-      for (var row : session.query(sql).readAllRows()) {
+      long heapBytes = MergeMemory.SCAN_COPY_COUNT * RowGroupLimits.TARGET_BYTES;
+      for (var row :
+          measurementMemory.runWithReservation(heapBytes, () -> session.query(sql).readAllRows())) {
         stringBytesBySequence.put(
             (Long) requireNonNull(row.get(0)), (Long) requireNonNull(row.get(1)));
       }

@@ -5,6 +5,9 @@ import java.util.function.Supplier;
 
 /** Bounds the heap of the large merges that run at once. Thread-safe. */
 final class MergeMemory {
+  /** A scan for DuckDB holds a value in its page, in its column and in a message. */
+  static final long SCAN_COPY_COUNT = 3;
+
   private static final int BYTES_PER_PERMIT = 1 << 20;
 
   private final int permitCount;
@@ -19,9 +22,9 @@ final class MergeMemory {
     return Math.ceilDiv(byteCount, BYTES_PER_PERMIT) <= permitCount;
   }
 
-  /** Waits until {@code byteCount}, for which {@link #canHold} is true, is free. */
+  /** Waits until {@code byteCount} is free. A merge that exceeds the whole budget runs alone. */
   <T> T runWithReservation(long byteCount, Supplier<T> merge) {
-    int count = (int) Math.ceilDiv(byteCount, BYTES_PER_PERMIT);
+    int count = (int) Math.min(Math.ceilDiv(byteCount, BYTES_PER_PERMIT), permitCount);
     permits.acquireUninterruptibly(count);
     try {
       return merge.get();

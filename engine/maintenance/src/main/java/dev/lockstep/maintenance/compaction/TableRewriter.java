@@ -128,7 +128,17 @@ final class TableRewriter {
             .anyMatch(BatchEncoder::hasObjects);
     return !sortsObjects && memory.canHold(heapBytes)
         ? memory.runWithReservation(heapBytes, this::writeInMemory)
-        : writeWithDuckDb();
+        : memory.runWithReservation(estimateScanBytes(), this::writeWithDuckDb);
+  }
+
+  /**
+   * Java decodes the inputs for DuckDB by row groups, which long values enlarge beyond their
+   * target.
+   */
+  private long estimateScanBytes() {
+    long wideBytes = merge.inputs().stream().mapToLong(weights::getWideBytes).max().orElse(0);
+    return MergeMemory.SCAN_COPY_COUNT
+        * Math.min(inputDecodedBytes, Math.max(RowGroupLimits.TARGET_BYTES, wideBytes));
   }
 
   private long countLiveRows() {

@@ -27,9 +27,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.parquet.format.RowGroup;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -168,6 +171,64 @@ class RewriteLimitsTest {
     assertThat(listFiles(table))
         .allMatch(file -> file.schemaId() == warehouse.getTable(table).getSchema().id());
     assertThat(computeDigest(table)).isEqualTo(expected);
+  }
+
+  @Test
+  void rewritesLongValuesOfTwoTablesOneAtATime() throws InterruptedException {
+    warehouse = new MaintainedWarehouse(directory);
+    List<Column> columns =
+        List.of(new Column(1, "kind", VARCHAR, true), new Column(2, "payload", VARCHAR, true));
+    // Three copies of a table's two values exceed half of the eighth of the heap that merges get.
+    long valueLength = Runtime.getRuntime().maxMemory() / 80;
+    List<Thread> compactors = new ArrayList<>();
+    for (String name : List.of("first", "second")) {
+      TableName table =
+          warehouse.createTable(name, TableSchema.create(columns, List.of(), List.of()));
+      insertRows(
+          table,
+          "SELECT i::VARCHAR AS c1, i || repeat('x', %d) AS c2 FROM range(2) r(i)"
+              .formatted(valueLength));
+      alterTable(table, schema -> schema.requestClustering(List.of(1)));
+      compactors.add(
+          Thread.ofPlatform()
+              .unstarted(
+                  () ->
+                      warehouse.compactor.compactLargeFiles(
+                          warehouse.getLatest(),
+                          warehouse.getTable(table),
+                          Long.MAX_VALUE - 1,
+                          () -> {})));
+    }
+    AtomicInteger uploadCount = new AtomicInteger();
+    AtomicInteger overlappingUploadCount = new AtomicInteger(-1);
+    Thread second = compactors.getLast();
+    warehouse.store.runBeforeEachUpload(
+        () -> {
+          if (uploadCount.incrementAndGet() == 1) {
+            second.start();
+            while (second.isAlive() && !isWaitingForMemory(second)) {
+              LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+            }
+            overlappingUploadCount.set(uploadCount.get() - 1);
+          }
+        });
+
+    compactors.getFirst().start();
+    for (Thread compactor : compactors) {
+      compactor.join();
+    }
+
+    assertThat(overlappingUploadCount).hasValue(0);
+    assertThat(warehouse.metrics.compactionCount.sum()).isEqualTo(2);
+  }
+
+  private static boolean isWaitingForMemory(Thread thread) {
+    return thread.getState() == Thread.State.WAITING
+        && Stream.of(thread.getStackTrace())
+            .map(StackTraceElement::getClassName)
+            .dropWhile(name -> !name.startsWith("dev.lockstep."))
+            .limit(1)
+            .anyMatch(MergeMemory.class.getName()::equals);
   }
 
   @Test
