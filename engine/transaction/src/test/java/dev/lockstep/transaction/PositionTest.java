@@ -3,10 +3,12 @@ package dev.lockstep.transaction;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
+import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
@@ -14,6 +16,8 @@ import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,6 +102,43 @@ class PositionTest extends WarehouseTestBase {
   }
 
   @Test
+  void listsTablesAndPoliciesAndDropsTheDatasetWithoutReadingPositions() {
+    warehouse.execute("CREATE POLICY own ON fleet.records USING (id = 1)");
+    Map<String, Long> expected =
+        LongStream.range(0, 5000)
+            .boxed()
+            .collect(toMap(index -> "stream-" + index, index -> index));
+    long version =
+        warehouse.commit(
+            BaseVersion.OMITTED,
+            expected.entrySet().stream()
+                .map(position -> createMove(position.getKey(), null, position.getValue()))
+                .toArray(Operation[]::new));
+    Snapshot stored = warehouse.getSnapshot(version);
+    AtomicInteger nodeCount = new AtomicInteger();
+    Snapshot snapshot =
+        Snapshot.open(
+            refs -> {
+              nodeCount.addAndGet(refs.size());
+              return stored.getReader().readNodes(refs);
+            },
+            version,
+            stored.getRootRef());
+    Dataset dataset = snapshot.findDataset("fleet").orElseThrow();
+
+    assertThat(snapshot.listRelations(dataset))
+        .map(Relation::name)
+        .containsExactly("events", "records", "vehicles");
+    assertThat(snapshot.listPolicies(dataset)).hasSize(1);
+    assertThat(nodeCount).as("of more than 150 nodes").hasValueLessThan(12);
+    assertThat(listPositions()).isEqualTo(expected);
+
+    warehouse.assertRefused(ErrorCode.INVALID_SQL, () -> warehouse.execute("DROP SCHEMA fleet"));
+    warehouse.execute("DROP SCHEMA fleet CASCADE", "CREATE SCHEMA fleet");
+    assertThat(listPositions()).isEmpty();
+  }
+
+  @Test
   void needsTheRightToWriteTheDataset() {
     warehouse.assertRefused(
         ErrorCode.PERMISSION_DENIED,
@@ -136,9 +177,9 @@ class PositionTest extends WarehouseTestBase {
 
   private Map<String, Long> listPositions() {
     Snapshot snapshot = warehouse.getSnapshot(warehouse.getLatestVersion());
-    return Relation.Position.listAll(
-            snapshot.getReader(), snapshot.findDataset("fleet").orElseThrow())
-        .stream()
+    return Streams.stream(
+            Relation.Position.listAll(
+                snapshot.getReader(), snapshot.findDataset("fleet").orElseThrow()))
         .collect(toMap(Relation.Position::name, Relation.Position::value));
   }
 

@@ -73,7 +73,7 @@ final class NamespaceEditor {
     editDataset(name, Optional.empty());
   }
 
-  private void putDataset(Dataset dataset) {
+  void putDataset(Dataset dataset) {
     editDataset(dataset.name(), Optional.of(dataset));
   }
 

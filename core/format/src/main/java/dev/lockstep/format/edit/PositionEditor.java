@@ -2,6 +2,8 @@ package dev.lockstep.format.edit;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.change.Change;
+import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Relation;
 import java.util.Objects;
 
@@ -23,12 +25,15 @@ record PositionEditor(NamespaceEditor namespace) {
         dataset, key, next == null ? null : new Relation.Position(move.stream(), next));
   }
 
+  /** Drops the tree unread if it has nothing else. Otherwise the dataset cannot be dropped. */
   void removePositions(String dataset) {
     // The stored tree then includes this commit's own positions.
     namespace.writeRelationTrees();
-    for (Relation.Position position :
-        Relation.Position.listAll(namespace.getWriter(dataset), namespace.getDataset(dataset))) {
-      namespace.putEntry(dataset, Relation.Position.toKey(position.name()), null);
+    NodeReader reader = namespace.getWriter(dataset);
+    Dataset stored = namespace.getDataset(dataset);
+    if (Relation.listNamed(reader, stored, /* limit= */ 1).isEmpty()
+        && Relation.Policies.listFirst(reader, stored, /* limit= */ 1).isEmpty()) {
+      namespace.putDataset(new Dataset(stored.name(), /* relations= */ null));
     }
   }
 }

@@ -1,6 +1,8 @@
 package dev.lockstep.format.root;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.pack.NodeReader;
@@ -26,6 +28,14 @@ public sealed interface Relation {
   String name();
 
   /**
+   * Returns the first {@code limit} tables and views of {@code dataset}, and reads no positions.
+   */
+  static List<Relation> listNamed(NodeReader reader, Dataset dataset, int limit) {
+    return TREE.listRange(
+        reader, dataset.relations(), ByteString.EMPTY, Position.KEY_PREFIX, limit);
+  }
+
+  /**
    * The row policies of one table. No name finds them, and no listing of relations has them.
    *
    * @param tableId {@link #ALL_TABLES} for the policies of the whole dataset
@@ -49,6 +59,13 @@ public sealed interface Relation {
 
     public static Policies createEmpty(long tableId) {
       return new Policies(tableId, ImmutableSortedMap.of(), List.of());
+    }
+
+    /** Returns the first {@code limit} policies of {@code dataset}, and reads no positions. */
+    public static List<Policies> listFirst(NodeReader reader, Dataset dataset, int limit) {
+      return Lists.transform(
+          TREE.listRange(reader, dataset.relations(), KEY_PREFIX, /* toKey= */ null, limit),
+          Policies.class::cast);
     }
 
     public static ByteString toKey(long tableId) {
@@ -86,23 +103,30 @@ public sealed interface Relation {
     /** No UTF-8 name has this byte. */
     private static final ByteString KEY_PREFIX = ByteString.copyFrom(new byte[] {(byte) 0xFE});
 
+    private static final int PAGE_SIZE = 2048;
+
     public static ByteString toKey(String stream) {
       return KEY_PREFIX.concat(ByteString.copyFromUtf8(stream));
     }
 
-    /** Returns the positions of {@code dataset} in name order. */
-    public static List<Position> listAll(NodeReader reader, Dataset dataset) {
-      return TREE
-          .list(
-              reader,
-              dataset.relations(),
-              KEY_PREFIX,
-              _ -> true,
-              Position.class::isInstance,
-              Integer.MAX_VALUE)
-          .stream()
-          .map(item -> (Position) item.getValue())
-          .toList();
+    /**
+     * Returns the positions of {@code dataset} in name order. It holds one page of them at a time.
+     */
+    public static Iterable<Position> listAll(NodeReader reader, Dataset dataset) {
+      Iterable<List<Position>> pages =
+          () ->
+              Stream.iterate(
+                      listPage(reader, dataset, KEY_PREFIX),
+                      page -> !page.isEmpty(),
+                      page -> listPage(reader, dataset, toKey(page.getLast().name() + "\0")))
+                  .iterator();
+      return Iterables.concat(pages);
+    }
+
+    private static List<Position> listPage(NodeReader reader, Dataset dataset, ByteString fromKey) {
+      return Lists.transform(
+          TREE.listRange(reader, dataset.relations(), fromKey, Policies.KEY_PREFIX, PAGE_SIZE),
+          Position.class::cast);
     }
   }
 

@@ -170,16 +170,13 @@ public final class Snapshot {
 
   /** Returns the tables and views of {@code dataset} in name order. */
   public List<Relation> listRelations(Dataset dataset) {
-    return listEntries(dataset)
-        .filter(entry -> entry instanceof Relation.TableLink || entry instanceof Relation.View)
-        .toList();
+    observer.accept(new Definition.RelationList(dataset.name()));
+    return Relation.listNamed(reader, dataset, Integer.MAX_VALUE);
   }
 
   public List<Relation.Policies> listPolicies(Dataset dataset) {
-    return listEntries(dataset)
-        .filter(Relation.Policies.class::isInstance)
-        .map(Relation.Policies.class::cast)
-        .toList();
+    observer.accept(new Definition.RelationList(dataset.name()));
+    return Relation.Policies.listFirst(reader, dataset, Integer.MAX_VALUE);
   }
 
   /** Returns the policies of a table, or of {@link Relation.Policies#ALL_TABLES}. */
@@ -193,11 +190,6 @@ public final class Snapshot {
             instanceof Relation.Policies policies
         ? policies
         : Relation.Policies.createEmpty(tableId);
-  }
-
-  private Stream<Relation> listEntries(Dataset dataset) {
-    observer.accept(new Definition.RelationList(dataset.name()));
-    return Relation.TREE.listAll(reader, dataset.relations()).stream().map(Map.Entry::getValue);
   }
 
   /**

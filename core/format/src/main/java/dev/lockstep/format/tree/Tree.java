@@ -154,15 +154,29 @@ public final class Tree<V, S> {
       Predicate<S> summaryFilter,
       Predicate<V> valueFilter,
       int limit) {
-    Scan scan = new Scan(reader, fromKey, summaryFilter, valueFilter, limit);
-    scan.visit(root == null ? List.of() : List.of(root));
-    return scan.items;
+    return new Scan(reader, fromKey, /* toKey= */ null, summaryFilter, valueFilter, limit)
+        .listItems(root);
+  }
+
+  /**
+   * Returns, in key order, up to {@code limit} values with keys in [fromKey, toKey). A null {@code
+   * toKey} is no bound.
+   */
+  public List<V> listRange(
+      NodeReader reader,
+      @Nullable NodeRef root,
+      ByteString fromKey,
+      @Nullable ByteString toKey,
+      int limit) {
+    return new Scan(reader, fromKey, toKey, _ -> true, _ -> true, limit)
+        .listItems(root).stream().map(Map.Entry::getValue).toList();
   }
 
   private final class Scan {
-    final List<Map.Entry<ByteString, V>> items = new ArrayList<>();
+    private final List<Map.Entry<ByteString, V>> items = new ArrayList<>();
     private final NodeReader reader;
     private final ByteString fromKey;
+    private final @Nullable ByteString toKey;
     private final Predicate<S> summaryFilter;
     private final Predicate<V> valueFilter;
     private final int limit;
@@ -170,17 +184,24 @@ public final class Tree<V, S> {
     Scan(
         NodeReader reader,
         ByteString fromKey,
+        @Nullable ByteString toKey,
         Predicate<S> summaryFilter,
         Predicate<V> valueFilter,
         int limit) {
       this.reader = reader;
       this.fromKey = fromKey;
+      this.toKey = toKey;
       this.summaryFilter = summaryFilter;
       this.valueFilter = valueFilter;
       this.limit = limit;
     }
 
-    void visit(List<NodeRef> level) {
+    List<Map.Entry<ByteString, V>> listItems(@Nullable NodeRef root) {
+      visit(root == null ? List.of() : List.of(root));
+      return items;
+    }
+
+    private void visit(List<NodeRef> level) {
       for (List<NodeRef> refs : Lists.partition(level, Math.clamp(limit, 1, SCAN_WIDTH))) {
         if (items.size() >= limit) {
           return;
@@ -197,6 +218,9 @@ public final class Tree<V, S> {
     }
 
     private void visit(Slot<V, S> slot, List<NodeRef> nextLevel) {
+      if (toKey != null && KEY_ORDER.compare(slot.key(), toKey) >= 0) {
+        return;
+      }
       switch (slot) {
         case Item<V, S> item -> {
           if (items.size() < limit

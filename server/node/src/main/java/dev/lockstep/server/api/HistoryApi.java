@@ -83,12 +83,25 @@ final class HistoryApi {
                       new LockstepException(
                           ErrorCode.TABLE_NOT_FOUND,
                           "dataset='%s' does not exist".formatted(name)));
-      ObjectNode body = Json.createObject().put("version", snapshot.getVersion());
-      ArrayNode positions = body.putArray("positions");
+      // No limit bounds the positions, so they are streamed. Only success closes the stream.
+      JsonGenerator body =
+          Json.MAPPER.createGenerator(
+              exchange.openStream(
+                  Exchange.JSON_MEDIA_TYPE,
+                  WriteTimeouts.getPauseTimeout(null),
+                  new Cancellation()));
+      body.writeStartObject();
+      body.writeNumberField("version", snapshot.getVersion());
+      body.writeArrayFieldStart("positions");
       for (Relation.Position position : Relation.Position.listAll(snapshot.getReader(), dataset)) {
-        positions.addObject().put("stream", position.name()).put("position", position.value());
+        body.writeStartObject();
+        body.writeStringField("stream", position.name());
+        body.writeNumberField("position", position.value());
+        body.writeEndObject();
       }
-      exchange.sendJson(body);
+      body.writeEndArray();
+      body.writeEndObject();
+      body.close();
     }
   }
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One request and its response, as a handler sees them. Not thread-safe. */
 public final class Exchange {
-  static final String JSON_MEDIA_TYPE = "application/json";
+  public static final String JSON_MEDIA_TYPE = "application/json";
 
   private final Request request;
   private final int protocolVersion;
