@@ -1,11 +1,14 @@
 package dev.lockstep.server.service;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.common.TenantShare;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,11 +17,15 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import jdk.management.VirtualThreadSchedulerMXBean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the queries of all protocols wait while the node is busy: unparsed, and without a thread. A
@@ -33,6 +40,12 @@ import java.util.function.Supplier;
 public final class QueryQueue implements AutoCloseable {
   private static final int MIN_PERMIT_COUNT = 16;
   private static final int PERMITS_PER_CORE = 8;
+
+  /** See {@link #isSaturated}. Tenants other than the heaviest get twice as many. */
+  static final int MAX_STARTED_QUERIES_PER_PERMIT = 2;
+
+  /** A started query holds scan entries, filters and fetches that no lease counts. */
+  private static final long HEAP_BYTES_PER_STARTED_QUERY = 16 << 20;
 
   /** A page is offered to two replicas, and its client expects a refusal within 5 s. */
   static final Duration START_TIMEOUT = Duration.ofSeconds(2);
@@ -71,9 +84,11 @@ public final class QueryQueue implements AutoCloseable {
   private final Executor threads;
   private final EventLoop eventLoop;
   private final Supplier<SlotBacklog> slotBacklog;
+  private final BooleanSupplier areCarriersBusy;
   private final MonotonicClock clock;
   private final int coreCount;
   private final int permitCount;
+  private final long maxStartedCount;
 
   /** The queries that keep the other cores busy while an event loop starts the next batch. */
   private final int refillThreshold;
@@ -81,6 +96,7 @@ public final class QueryQueue implements AutoCloseable {
   private final RunPermits permits;
   private final Lock lock = new ReentrantLock();
   private final WaitQueue<Query> queries;
+  private final AtomicInteger startedCount = new AtomicInteger();
   private final LongAdder refusalCount = new LongAdder();
   private final AtomicBoolean isDispatchScheduled = new AtomicBoolean();
   private final AtomicBoolean isPollScheduled = new AtomicBoolean();
@@ -90,16 +106,23 @@ public final class QueryQueue implements AutoCloseable {
   QueryQueue(
       int permitCount,
       int coreCount,
+      long heapBytes,
       Executor threads,
       EventLoop eventLoop,
       Supplier<SlotBacklog> slotBacklog,
+      BooleanSupplier areCarriersBusy,
       MonotonicClock clock) {
     this.threads = threads;
     this.eventLoop = eventLoop;
     this.slotBacklog = slotBacklog;
+    this.areCarriersBusy = areCarriersBusy;
     this.clock = clock;
     this.coreCount = coreCount;
     this.permitCount = permitCount;
+    this.maxStartedCount =
+        Math.min(
+            (long) MAX_STARTED_QUERIES_PER_PERMIT * permitCount,
+            heapBytes / HEAP_BYTES_PER_STARTED_QUERY);
     this.refillThreshold = PERMITS_PER_CORE / 4 * (coreCount - 1);
     this.permits = new RunPermits(permitCount, clock);
     this.queries = new WaitQueue<>(clock);
@@ -111,15 +134,19 @@ public final class QueryQueue implements AutoCloseable {
    */
   public static QueryQueue start(
       SlotScheduler scheduler, Executor threads, ScheduledExecutorService eventLoops) {
+    VirtualThreadSchedulerMXBean carriers =
+        requireNonNull(ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class));
     QueryQueue queue =
         new QueryQueue(
             Math.max(MIN_PERMIT_COUNT, PERMITS_PER_CORE * scheduler.getCoreCount()),
             scheduler.getCoreCount(),
+            Runtime.getRuntime().maxMemory(),
             threads,
             (task, delay) -> {
               var _ = eventLoops.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
             },
             scheduler::getBacklog,
+            () -> carriers.getMountedVirtualThreadCount() >= carriers.getParallelism(),
             MonotonicClock.SYSTEM);
     scheduler.setReleaseListener(queue::refillIfDue);
     queue.expireUnstartedQueries();
@@ -163,11 +190,13 @@ public final class QueryQueue implements AutoCloseable {
   }
 
   private void admitQuery(Supplier<TenantShare> tenant, Query query) {
-    if (queuedCount == 0 && slotBacklog.get().isEmpty()) {
+    if (queuedCount == 0
+        && slotBacklog.get().isEmpty()
+        && !isSaturated(/* isHeaviestTenant= */ true)) {
       if (permits.getHeldCount() == permitCount) {
         permits.revokePermits();
       }
-      RunPermits.Permit permit = permits.tryAcquire(() -> refuseQuery(query));
+      RunPermits.Permit permit = tryAcquirePermit(query);
       if (permit != null) {
         query.starter.accept(permit);
         return;
@@ -191,7 +220,16 @@ public final class QueryQueue implements AutoCloseable {
     }
   }
 
+  private RunPermits.@Nullable Permit tryAcquirePermit(Query query) {
+    RunPermits.Permit permit = permits.tryAcquire(() -> refuseQuery(query));
+    if (permit != null) {
+      startedCount.incrementAndGet();
+    }
+    return permit;
+  }
+
   private void releasePermit(RunPermits.Permit permit) {
+    startedCount.decrementAndGet();
     permit.release();
     refillIfDue();
   }
@@ -231,8 +269,7 @@ public final class QueryQueue implements AutoCloseable {
       expired = queries.removeExpired(_ -> true);
       while (true) {
         Query next = queries.findFirst(this::canStartQuery);
-        RunPermits.Permit permit =
-            next == null ? null : permits.tryAcquire(() -> refuseQuery(next));
+        RunPermits.Permit permit = next == null ? null : tryAcquirePermit(next);
         if (next == null || permit == null) {
           break;
         }
@@ -274,10 +311,21 @@ public final class QueryQueue implements AutoCloseable {
     SlotBacklog backlog = slotBacklog.get();
     return !backlog.isGeneral()
         && !backlog.tenants().contains(query.tenant)
+        && !isSaturated(queries.isHeaviest(query.tenant))
         && !query.tenant.mustYieldToDuckDb(coreCount, clock.getNanos())
         && (permits.getHeldCount() < permitCount / 2
             || !queries.isHeaviest(query.tenant)
             || !query.tenant.hasOtherActiveTenant());
+  }
+
+  /**
+   * A query that waits for a fetch has no permit, but other threads work for it. While those fill
+   * the carriers, more queries would only fill the heap. See
+   * journal/bugs/started-queries-fill-heap.md.
+   */
+  private boolean isSaturated(boolean isHeaviestTenant) {
+    return startedCount.get() >= (isHeaviestTenant ? 1 : 2) * maxStartedCount
+        && areCarriersBusy.getAsBoolean();
   }
 
   private void refuseQuery(Query query) {

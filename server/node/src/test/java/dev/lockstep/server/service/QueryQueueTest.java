@@ -27,6 +27,7 @@ class QueryQueueTest {
   private final List<Duration> answerDelays = new ArrayList<>();
   private final List<Duration> refusalDelays = new ArrayList<>();
   private long nanos;
+  private boolean areCarriersBusy;
   private SlotBacklog backlog = SlotBacklog.NONE;
   private final TenantShares shares = new TenantShares(() -> nanos);
   private final TenantShare tenant = shares.getShare("tenant");
@@ -34,16 +35,19 @@ class QueryQueueTest {
       new QueryQueue(
           PERMIT_COUNT,
           1,
+          /* heapBytes= */ 1 << 30,
           startedThreads::add,
           (task, _) -> eventLoopTasks.add(task),
           () -> backlog,
+          () -> areCarriersBusy,
           () -> nanos);
 
   @Test
   void refusesAFloodWithoutThreadsAndKeepsAnswering() {
     for (int step = 0; step < 5000; step++) {
       submitQueries(5);
-      assertThat(startedThreads).hasSizeBetween(1, PERMIT_COUNT);
+
+      assertThat(startedThreads).hasSize(PERMIT_COUNT);
       runNextThread();
     }
 
@@ -93,6 +97,60 @@ class QueryQueueTest {
     runEventLoopRound();
 
     assertThat(startedThreads).hasSize(PERMIT_COUNT);
+    storeResponse.complete(true);
+  }
+
+  @Test
+  void boundsStartedQueriesByHeapWhateverThePermitCount() {
+    QueryQueue smallHeapQueue =
+        new QueryQueue(
+            /* permitCount= */ 128,
+            /* coreCount= */ 16,
+            /* heapBytes= */ 64 << 20,
+            startedThreads::add,
+            (task, _) -> eventLoopTasks.add(task),
+            () -> backlog,
+            () -> true,
+            () -> nanos);
+    for (int index = 0; index < 10; index++) {
+      smallHeapQueue.submitQuery(() -> tenant, () -> {}, _ -> {});
+    }
+    runEventLoopRound();
+    assertThat(startedThreads).hasSize(4);
+
+    startedThreads.remove().run();
+    runEventLoopRound();
+    assertThat(startedThreads).hasSize(4);
+    assertThat(smallHeapQueue.getQueuedCount()).isEqualTo(5);
+  }
+
+  @Test
+  void boundsParkedQueriesOnlyWhileCarriersAreBusy() {
+    areCarriersBusy = true;
+    tenant.addUsedNanos(Duration.ofSeconds(1).toNanos());
+    nanos += Duration.ofSeconds(1).toNanos();
+    int limit = QueryQueue.MAX_STARTED_QUERIES_PER_PERMIT * PERMIT_COUNT;
+    CompletableFuture<Boolean> storeResponse = new CompletableFuture<>();
+    for (int index = 0; index < limit + 3; index++) {
+      queue.submitQuery(() -> tenant, storeResponse::join, _ -> {});
+    }
+    while (!startedThreads.isEmpty()) {
+      while (!startedThreads.isEmpty()) {
+        Thread thread = Thread.startVirtualThread(startedThreads.remove());
+        TestCluster.waitUntil(() -> thread.getState() == Thread.State.WAITING);
+      }
+      runEventLoopRound();
+    }
+    assertThat(queue.getQueuedCount()).isEqualTo(3);
+
+    queue.submitQuery(() -> shares.getShare("light"), () -> {}, _ -> {});
+    runEventLoopRound();
+    assertThat(startedThreads).as("the query of another tenant").hasSize(1);
+    startedThreads.remove().run();
+
+    areCarriersBusy = false;
+    runEventLoopRound();
+    assertThat(startedThreads).as("the heaviest tenant's half").hasSize(PERMIT_COUNT / 2);
     storeResponse.complete(true);
   }
 
