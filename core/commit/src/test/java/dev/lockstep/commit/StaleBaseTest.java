@@ -86,7 +86,11 @@ class StaleBaseTest {
     NodeReader reader = latest.getReader();
     Head head = Head.read(reader, CLUSTER.startNode("reader").getHeadTracker().readLatest());
     ChangeLoader loader =
-        new ChangeLoader(() -> new VersionIndex(reader, head), SystemScheduler.INSTANCE);
+        new ChangeLoader(
+            () -> new VersionIndex(reader, head),
+            Long.MAX_VALUE,
+            _ -> true,
+            SystemScheduler.INSTANCE);
 
     for (int tableIndex = 0; tableIndex < 3; tableIndex++) {
       Table table = latest.getTable(TestCommits.getTarget(tableIndex).name());

@@ -10,6 +10,7 @@ import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.table.Table;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Loads the changes of a table that the {@link ConflictIndex} does not rule out. Thread-safe. */
 public record CandidateLoader(ConflictIndex index, ChangeHistory history, Scheduler scheduler) {
@@ -32,30 +33,15 @@ public record CandidateLoader(ConflictIndex index, ChangeHistory history, Schedu
   private static final int MIN_GAIN_OF_SEPARATE_LOADS = 4;
 
   /**
-   * Returns the changes that may conflict, oldest first, or empty if they exceed {@code maxCount}.
+   * Returns the changes that may conflict, oldest first, or empty if they exceed {@code maxCount}
+   * or the memory for loads.
    *
    * @see ChangeHistory#listChanges
    */
   public Optional<List<RecordedChange>> loadCandidates(
       Search search, int maxCount, Deadline deadline, Runnable cancellationCheck) {
     Table table = search.table;
-    long maxVersion = Math.min(search.maxVersion, table.getContentVersion());
-    if (maxVersion <= search.baseVersion) {
-      return Optional.of(List.of());
-    }
-    List<Candidates> ranges =
-        index
-            .openView(search.published, search.baseVersion, cancellationCheck)
-            .listCandidates(search.read)
-            .stream()
-            .filter(range -> range.startVersion() < maxVersion)
-            .map(
-                range ->
-                    new Candidates(
-                        range.startVersion(),
-                        Math.min(range.endVersion(), maxVersion),
-                        range.changeCount()))
-            .toList();
+    List<Candidates> ranges = listRanges(search, cancellationCheck);
     if (ranges.isEmpty()) {
       return Optional.of(List.of());
     }
@@ -76,21 +62,28 @@ public record CandidateLoader(ConflictIndex index, ChangeHistory history, Schedu
       return history.listChanges(
           search.published, table, startVersion, endVersion, deadline, cancellationCheck);
     }
-    return Optional.of(
-        scheduler
-            .mapConcurrently(
-                ranges,
-                range ->
-                    history
-                        .readChanges(
-                            search.published,
-                            table,
-                            range.startVersion(),
-                            range.endVersion(),
-                            cancellationCheck)
-                        .orElseThrow())
-            .stream()
-            .flatMap(List::stream)
-            .toList());
+    return history.readChanges(search.published, table, ranges, cancellationCheck);
+  }
+
+  /**
+   * Searches candidates that are too large for {@link #loadCandidates}. See {@link
+   * ChangeHistory#findInWindows}.
+   */
+  public <T> Optional<T> findInCandidates(
+      Search search, Deadline deadline, Function<List<RecordedChange>, Optional<T>> finder) {
+    return history.findInWindows(
+        search.published, search.table, listRanges(search, () -> {}), deadline, finder);
+  }
+
+  private List<Candidates> listRanges(Search search, Runnable cancellationCheck) {
+    long maxVersion = Math.min(search.maxVersion, search.table.getContentVersion());
+    return maxVersion <= search.baseVersion
+        ? List.of()
+        : ChangeHistory.clipRanges(
+            index
+                .openView(search.published, search.baseVersion, cancellationCheck)
+                .listCandidates(search.read),
+            search.baseVersion,
+            maxVersion);
   }
 }

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import dev.lockstep.commit.conflict.ConflictIndex.Candidates;
 import dev.lockstep.commit.runtime.ConcurrencyLimiter;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -18,6 +19,7 @@ import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.storage.ObjectStore;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +54,9 @@ public final class ChangeHistory {
   private static final int READ_AHEAD_VERSION_COUNT = 512;
 
   private static final int MIN_SEGMENT_BYTES = 200;
+
+  private static final int MIN_WINDOW_BYTES = 1 << 20;
+  private static final int MAX_WINDOW_BYTES = 256 << 20;
 
   /** Checks of short spans neither wait for a long load nor replace its result. */
   private record Key(long tableId, boolean isLong) {}
@@ -89,19 +96,30 @@ public final class ChangeHistory {
     }
   }
 
-  /** {@code result} is empty if {@code span} has too many changes. */
+  /** {@code result} is empty if {@code span} has too many changes or bytes. */
   private record Load(Span span, CompletableFuture<Optional<Segment>> result) {}
 
   private final HistoryReader reader;
   private final Scheduler scheduler;
   private final ConcurrencyLimiter longLoads;
   private final Cache<Key, Segment> segments;
+
+  /** The encoded bytes of one window of {@link #findInWindows}. */
+  private final int maxWindowBytes;
+
+  /** The pool of all other loads. Decoding multiplies the bytes, by up to ten for a list. */
+  private final Semaphore freeBytes;
+
+  private final ConcurrencyLimiter windowedSearches;
   private final Map<Key, Load> runningLoads = new ConcurrentHashMap<>();
 
   public ChangeHistory(
       NodeCache nodeCache, ObjectStore store, long maxHeapBytes, Scheduler scheduler) {
     this.reader = new HistoryReader(nodeCache, store, maxHeapBytes / 3, scheduler);
     this.scheduler = scheduler;
+    this.maxWindowBytes = Math.clamp(maxHeapBytes / 8, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    this.freeBytes = new Semaphore(4 * maxWindowBytes);
+    this.windowedSearches = new ConcurrencyLimiter(1, scheduler);
     this.longLoads =
         new ConcurrencyLimiter(
             Math.clamp(maxHeapBytes / CACHE_BYTES_PER_LOADING_VERSION, 1, Integer.MAX_VALUE),
@@ -116,7 +134,7 @@ public final class ChangeHistory {
 
   /**
    * Returns the user commits in (version, maxVersion], oldest first, or empty if they are more than
-   * {@link #MAX_CHANGE_COUNT}.
+   * {@link #MAX_CHANGE_COUNT}, or too large to load beside the other loads.
    *
    * @param table at {@code published} or an earlier version; later changes are omitted
    * @param cancellationCheck runs before each read, and throws to end the load
@@ -156,16 +174,102 @@ public final class ChangeHistory {
     return Optional.of(known.listChanges(span));
   }
 
-  /** Like {@link #listChanges}, but neither shares nor caches the load. */
+  /**
+   * Like {@link #listChanges} for disjoint, ascending ranges. Neither shares nor caches the load.
+   */
   public Optional<List<RecordedChange>> readChanges(
+      RootPointer published, Table table, List<Candidates> ranges, Runnable cancellationCheck) {
+    return readRanges(published, table, ranges, freeBytes, cancellationCheck);
+  }
+
+  /**
+   * Passes the changes in {@code ranges} to {@code finder}, oldest first, in windows of bounded
+   * size, and returns its first result. One search runs at a time.
+   *
+   * @throws LockstepException with {@code OVERLOADED} if others last beyond {@code deadline}
+   */
+  <T> Optional<T> findInWindows(
       RootPointer published,
       Table table,
-      long version,
-      long maxVersion,
+      List<Candidates> ranges,
+      Deadline deadline,
+      Function<List<RecordedChange>, Optional<T>> finder) {
+    return windowedSearches
+        .tryCall(1, deadline, () -> bisectRanges(published, table, ranges, finder))
+        .orElseThrow(() -> createTimeoutError(table));
+  }
+
+  private <T> Optional<T> bisectRanges(
+      RootPointer published,
+      Table table,
+      List<Candidates> ranges,
+      Function<List<RecordedChange>, Optional<T>> finder) {
+    if (ranges.isEmpty()) {
+      return Optional.empty();
+    }
+    long start = ranges.getFirst().startVersion();
+    long end = ranges.getLast().endVersion();
+    // The limit on a commit's metadata bounds a single version.
+    Semaphore windowBytes = new Semaphore(end - start > 1 ? maxWindowBytes : Integer.MAX_VALUE);
+    Optional<List<RecordedChange>> window =
+        readRanges(published, table, ranges, windowBytes, () -> {});
+    if (window.isPresent() || end - start <= 1) {
+      return finder.apply(window.orElseThrow());
+    }
+    long middle = start + (end - start) / 2;
+    return bisectRanges(published, table, clipRanges(ranges, start, middle), finder)
+        .or(() -> bisectRanges(published, table, clipRanges(ranges, middle, end), finder));
+  }
+
+  /** Returns the parts of {@code ranges} in (start, end]. Their change counts are upper bounds. */
+  static List<Candidates> clipRanges(List<Candidates> ranges, long start, long end) {
+    return ranges.stream()
+        .filter(range -> range.startVersion() < end && range.endVersion() > start)
+        .map(
+            range ->
+                new Candidates(
+                    Math.max(range.startVersion(), start),
+                    Math.min(range.endVersion(), end),
+                    range.changeCount()))
+        .toList();
+  }
+
+  private Optional<List<RecordedChange>> readRanges(
+      RootPointer published,
+      Table table,
+      List<Candidates> ranges,
+      Semaphore pool,
+      Runnable cancellationCheck) {
+    List<RecordedChange> changes = new ArrayList<>();
+    try (HistoryLease lease = new HistoryLease(pool)) {
+      for (var part :
+          scheduler.mapConcurrently(
+              ranges,
+              range ->
+                  readSpan(
+                      published,
+                      table,
+                      new Span(range.startVersion(), range.endVersion()),
+                      lease,
+                      cancellationCheck))) {
+        if (part.isEmpty()) {
+          return part;
+        }
+        changes.addAll(part.get());
+      }
+    }
+    return Optional.of(changes);
+  }
+
+  private Optional<List<RecordedChange>> readSpan(
+      RootPointer published,
+      Table table,
+      Span span,
+      HistoryLease lease,
       Runnable cancellationCheck) {
     NodeReader nodes =
         reader.createReader(
-            Math.min(maxVersion - version, ChangeLoader.estimateChangeCount(table, version)));
+            Math.min(span.end - span.start, ChangeLoader.estimateChangeCount(table, span.start)));
     NodeReader checkedNodes =
         refs -> {
           cancellationCheck.run();
@@ -173,16 +277,14 @@ public final class ChangeHistory {
         };
     ChangeLoader loader =
         new ChangeLoader(
-            () -> new VersionIndex(checkedNodes, Head.read(checkedNodes, published)), scheduler);
+            () -> new VersionIndex(checkedNodes, Head.read(checkedNodes, published)),
+            span.end,
+            lease::tryReserveChanges,
+            scheduler);
     Table latest = new Table(checkedNodes, table.getName(), table.getManifestRef());
     return loader
-        .loadChanges(loader.rewindTable(latest, maxVersion), version, MAX_CHANGE_COUNT)
-        .map(
-            changes ->
-                changes.stream()
-                    .filter(change -> change.version() <= maxVersion)
-                    .map(RecordedChange::create)
-                    .toList());
+        .loadChanges(loader.rewindTable(latest, span.end), span.start, MAX_CHANGE_COUNT)
+        .map(changes -> changes.stream().map(RecordedChange::create).toList());
   }
 
   private void runLoad(Key key, Load load, @Nullable Segment known, Supplier<TableLoader> loader) {
@@ -209,7 +311,7 @@ public final class ChangeHistory {
             .formatted(table.getName()));
   }
 
-  /** Reads the manifests for one caller. Each method returns empty for too many changes. */
+  /** Reads the manifests for one caller. Each method returns empty if a load does not fit. */
   private final class TableLoader {
     private final RootPointer published;
     private final Table table;
@@ -250,15 +352,17 @@ public final class ChangeHistory {
     }
 
     private Optional<Segment> readSegment(Span span) {
-      return readChanges(published, table, span.start, span.end, cancellationCheck)
-          .map(
-              changes ->
-                  new Segment(
-                      span,
-                      changes,
-                      Math.max(
-                          MIN_SEGMENT_BYTES,
-                          changes.stream().mapToLong(RecordedChange::getHeapBytes).sum())));
+      try (HistoryLease lease = new HistoryLease(freeBytes)) {
+        return readSpan(published, table, span, lease, cancellationCheck)
+            .map(
+                changes ->
+                    new Segment(
+                        span,
+                        changes,
+                        Math.max(
+                            MIN_SEGMENT_BYTES,
+                            changes.stream().mapToLong(RecordedChange::getHeapBytes).sum())));
+      }
     }
   }
 }

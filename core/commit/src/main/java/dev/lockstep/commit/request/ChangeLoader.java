@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -25,8 +26,15 @@ import java.util.stream.Stream;
  *
  * <p>Tables that commit together are split at the same versions, so concurrent loads of them need
  * each pack at the same time, and a small cache serves them all.
+ *
+ * @param maxVersion later changes are skipped, and their entries are not read
+ * @param reserver is asked before entries are read, and makes the load return empty by refusing
  */
-public record ChangeLoader(Supplier<VersionIndex> versions, Scheduler scheduler) {
+public record ChangeLoader(
+    Supplier<VersionIndex> versions,
+    long maxVersion,
+    Predicate<List<TableManifest.LastChange>> reserver,
+    Scheduler scheduler) {
   private static final int MAX_UNSPLIT_LENGTH = 8;
   private static final int MIN_PART_LENGTH = 2;
   private static final int MIN_PART_COUNT = 4;
@@ -50,9 +58,18 @@ public record ChangeLoader(Supplier<VersionIndex> versions, Scheduler scheduler)
       Table table, long version, int limit, int maxPartCount) {
     Optional<List<TableChange>> shortChain =
         estimateChangeCount(table, version) <= MAX_UNSPLIT_LENGTH
-            ? table.listChangesSince(version, Math.min(limit, MAX_UNSPLIT_LENGTH))
+            ? table
+                .listChangeLinks(version, Math.min(limit, MAX_UNSPLIT_LENGTH))
+                .flatMap(links -> tryReadChanges(table, links))
             : Optional.empty();
     return shortChain.or(() -> followChain(table, version, limit, maxPartCount));
+  }
+
+  private Optional<List<TableChange>> tryReadChanges(
+      Table table, List<TableManifest.LastChange> links) {
+    return Optional.of(links.stream().filter(link -> link.version() <= maxVersion).toList())
+        .filter(reserver)
+        .map(table::readChanges);
   }
 
   /** Reads each change with its manifest, while their pack is cached, until the rest looks long. */
@@ -67,7 +84,11 @@ public record ChangeLoader(Supplier<VersionIndex> versions, Scheduler scheduler)
             .map(older -> Stream.concat(older.stream(), newerChanges.reversed().stream()).toList());
       }
       TableManifest.LastChange change = current.getManifest().lastChange();
-      newerChanges.addAll(current.listChangesSince(change.version() - 1, 1).orElseThrow());
+      Optional<List<TableChange>> content = tryReadChanges(current, List.of(change));
+      if (content.isEmpty()) {
+        return content;
+      }
+      newerChanges.addAll(content.get());
       NodeRef parent = change.parent();
       if (parent == null || change.parentVersion() <= version) {
         return Optional.of(newerChanges.reversed());

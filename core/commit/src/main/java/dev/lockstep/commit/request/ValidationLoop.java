@@ -28,7 +28,7 @@ public final class ValidationLoop {
   private static final int MAX_VALIDATION_COUNT = 12;
 
   /** A request has at most 64 MiB, and a sequencer holds many copies of its change set. */
-  private static final long MAX_CHANGE_SET_BYTES =
+  public static final long MAX_CHANGE_SET_BYTES =
       Math.min(60 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private final Function<SequencerRequest.Builder, SequencerResponse> sequencer;

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -125,14 +126,31 @@ public final class SnapshotResolver implements AutoCloseable {
   /** Like {@link CandidateLoader#loadCandidates}, up to the version of {@code table}. */
   public Optional<List<TableChange>> listCandidates(
       Table table, ReadDigest read, long version, Duration timeout) {
-    RootPointer pointer = getRecentPointer(table.getContentVersion());
     return candidateLoader
         .loadCandidates(
-            new CandidateLoader.Search(pointer, table, read, version, Long.MAX_VALUE),
+            createSearch(table, read, version),
             Integer.MAX_VALUE,
             Deadline.createAfter(scheduler, timeout),
             () -> {})
         .map(changes -> Lists.transform(changes, RecordedChange::getChange));
+  }
+
+  /** Like {@link CandidateLoader#findInCandidates}, up to the version of {@code table}. */
+  public <T> Optional<T> findInCandidates(
+      Table table,
+      ReadDigest read,
+      long version,
+      Duration timeout,
+      Function<List<TableChange>, Optional<T>> finder) {
+    return candidateLoader.findInCandidates(
+        createSearch(table, read, version),
+        Deadline.createAfter(scheduler, timeout),
+        changes -> finder.apply(Lists.transform(changes, RecordedChange::getChange)));
+  }
+
+  private CandidateLoader.Search createSearch(Table table, ReadDigest read, long version) {
+    return new CandidateLoader.Search(
+        getRecentPointer(table.getContentVersion()), table, read, version, Long.MAX_VALUE);
   }
 
   /** Keeps the selected version readable for the retention period from now. */

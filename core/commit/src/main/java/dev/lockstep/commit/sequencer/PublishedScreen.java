@@ -2,6 +2,7 @@ package dev.lockstep.commit.sequencer;
 
 import com.google.common.collect.Sets;
 import dev.lockstep.commit.conflict.ConflictIndex;
+import dev.lockstep.commit.conflict.ConflictIndex.Candidates;
 import dev.lockstep.commit.request.CandidateLoader;
 import dev.lockstep.commit.runtime.ConcurrencyLimiter;
 import dev.lockstep.commit.runtime.Deadline;
@@ -247,14 +248,18 @@ final class PublishedScreen {
       if (lastVersion <= checkedVersion) {
         return Optional.of(List.of());
       }
-      List<RecordedChange> last =
+      Optional<List<RecordedChange>> last =
           loader
               .history()
-              .readChanges(published, table, lastVersion - 1, lastVersion, fence::checkActive)
-              .orElseThrow();
-      if (probe.estimateCost(last) <= MAX_UNQUEUED_COST
-          && !probe.findConflictCandidates(last).isEmpty()) {
-        return Optional.of(last);
+              .readChanges(
+                  published,
+                  table,
+                  List.of(new Candidates(lastVersion - 1, lastVersion, /* changeCount= */ 1)),
+                  fence::checkActive);
+      if (last.isEmpty()
+          || (probe.estimateCost(last.get()) <= MAX_UNQUEUED_COST
+              && !probe.findConflictCandidates(last.get()).isEmpty())) {
+        return last;
       }
       var search =
           new CandidateLoader.Search(

@@ -1,7 +1,9 @@
 package dev.lockstep.format.change;
 
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableChange;
+import dev.lockstep.format.table.TableManifest.LastChange;
 import java.util.List;
 import java.util.Optional;
 
@@ -9,7 +11,15 @@ import java.util.Optional;
 @FunctionalInterface
 public interface ChangeSource {
   /** Follows the table's manifests. Its limit bounds the work in the sequencer's serial section. */
-  ChangeSource MANIFESTS = (table, version) -> table.listChangesSince(version, /* limit= */ 256);
+  ChangeSource MANIFESTS =
+      (table, version) ->
+          table
+              .listChangeLinks(version, /* limit= */ 256)
+              .filter(
+                  links ->
+                      links.stream().mapToLong(LastChange::getContentBytes).sum()
+                          <= MemoryBudget.CHANGE_HISTORY_BYTES / 2)
+              .map(table::readChanges);
 
   /**
    * Returns the user commits after {@code version}, oldest first, or empty if they are too many.

@@ -243,6 +243,11 @@ public final class Table {
    * {@code limit}. Every version after {@code version} must still be retained.
    */
   public Optional<List<TableChange>> listChangesSince(long version, int limit) {
+    return listChangeLinks(version, limit).map(this::readChanges);
+  }
+
+  /** Like {@link #listChangesSince}, without reading the entries, which can be large. */
+  public Optional<List<TableManifest.LastChange>> listChangeLinks(long version, int limit) {
     List<TableManifest.LastChange> chain = new ArrayList<>();
     TableManifest.LastChange change = manifest.lastChange();
     while (change.version() > version) {
@@ -256,14 +261,12 @@ public final class Table {
       }
       change = reader.read(parent, TableManifest.CODEC).lastChange();
     }
-    reader.readNodes(
-        chain.stream()
-            .flatMap(
-                link ->
-                    Stream.concat(
-                        link.addedEntries().stream(), Stream.ofNullable(link.keyHashes())))
-            .toList());
-    return Optional.of(chain.reversed().stream().map(this::readChange).toList());
+    return Optional.of(chain.reversed());
+  }
+
+  public List<TableChange> readChanges(List<TableManifest.LastChange> links) {
+    reader.readNodes(links.stream().flatMap(TableManifest.LastChange::streamContentRefs).toList());
+    return links.stream().map(this::readChange).toList();
   }
 
   private TableChange readChange(TableManifest.LastChange change) {

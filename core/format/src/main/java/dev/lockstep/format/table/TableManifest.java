@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +62,16 @@ public record TableManifest(
       List<NodeRef> addedEntries,
       @Nullable NodeRef keyHashes,
       @Nullable NodeRef parent,
-      long parentVersion) {}
+      long parentVersion) {
+    Stream<NodeRef> streamContentRefs() {
+      return Stream.concat(addedEntries.stream(), Stream.ofNullable(keyHashes));
+    }
+
+    /** Returns the encoded size of the entries and key hashes, without reading them. */
+    public long getContentBytes() {
+      return streamContentRefs().mapToLong(NodeRef::length).sum();
+    }
+  }
 
   private static final int TYPICAL_PAYLOAD_BYTES = 160;
 

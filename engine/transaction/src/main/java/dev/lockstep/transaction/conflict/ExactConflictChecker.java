@@ -16,6 +16,7 @@ import dev.lockstep.format.change.ReadDigest;
 import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Reports a conflict exactly if a later commit added, replaced or deleted a row that a read
@@ -39,6 +41,9 @@ public final class ExactConflictChecker implements ConflictChecker {
   private static final Duration HISTORY_TIMEOUT = Duration.ofMinutes(1);
 
   private static final int MAX_CONCURRENT_TABLES = 8;
+
+  /** Each check renders the delete conditions as SQL, so larger ones are checked in windows. */
+  private static final long MAX_CONDITION_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 512;
 
   private final Scheduler scheduler;
   private final QueryEngine engine;
@@ -80,7 +85,7 @@ public final class ExactConflictChecker implements ConflictChecker {
     List<TableRead> rowReads =
         changeSet.readSet().reads().stream().filter(TableRead::coversRows).toList();
     for (List<TableRead> reads : Lists.partition(rowReads, MAX_CONCURRENT_TABLES)) {
-      List<List<TableChange>> changes =
+      List<Optional<List<TableChange>>> changes =
           scheduler.mapConcurrently(
               reads,
               read ->
@@ -88,16 +93,44 @@ public final class ExactConflictChecker implements ConflictChecker {
                       .findTable(read.target().name())
                       .filter(table -> table.getId() == read.target().tableId())
                       .map(table -> listCandidates(changeSet, read, table, validatedVersion))
-                      .orElse(List.of()));
+                      .orElse(Optional.of(List.of())));
       for (int index = 0; index < reads.size(); index++) {
+        TableRead read = reads.get(index);
+        Optional<List<TableChange>> candidates = changes.get(index);
         Optional<String> conflict =
-            checkRead(changeSet, reads.get(index), changes.get(index), validatedVersion, snapshot);
+            candidates.isPresent()
+                ? checkRead(changeSet, read, candidates.get(), validatedVersion, snapshot)
+                : checkReadInWindows(changeSet, read, validatedVersion, snapshot);
         if (conflict.isPresent()) {
           return conflict;
         }
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * A window is checked only if no earlier one conflicts. The rows that {@code read} covers are
+   * then still those of {@code validatedVersion}, as {@link TableCheck} requires.
+   */
+  private Optional<String> checkReadInWindows(
+      ChangeSet changeSet, TableRead read, long validatedVersion, Snapshot snapshot) {
+    Table table = snapshot.getTable(read.target().name());
+    AtomicLong changeCount = new AtomicLong();
+    return resolver.findInCandidates(
+        table,
+        createDigest(changeSet, read, table),
+        validatedVersion,
+        HISTORY_TIMEOUT,
+        changes -> {
+          if (changeCount.addAndGet(changes.size()) > ChangeHistory.MAX_CHANGE_COUNT) {
+            throw new LockstepException(
+                ErrorCode.VERSION_EXPIRED,
+                "table %s has had more than %d possibly conflicting commits since version %d; read it again"
+                    .formatted(table.getName(), ChangeHistory.MAX_CHANGE_COUNT, validatedVersion));
+          }
+          return checkRead(changeSet, read, changes, validatedVersion, snapshot);
+        });
   }
 
   private Optional<String> checkRead(
@@ -162,18 +195,27 @@ public final class ExactConflictChecker implements ConflictChecker {
     }
   }
 
-  private List<TableChange> listCandidates(
+  /** Returns empty if the candidates are too large for one check. */
+  private Optional<List<TableChange>> listCandidates(
       ChangeSet changeSet, TableRead read, Table table, long version) {
-    ReadDigest digest =
-        ReadDigest.create(
-            read, changeSet.listWrites(table.getId()), table.getSchema().primaryKey());
     return resolver
-        .listCandidates(table, digest, version, HISTORY_TIMEOUT)
-        .orElseThrow(
-            () ->
-                new LockstepException(
-                    ErrorCode.VERSION_EXPIRED,
-                    "table %s has had more than %d possibly conflicting commits since version %d; read it again"
-                        .formatted(table.getName(), ChangeHistory.MAX_CHANGE_COUNT, version)));
+        .listCandidates(table, createDigest(changeSet, read, table), version, HISTORY_TIMEOUT)
+        .filter(changes -> sumConditionBytes(changes) <= MAX_CONDITION_HEAP_BYTES);
+  }
+
+  private static long sumConditionBytes(List<TableChange> changes) {
+    return changes.stream()
+        .flatMap(change -> change.entries().stream())
+        .mapToLong(
+            entry ->
+                entry.content() instanceof EntryContent.PredicateDelete(var predicate)
+                    ? predicate.filter().estimateHeapBytes()
+                    : 0)
+        .sum();
+  }
+
+  private static ReadDigest createDigest(ChangeSet changeSet, TableRead read, Table table) {
+    return ReadDigest.create(
+        read, changeSet.listWrites(table.getId()), table.getSchema().primaryKey());
   }
 }

@@ -1,6 +1,7 @@
 package dev.lockstep.transaction.workspace;
 
 import com.google.common.base.Suppliers;
+import dev.lockstep.commit.request.ValidationLoop;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LoadQueue;
 import dev.lockstep.common.LockstepException;
@@ -17,6 +18,7 @@ import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.Cancellation;
@@ -34,9 +36,11 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -60,6 +64,13 @@ public final class Workspace {
   private final Map<TableName, BoundTable> resolvedTables;
   private final Map<Long, TableName> namesByTableId = new HashMap<>();
   private final List<Change> changes = new ArrayList<>();
+
+  /**
+   * The running total of {@link #countCopiedEntry}, by the index of the change that gets the entry.
+   */
+  private final NavigableMap<Integer, Long> copiedBytesByChangeIndex =
+      new TreeMap<>(Map.of(-1, 0L));
+
   private final SequencedSet<Long> volatileTableIds = new LinkedHashSet<>();
   private final List<CatalogRead> catalogReads = new ArrayList<>();
   private final ReadTracker reads;
@@ -264,8 +275,27 @@ public final class Workspace {
 
   /** Adds a change to a dataset, to a view, or to the definition of a table. */
   public void addDefinitionChange(Change change) {
+    if (change instanceof Change.RestoreEntries restore) {
+      restore.entries().forEach(this::countCopiedEntry);
+    }
     changes.add(change);
     resolvedTables.clear();
+  }
+
+  /**
+   * Counts an entry that the next change clones or restores. Decoded entries take many times their
+   * encoded size, so the limit on a commit's metadata cannot wait for the change set.
+   */
+  private void countCopiedEntry(FileEntry entry) {
+    long copiedBytes =
+        copiedBytesByChangeIndex.sequencedValues().getLast() + entry.toProto().getSerializedSize();
+    if (copiedBytes > ValidationLoop.MAX_CHANGE_SET_BYTES) {
+      throw new LockstepException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the cloned or restored tables have more than the limit of %d bytes of metadata for a commit; copy fewer tables at once"
+              .formatted(ValidationLoop.MAX_CHANGE_SET_BYTES));
+    }
+    copiedBytesByChangeIndex.put(changes.size(), copiedBytes);
   }
 
   public void movePosition(Change.MovePosition move) {
@@ -342,6 +372,7 @@ public final class Workspace {
   public void discardChanges(int changeCount) {
     reads.undoDefinitions(changes.subList(changeCount, changes.size()));
     changes.subList(changeCount, changes.size()).clear();
+    copiedBytesByChangeIndex.tailMap(changeCount).clear();
     resolvedTables.clear();
     overlay.reset();
   }
