@@ -1,9 +1,9 @@
 # A node that starts under load can hang in a class initializer
 
-- Ids: none
-- Rank: 2
-- Status: fixed
-- Finder: a developer, in a run of `bin/test-upgrade` beside a second one on three cores
+- Status: open
+- Ids: K38
+- Rank: 3; it was 2 while the hang was permanent
+- Found by: a developer, in a run of `bin/test-upgrade` beside a second one on three cores
 
 ## Symptom
 
@@ -33,3 +33,4 @@ One sleeping thread for each server. The deadlock still pauses the process for a
 ## Tests
 
 `CarrierWatchdogTest` pins all carriers in one initializer, and failed without the watchdog. The race on the monitor was seen once, and was not reproduced.
+`runsTheThreadThatAClassInitializerNeedsWithinASecond` is expected to fail for the remaining pause. A shorter probe would take a starved process for a deadlocked one.

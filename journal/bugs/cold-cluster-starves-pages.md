@@ -1,6 +1,9 @@
 # Pages fail while all nodes warm up on saturated cores
 
-- Status: fixed
+- Status: open
+- Ids: liveness-11, K30
+- Rank: 2
+- Found by: the developers, and an independent tester (a model), testing liveness
 
 ## Symptom
 
@@ -31,6 +34,14 @@ taskset -c 0-3 bin/lockstep chaos --dir /tmp/chaos --duration 70s --seed 2 --fau
 
 Commits lose CPU time to those pages: 201 requests succeeded in the third row, against 242 and 304. Four cores cannot compile and serve nine cold processes at once: in the first 30 s after the restore, 41 and 84% of the pages of the last two runs still failed.
 
+## What remains
+
+Two cold nodes on two cores got 100 commits and 667 queries a second. Two or three of 100 short queries succeeded, commits took up to 17 s, and their refusals up to 8 s. The cluster recovered 38 s after the load dropped.
+
+`Dispatcher` gives each commit a thread at once. Only queries wait in `QueryQueue`, which refuses them from the event loop, so a commit that gets no carrier is neither answered nor refused.
+That admitted commits take the carriers from queries is inferred; no profile was taken. A bound on the commits in progress has not been tried, because it needs measurements of commit throughput.
+
 ## Tests
 
 `SlotSchedulerTest.grantsTheSlotAgainWhileItsThreadWaitsForCarrier` and `chargesNoStatementForItsWaitForCarrier`.
+`CarrierBacklogTest.refusesACommitWhoseConnectionWaitsForACarrier` is expected to fail.

@@ -1,13 +1,15 @@
 # Five times the reference load fails queries after a cold start
 
-- Rank: 2
 - Status: open
-- Finder: the developer (a model), with `bin/measure-capacity`
-- Known issue: On 32 cores, five times the reference load from a cold start usually collapses: commits take many seconds, and queries time out.
+- Ids: K29, K31
+- Rank: 2
+- Found by: the developer (a model), with `bin/measure-capacity`
 
 ## Symptom
 
 Two nodes refuse queries for 30 s or more, and commits take seconds. Thousands of requests fail, above all in the first run on a new virtual machine. No answer is wrong.
+
+Ten times the load [collapsed on 903 machines](../ten-times-load.md), and was not repeated there after [the fix for its busiest dataset](busiest-dataset-starves.md). One-core nodes that cannot serve the hottest dataset time out instead of refusing.
 
 ## Cause
 
@@ -28,4 +30,4 @@ None.
 
 ## Tests
 
-None is automated, because it needs 32 idle cores. The command in [heap growth](../heap-growth.md) exits with 3 when it occurs.
+No small test can show the collapse, because it needs 32 idle cores. [The late answer to a commit](cold-cluster-starves-pages.md) has one. The command in [heap growth](../heap-growth.md) exits with 3 when it occurs.

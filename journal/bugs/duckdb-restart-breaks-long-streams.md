@@ -1,14 +1,14 @@
 # A restart of DuckDB's process breaks a long stream that shares it
 
-- Ids: N16
-- Rank: 3
 - Status: open
-- Finder: the author of the fix for shorter streams (a model)
-- Known issue: An unordered or random DuckDB result that takes over 10 s to compute, or exceeds the spool, can end with a retryable error if a statement that was running when it began crashes DuckDB, or if any does while two older such results are open.
+- Ids: N16, K52
+- Rank: 3
+- Found by: the author of the fix for shorter streams (a model)
 
 ## Symptom
 
-The result ends with `UNAVAILABLE` after its first rows.
+The result ends with `UNAVAILABLE` after its first rows. It must be unordered or random, and take over 10 s to compute or exceed the spool.
+The crash must come from a statement that was running when it began, or from any while two older such results are open.
 
 ## Cause
 

@@ -1,9 +1,9 @@
 # A node that gets more requests than it can refuse answers late
 
-- Ids: overload-2, N14
+- Status: open
+- Ids: overload-2, N14, liveness-10, K57
 - Rank: 3
-- Status: narrowed
-- Finder: an independent tester (a model), testing overload
+- Found by: independent testers (models), testing overload and liveness
 
 ## Symptom
 
@@ -33,6 +33,11 @@ Now each request that arrives at a nonempty queue counts too, until the loop has
 Five times the capacity still failed, with refusals after 3.5 s. The loop now starts the queries itself, in [batches](../query-batches.md), and writes each refusal at once.
 At up to 30,000 requests a second, the median refusal takes 3 to 33 ms, and the p99 0.1 to 0.4 s. A request still costs the loop 12.5 µs, so refusals must become late below 80,000 a second; that was not measured.
 
+## What remains
+
+With 15,000 clients and a seventeenth of a core, refusals had a median of 12 s. Requests wait unread in their sockets, for their number divided by the loop's rate, and each timeout starts at the read.
+The server accepts any number of connections. A limit would move the wait into the kernel's queue of connections, unless it closed them without a 429; it has not been tried.
+
 ## Failed attempts
 
 None.
@@ -45,3 +50,5 @@ None.
 
 `CarrierBacklogTest.refusesAQueryWhoseConnectionWaitsForACarrier` occupies all carriers instead of sending a flood, and expects a refusal.
 `QueryQueueTest.startsOneBatchForEachRoundOfTheEventLoop` and `shortensAQueueThatAFloodHasFilledAtOnce` cover the batches.
+
+No small test shows what remains: on a whole core, a delay of 5 s needs about 400,000 waiting requests.

@@ -1,14 +1,14 @@
 # A cross product in a CTE with two readers is computed in full
 
-- Ids: none
-- Rank: 3
 - Status: open
-- Finder: an independent tester (a model), testing the fixes of SQL answers
-- Known issue: A join that DuckDB runs compares all pairs of rows, and can time out, if it is a CTE without a condition that two readers filter; write the key in the join.
+- Ids: K36
+- Rank: 2
+- Found by: an independent tester (a model), testing the fixes of SQL answers
 
 ## Symptom
 
 `WITH p AS (FROM a, b) FROM p WHERE k = j AND ... UNION ALL FROM p WHERE k = j AND ...` stores every pair. The answer is right.
+So does a comma join in a statement that has `random()` in an `ON` condition, which [turns the optimizer off](joins-compare-all-pairs.md).
 
 ## Cause
 
@@ -28,4 +28,4 @@ None.
 
 ## Tests
 
-`JoinPlanTest.hashesTheCrossProductOfACteThatTwoReadersFilter` is expected to fail.
+`JoinPlanTest.hashesTheCrossProductOfACteThatTwoReadersFilter` and `hashesAJoinBesideARandomJoinCondition` are expected to fail.

@@ -1,9 +1,9 @@
 # A streamed scan fetched more than 32 MiB ahead
 
-- Ids: none
+- Status: open
+- Ids: K53
 - Rank: 3
-- Status: narrowed
-- Finder: an independent tester (a model), checking the bound literally
+- Found by: an independent tester (a model), checking the bound literally
 
 ## Symptom
 

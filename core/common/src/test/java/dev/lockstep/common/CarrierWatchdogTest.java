@@ -2,6 +2,7 @@ package dev.lockstep.common;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -9,16 +10,39 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CarrierWatchdogTest {
   private static final VirtualThreadSchedulerMXBean CARRIERS =
       requireNonNull(ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class));
 
   private static final class BlockedInitializer {
-    static final boolean HAS_RUN_VIRTUAL_THREAD = pinCarriersAndRunVirtualThread();
+    static final boolean HAS_RUN_VIRTUAL_THREAD =
+        pinCarriersAndRunVirtualThread(
+            () -> BlockedInitializer.HAS_RUN_VIRTUAL_THREAD, Duration.ofSeconds(30));
+  }
+
+  private static final class BrieflyBlockedInitializer {
+    static final boolean HAS_RUN_VIRTUAL_THREAD =
+        pinCarriersAndRunVirtualThread(
+            () -> BrieflyBlockedInitializer.HAS_RUN_VIRTUAL_THREAD, Duration.ofSeconds(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/class-initializer-pins-all-carriers.md",
+      withExceptions = AssertionError.class)
+  void runsTheThreadThatAClassInitializerNeedsWithinASecond() {
+    CarrierWatchdog.startWatching();
+
+    boolean hasRun = BrieflyBlockedInitializer.HAS_RUN_VIRTUAL_THREAD;
+
+    assumeFalse(hasRun, "a carrier that an earlier test added can run the thread");
+    assertThat(hasRun).isTrue();
   }
 
   @Test
@@ -62,19 +86,20 @@ class CarrierWatchdogTest {
     }
   }
 
-  private static boolean pinCarriersAndRunVirtualThread() {
+  private static boolean pinCarriersAndRunVirtualThread(
+      BooleanSupplier initializedField, Duration timeout) {
     int parallelism = CARRIERS.getParallelism();
     CountDownLatch mounted = new CountDownLatch(parallelism);
     for (int index = 0; index < parallelism + 3; index++) {
       Thread.startVirtualThread(
           () -> {
             mounted.countDown();
-            var _ = BlockedInitializer.HAS_RUN_VIRTUAL_THREAD;
+            var _ = initializedField.getAsBoolean();
           });
     }
     Uninterruptibles.awaitUninterruptibly(mounted);
     CountDownLatch finished = new CountDownLatch(1);
     Thread.startVirtualThread(finished::countDown);
-    return Uninterruptibles.awaitUninterruptibly(finished, Duration.ofSeconds(30));
+    return Uninterruptibles.awaitUninterruptibly(finished, timeout);
   }
 }

@@ -14,16 +14,31 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CarrierBacklogTest extends SingleNodeTest {
   private static final int QUEUED_COUNT = 200;
 
   @Test
   void refusesAQueryWhoseConnectionWaitsForACarrier() {
+    checkRefusalWithoutCarrier(() -> client.query("SELECT 1").getStatus());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/cold-cluster-starves-pages.md",
+      withExceptions = AssertionError.class)
+  void refusesACommitWhoseConnectionWaitsForACarrier() {
+    checkRefusalWithoutCarrier(
+        () -> client.commitSql("INSERT INTO %s VALUES (1, 1)".formatted(events)).getStatus());
+  }
+
+  private static void checkRefusalWithoutCarrier(IntSupplier request) {
     IntUnaryOperator usleep = findUsleep();
     int carrierCount =
         requireNonNull(ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class))
@@ -46,7 +61,7 @@ class CarrierBacklogTest extends SingleNodeTest {
         CompletableFuture.supplyAsync(
             () -> {
               TestCluster.waitUntil(() -> blockedCarrierCount.get() >= carrierCount);
-              return client.query("SELECT 1").getStatus();
+              return request.getAsInt();
             });
 
     try {

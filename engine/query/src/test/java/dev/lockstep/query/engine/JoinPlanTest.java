@@ -176,6 +176,16 @@ final class JoinPlanTest extends EngineTestBase {
     assertThat(explainJoin(join, 1000)).doesNotContainPattern(ALL_PAIRS_OPERATOR);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/shared-cross-product-not-filtered.md",
+      withExceptions = AssertionError.class)
+  void hashesAJoinBesideARandomJoinCondition() {
+    String join = "a JOIN b ON a.k = b.k AND random() < 2, a AS c WHERE c.k = a.k";
+
+    assertThat(explainJoin(join, 1000)).doesNotContainPattern(ALL_PAIRS_OPERATOR);
+  }
+
   private String explainJoin(String join, int expectedRowCount) {
     try (InternalSession session = engine.openSession(createContext())) {
       String bound = "FROM " + session.bindSelect(QUERY + join, List.of());

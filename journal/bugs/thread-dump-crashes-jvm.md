@@ -1,0 +1,28 @@
+# `jcmd Thread.dump_to_file` can crash a node
+
+- Status: open
+- Ids: K32
+- Rank: 2
+- Found by: the developers, in [runs of heap growth](../heap-growth.md)
+
+## Symptom
+
+Twice, a node died during a thread dump. Its crash log was not read.
+
+## Cause
+
+A defect of the JVM, seen in Temurin 25.0.3+9. A program without Lockstep's code, whose 200 virtual threads park and resume, gets `SIGSEGV` within 64 dumps, with ZGC and with G1.
+The failing frame is `GetThreadSnapshotClosure::do_thread`, which reads the status of a thread object during a handshake with a carrier in `VirtualThread.runContinuation`.
+We infer that it races with the virtual thread's mount or unmount, and that the two nodes died of it.
+
+## Fix
+
+None is possible in Lockstep, which never requests such a dump. Turning off the attach mechanism would take all of `jcmd` from operators.
+
+## Failed attempts
+
+Another collector: G1 crashes too.
+
+## Tests
+
+`ThreadDumpTest` is expected to fail. It is skipped if the race does not occur.

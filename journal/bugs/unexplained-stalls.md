@@ -1,0 +1,29 @@
+# Commits have stalled under load without a known cause
+
+- Status: open
+- Ids: K34
+- Rank: 2
+- Found by: the developers, in benchmarks
+
+## Symptom
+
+| Stall | Run |
+|---|---|
+| One commit of 171 s | [Overload](../overload.md) |
+| About 35 s of timeouts of the catalog and the witnesses | [The commit pipeline](../commit-pipeline.md) |
+| Four commits of 7 s on one node | [One-core machines](../one-core-machines.md) |
+| A commit p99 of 12 s in the warm-up of 100 nodes | [Node count](../node-count.md) |
+| 42% fewer answers in each JVM's second flood | [Query batches](../query-batches.md) |
+
+## Cause
+
+Unknown, and none has been reproduced. Two known mechanisms can stall a commit without a log line:
+[it waits for a carrier without a timeout](cold-cluster-starves-pages.md), and [a class initializer pauses a process](class-initializer-pins-all-carriers.md). No evidence ties either to these runs.
+
+## Fix
+
+None.
+
+## Tests
+
+None. Without a trigger, no small test can show these.
