@@ -25,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** Uses a tenant's token on both ports of a node that forwards all queries. */
@@ -182,6 +184,59 @@ class TenantTest extends EndpointTestBase {
     assertThat(query(tenant, TOTALS + "trips")).containsExactly(OWN_TOTALS);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE trips",
+        "ALTER TABLE trips RENAME TO renamed",
+        "CREATE OR REPLACE TABLE trips (other INT)"
+      })
+  void refusesToRebindAPolicyColumnAfterTheTableHasLostItsName(String sql) throws Exception {
+    long oldVersion = createTripsWithReusedColumnName();
+    execute("CREATE POLICY own ON ALL TABLES IN SCHEMA " + dataset + USING);
+    long policyVersion = getLatestVersion();
+    executeInEngine(sql);
+
+    assertThat(restoreTrips(oldVersion).body()).contains("drop the policy first");
+    assertThat(restoreTrips(policyVersion).statusCode()).isEqualTo(200);
+    assertThat(query(tenant, TOTALS + "trips")).containsExactly(OWN_TOTALS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 65})
+  void refusesToRebindAPolicyColumnAfterReplacementsBeforeThePolicy(int replacementCount)
+      throws Exception {
+    long oldVersion = createTripsWithReusedColumnName();
+    for (int index = 0; index < replacementCount; index++) {
+      executeInEngine("CREATE OR REPLACE TABLE trips (tenant INT, n INT)");
+    }
+    execute("CREATE POLICY own ON trips" + USING);
+
+    assertThat(restoreTrips(oldVersion).body()).contains("drop the policy first");
+  }
+
+  @Test
+  void readsAndRestoresVersionsBeforeAReplacementThatPrecededThePolicy() throws Exception {
+    execute("CREATE TABLE trips AS SELECT * FROM events");
+    long oldVersion = getLatestVersion();
+    String oldTotals = formatVersionComment() + TOTALS + "trips";
+    executeInEngine("CREATE OR REPLACE TABLE trips (tenant INT, n INT)");
+    execute("CREATE POLICY own ON trips" + USING);
+
+    assertThat(query(tenant, oldTotals)).containsExactly(OWN_TOTALS);
+    assertThat(restoreTrips(oldVersion).statusCode()).isEqualTo(200);
+    assertThat(query(tenant, TOTALS + "trips")).containsExactly(OWN_TOTALS);
+  }
+
+  @Test
+  void refusesADatasetPolicyThatFitsNoTable() throws SQLException {
+    String sql = "CREATE POLICY own ON ALL TABLES IN SCHEMA %s USING (tennant = 7)";
+
+    assertThatThrownBy(() -> execute(sql.formatted(dataset))).hasMessageContaining("does not fit");
+    execute("CREATE SCHEMA " + dataset + "_empty");
+    execute(sql.formatted(dataset + "_empty"));
+  }
+
   @Test
   void refusesSchemaChangesBasedOnAVersionBeforeThePolicy() throws Exception {
     execute("CREATE SCHEMA " + dataset + "_other");
@@ -306,6 +361,15 @@ class TenantTest extends EndpointTestBase {
             sendQuery(createToken(Map.of("claims", claims, "read", List.of("other"))), sql)
                 .statusCode())
         .isEqualTo(403);
+  }
+
+  /** Returns a version at which another column had the name {@code tenant}. */
+  private long createTripsWithReusedColumnName() throws SQLException {
+    execute("CREATE TABLE trips (tenant int, account int, n int)");
+    execute("INSERT INTO trips VALUES (7, 8, 99), (8, 7, 10), (8, 7, 20)");
+    long version = getLatestVersion();
+    execute("ALTER TABLE trips DROP tenant; ALTER TABLE trips RENAME account TO tenant");
+    return version;
   }
 
   private String formatVersionComment() throws SQLException {

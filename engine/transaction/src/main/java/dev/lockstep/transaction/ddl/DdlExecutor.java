@@ -8,6 +8,7 @@ import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Definition;
 import dev.lockstep.format.root.Relation;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
@@ -146,8 +147,8 @@ public final class DdlExecutor {
   }
 
   /** Like {@link #replaceTable}, for a table that will get the rows of {@code source}. */
-  public BoundTable copyDefinition(TableName name, Table source) {
-    findTable(name, true).ifPresent(table -> policies.checkRestore(table, source));
+  public BoundTable copyDefinition(TableName name, Table source, Snapshot sourceSnapshot) {
+    policies.checkRestore(name, findTable(name, true).orElse(null), source, sourceSnapshot);
     // A TTL would delete the rows of an old version again.
     return replaceTable(
         name, new PropertyDefinitions(source.getName(), source.getSchema()).replaceTtl(null));

@@ -4,8 +4,9 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.root.Definition;
-import dev.lockstep.format.root.Predecessor;
 import dev.lockstep.format.root.Relation.Policies;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.root.Successor;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
@@ -46,11 +47,11 @@ record PolicyDefinitions(Workspace workspace) {
               .formatted(scope, MAX_POLICY_COUNT, MAX_CONDITION_LENGTH));
     }
     PolicyCondition condition = PolicyCondition.parse(sql);
-    if (table != null && !condition.appliesTo(table.schema())) {
+    if (!fitsScope(condition, scope.dataset(), table)) {
       throw new LockstepException(
           ErrorCode.INVALID_SQL,
           "the condition (%s) does not fit %s: each column must exist, must not be FLOAT, DOUBLE, BLOB or JSON, and must be able to hold its literals"
-              .formatted(sql, scope));
+              .formatted(sql, table == null ? "any table of dataset " + scope.dataset() : scope));
     }
     addChange(scope, table, create.name(), sql);
   }
@@ -71,7 +72,7 @@ record PolicyDefinitions(Workspace workspace) {
 
   /** Refuses a schema to which a policy of {@code table} would no longer apply. */
   void checkColumnsKept(BoundTable table, TableSchema schema) {
-    for (Map.Entry<String, String> policy : listPolicies(table)) {
+    for (Map.Entry<String, String> policy : listPolicies(table.name().dataset(), table.id())) {
       PolicyCondition condition = PolicyCondition.parse(policy.getValue());
       if (condition.appliesTo(table.schema()) && !condition.appliesTo(schema)) {
         throw new LockstepException(
@@ -82,42 +83,77 @@ record PolicyDefinitions(Workspace workspace) {
     }
   }
 
-  /** Refuses an old version of {@code table} in which a policy would test another column. */
-  void checkRestore(BoundTable table, Table source) {
-    Predecessor predecessor =
-        workspace
-            .getSnapshot()
-            .getPolicies(table.name().dataset(), table.id())
-            .findPredecessor(source.getId())
-            .orElse(null);
-    if (predecessor == null) {
+  /**
+   * Refuses an old version of the table {@code name} in which a policy would test another column.
+   *
+   * @param replaced the table that has that name now, if any
+   */
+  void checkRestore(
+      TableName name, @Nullable BoundTable replaced, Table source, Snapshot sourceSnapshot) {
+    List<Map.Entry<String, String>> policies =
+        listPolicies(name.dataset(), replaced == null ? Policies.ALL_TABLES : replaced.id());
+    if (policies.isEmpty()) {
       return;
     }
-    TableSchema schema = source.getSchema();
-    Function<String, Optional<Column>> keptColumns =
-        name ->
-            predecessor
-                .findColumn(schema, table.schema(), name)
-                .filter(column -> schema.findColumn(name).equals(Optional.of(column)));
-    for (Map.Entry<String, String> policy : listPolicies(table)) {
+    Optional<Successor> successor = Successor.findSuccessor(workspace.getSnapshot(), source);
+    boolean replacesSource =
+        source.getName().equals(name)
+            || (replaced != null
+                && successor.filter(found -> found.table().getId() == replaced.id()).isPresent());
+    if (!replacesSource) {
+      return;
+    }
+    for (Map.Entry<String, String> policy : policies) {
       PolicyCondition condition = PolicyCondition.parse(policy.getValue());
-      if (condition.appliesTo(table.schema())
-          && condition.appliesTo(schema)
-          && condition.bind(keptColumns, Map.of()).isEmpty()) {
-        throw new LockstepException(
-            ErrorCode.INVALID_REQUEST,
-            "policy %s names a column of %s whose name another column had at that version; drop the policy first"
-                .formatted(policy.getKey(), table.name()));
+      if (!condition.appliesTo(source.getSchema())) {
+        continue;
+      }
+      if (successor.isPresent() && condition.appliesTo(successor.get().table().getSchema())) {
+        if (!keepsColumns(condition, successor.get())) {
+          throw createRestoreRefusal(
+              policy.getKey(), name, "whose name another column had at that version");
+        }
+      } else if (!hasCondition(sourceSnapshot, source, policy.getValue())) {
+        throw createRestoreRefusal(
+            policy.getKey(),
+            name,
+            "that cannot be traced back to that version, which precedes the policy");
       }
     }
   }
 
-  /** Gives the policies of {@code replaced}, which is not dropped yet, to its successor. */
+  private static boolean keepsColumns(PolicyCondition condition, Successor successor) {
+    TableSchema oldSchema = successor.oldTable().getSchema();
+    Function<String, Optional<Column>> keptColumns =
+        name ->
+            successor
+                .findOldColumn(name)
+                .filter(column -> oldSchema.findColumn(name).equals(Optional.of(column)));
+    return condition.bind(keptColumns, Map.of()).isPresent();
+  }
+
+  /** If so, a restore shows each tenant the rows that it saw at that version. */
+  private static boolean hasCondition(Snapshot snapshot, Table table, String condition) {
+    return listPolicies(snapshot, table.getName().dataset(), table.getId()).stream()
+        .anyMatch(policy -> policy.getValue().equals(condition));
+  }
+
+  private static LockstepException createRestoreRefusal(
+      String policyName, TableName table, String problem) {
+    return new LockstepException(
+        ErrorCode.INVALID_REQUEST,
+        "policy %s names a column of %s %s; drop the policy first"
+            .formatted(policyName, table, problem));
+  }
+
+  /**
+   * Gives the policies of {@code replaced}, which is not dropped yet, to its successor. Even
+   * without any, that records the predecessor, whose versions a later policy governs.
+   */
   void copyPolicies(BoundTable replaced, long successorId, TableSchema successorSchema) {
-    if (!listPolicies(replaced).isEmpty()) {
-      workspace.addDefinitionChange(
-          new Change.CopyPolicies(replaced.toTarget(), successorId, successorSchema));
-    }
+    recordPolicyRead(replaced);
+    workspace.addDefinitionChange(
+        new Change.CopyPolicies(replaced.toTarget(), successorId, successorSchema));
   }
 
   /** Makes the commit conflict with a change of the policies after its base version. */
@@ -127,12 +163,28 @@ record PolicyDefinitions(Workspace workspace) {
         .recordDefinition(new Definition.TablePolicies(table.name().dataset(), table.id()));
   }
 
-  private List<Map.Entry<String, String>> listPolicies(BoundTable table) {
-    recordPolicyRead(table);
-    String dataset = table.name().dataset();
-    return Stream.of(getConditions(dataset, table), getConditions(dataset, null))
-        .flatMap(conditions -> conditions.entrySet().stream())
+  private List<Map.Entry<String, String>> listPolicies(String dataset, long tableId) {
+    workspace.getReads().recordDefinition(new Definition.TablePolicies(dataset, tableId));
+    return listPolicies(workspace.getSnapshot(), dataset, tableId);
+  }
+
+  private static List<Map.Entry<String, String>> listPolicies(
+      Snapshot snapshot, String dataset, long tableId) {
+    return Stream.of(tableId, Policies.ALL_TABLES)
+        .distinct()
+        .flatMap(id -> snapshot.getPolicies(dataset, id).conditionsByName().entrySet().stream())
         .toList();
+  }
+
+  /** A dataset without tables may get its policy first. */
+  private boolean fitsScope(PolicyCondition condition, String dataset, @Nullable BoundTable table) {
+    if (table != null) {
+      return condition.appliesTo(table.schema());
+    }
+    Snapshot snapshot = workspace.getSnapshot().withObserver(_ -> {});
+    List<Table> tables = snapshot.listTables(snapshot.findDataset(dataset).orElseThrow());
+    return tables.isEmpty()
+        || tables.stream().anyMatch(candidate -> condition.appliesTo(candidate.getSchema()));
   }
 
   /** Checks the right, and returns null for all tables of a dataset. */

@@ -48,7 +48,7 @@ public final class TableRestorer {
         new VersionSelector.Exact(version),
         snapshot -> {
           snapshot.prefetchTables(names);
-          names.forEach(name -> restoreTable(snapshot.getTable(name)));
+          names.forEach(name -> restoreTable(snapshot.getTable(name), snapshot));
         });
   }
 
@@ -107,7 +107,8 @@ public final class TableRestorer {
     sources.forEach(
         source ->
             copyEntries(
-                source, ddlExecutor.copyDefinition(targetNamer.apply(source.getName()), source)));
+                source,
+                ddlExecutor.copyDefinition(targetNamer.apply(source.getName()), source, snapshot)));
   }
 
   private static List<Table> listTables(Snapshot snapshot, String dataset) {
@@ -138,9 +139,9 @@ public final class TableRestorer {
         });
   }
 
-  private void restoreTable(Table source) {
+  private void restoreTable(Table source, Snapshot snapshot) {
     ddlExecutor.createDataset(source.getName().dataset(), /* ifNotExists= */ true);
-    copyEntries(source, ddlExecutor.copyDefinition(source.getName(), source));
+    copyEntries(source, ddlExecutor.copyDefinition(source.getName(), source, snapshot));
   }
 
   private void copyEntries(Table source, BoundTable table) {
