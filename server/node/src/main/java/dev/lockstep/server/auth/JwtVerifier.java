@@ -2,6 +2,8 @@ package dev.lockstep.server.auth;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
@@ -13,6 +15,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.server.json.Json;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
@@ -31,6 +34,7 @@ final class JwtVerifier {
   private static final int MAX_JWT_LENGTH = 8_000;
   private static final long MAX_CACHED_BYTES = 64 << 20;
   private static final int BYTES_PER_CHARACTER = 4;
+  private static final long MAX_EPOCH_SECOND = Long.MAX_VALUE / 1000;
   private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(60);
 
   /** Most differ between a tenant's JWTs, which should share cached statements. */
@@ -110,6 +114,7 @@ final class JwtVerifier {
   private Principal verifyJwt(SignedJWT jwt) throws ParseException {
     JWTClaimsSet claims = jwt.getJWTClaimsSet();
     checkJwt(claims.getExpirationTime() != null, "lacks the claim 'exp'");
+    JsonNode payload = parsePayload(jwt);
     Instant expiry = claims.getExpirationTime().toInstant();
     // First, so that a page that keeps sending an expired JWT costs no signature check.
     checkNotExpired(expiry.getEpochSecond());
@@ -138,7 +143,22 @@ final class JwtVerifier {
             expiry.getEpochSecond(),
             key.orElseThrow().id(),
             name);
-    return new Principal(id.toTokenId(), createGrants(claims, issuer));
+    return new Principal(id.toTokenId(), createGrants(payload, issuer));
+  }
+
+  /** The JWT library rounds an integer above 2^63, and lets the milliseconds of a time overflow. */
+  private static JsonNode parsePayload(SignedJWT jwt) {
+    try {
+      JsonNode payload = Json.MAPPER.readTree(jwt.getPayload().toString());
+      for (String name : List.of("exp", "nbf", "iat")) {
+        checkJwt(
+            Math.abs(payload.path(name).asDouble()) <= MAX_EPOCH_SECOND,
+            "has a time out of range in the claim '%s'".formatted(name));
+      }
+      return payload;
+    } catch (JsonProcessingException e) {
+      throw new LockstepException(ErrorCode.UNAUTHENTICATED, "the JWT has a malformed payload", e);
+    }
   }
 
   private void checkLifetime(JWTClaimsSet claims, Instant expiry, Duration maxLifetime) {
@@ -148,6 +168,9 @@ final class JwtVerifier {
         claims.getNotBeforeTime() == null
             || !claims.getNotBeforeTime().toInstant().isAfter(latestStart),
         "is not valid yet, by its claim 'nbf'");
+    checkJwt(
+        claims.getIssueTime() == null || !claims.getIssueTime().toInstant().isAfter(latestStart),
+        "is issued in the future, by its claim 'iat'");
     Instant start =
         claims.getIssueTime() == null
             ? latestStart
@@ -158,19 +181,15 @@ final class JwtVerifier {
   }
 
   /** A claim of any other type is missing for policies, and so matches nothing. */
-  private static Grants createGrants(JWTClaimsSet claims, Issuer issuer) {
+  private static Grants createGrants(JsonNode payload, Issuer issuer) {
     Map<String, String> values = new HashMap<>();
-    claims
-        .getClaims()
-        .forEach(
-            (name, value) -> {
-              if (!PROTOCOL_CLAIMS.contains(name)
-                  && (value instanceof String
-                      || value instanceof Long
-                      || value instanceof Boolean)) {
-                values.put(name, value.toString());
-              }
-            });
+    for (Map.Entry<String, JsonNode> claim : payload.properties()) {
+      JsonNode value = claim.getValue();
+      if (!PROTOCOL_CLAIMS.contains(claim.getKey())
+          && (value.isTextual() || value.isIntegralNumber() || value.isBoolean())) {
+        values.put(claim.getKey(), value.asText());
+      }
+    }
     checkJwt(
         !values.getOrDefault(Principal.TENANT_CLAIM, "").isEmpty(),
         "lacks a string or an integer in the claim 'tenant'");

@@ -24,6 +24,7 @@ import dev.lockstep.format.Messages;
 import dev.lockstep.server.TestCluster;
 import dev.lockstep.server.proto.AccessEntry;
 import dev.lockstep.storage.InMemoryObjectStore;
+import java.math.BigInteger;
 import java.security.Key;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -85,6 +86,24 @@ class JwtTest {
                 "bnVsbA.bnVsbA.AA",
                 signJwt(key, createClaims()).replaceFirst("\\..*\\.", ".bnVsbA.")))
         .allMatch(jwt -> TokenStore.findClaimedTenant(jwt).isEmpty());
+  }
+
+  @Test
+  void grantsAnIntegerClaimOfAnySize() throws JOSEException {
+    String digits = "9223372036854775815";
+    String jwt = signJwt(key, createClaims().claim("account", new BigInteger(digits)));
+
+    assertThat(node.authenticate(jwt).grants().claims()).containsEntry("account", digits);
+  }
+
+  @Test
+  void refusesTimesThatAreAheadOrOverflow() throws JOSEException {
+    long second = now.getEpochSecond();
+    assertRefused(node, signJwt(key, createClaims().claim("iat", second + 61)));
+    for (String name : List.of("exp", "nbf", "iat")) {
+      // In milliseconds, 2^61 seconds wrap around to zero.
+      assertRefused(node, signJwt(key, createClaims().claim(name, (1L << 61) + second + 30)));
+    }
   }
 
   @Test
