@@ -43,6 +43,9 @@ public final class MemoryBudget {
   /** The part of {@link #largeBytes} that sessions keep between their requests. */
   private long sessionBytes;
 
+  /** Also counts the small leases of sessions. */
+  private long totalSessionBytes;
+
   private long largeLoadBytes;
   private long awaitedLoadBytes;
   private long usedBytes;
@@ -122,15 +125,20 @@ public final class MemoryBudget {
       if (increase > 0
           && !(canGrow(kind, owner, newBytes, increase, largeIncrease)
               && (newBytes <= MAX_FREE_BYTES
-                  || isWithinShare(tenant, owner, increase, largeIncrease)))) {
+                  || (kind == Kind.SESSION
+                      ? isWithinSessionShare(tenant, increase)
+                      : isWithinShare(tenant, owner, increase, largeIncrease))))) {
         return false;
       }
-      if (tenant != TenantShare.UNATTRIBUTED) {
+      if (tenant != TenantShare.UNATTRIBUTED && kind == Kind.SESSION) {
+        tenant.sessionLeaseBytes += increase;
+      } else if (tenant != TenantShare.UNATTRIBUTED) {
         tenant.largeLeaseBytes += largeIncrease;
         tenant.smallLeaseBytes += increase - largeIncrease;
       }
       if (kind == Kind.SESSION) {
         sessionBytes += largeIncrease;
+        totalSessionBytes += increase;
       } else if (largeIncrease != 0) {
         largeBytesByOwner.merge(owner, largeIncrease, Long::sum);
         largeBytesByOwner.remove(owner, 0L);
@@ -152,7 +160,7 @@ public final class MemoryBudget {
           || getSmallBytes() + increase <= heapBytes / (kind == Kind.BUFFER ? 8 : 4);
     }
     if (kind == Kind.SESSION) {
-      return sessionBytes + largeIncrease <= heapBytes / 8;
+      return true; // See isWithinSessionShare.
     }
     // An awaited load counts, or a stream of large requests would starve it.
     long loadBytes = Math.max(largeLoadBytes, awaitedLoadBytes);
@@ -175,6 +183,13 @@ public final class MemoryBudget {
                     <= 2 * (heapBytes / 4 - largeBytes - largeIncrease)
                 || tenant.largeLeaseBytes <= largeBytesByOwner.getOrDefault(owner, 0L);
     return fits || !tenant.hasOtherActiveTenant();
+  }
+
+  /** Like {@link #isWithinShare}, for the eighth of the heap that all sessions may keep. */
+  private boolean isWithinSessionShare(TenantShare tenant, long increase) {
+    long freeBytes = heapBytes / 8 - totalSessionBytes - increase;
+    return freeBytes >= 0
+        && (tenant.sessionLeaseBytes + increase <= 2 * freeBytes || !tenant.hasOtherActiveTenant());
   }
 
   /** Small loads leave a part of the small leases' quarter to requests, which cannot wait. */

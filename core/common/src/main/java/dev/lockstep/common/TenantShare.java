@@ -32,6 +32,7 @@ public final class TenantShare {
   // Guarded by the lock of the node's MemoryBudget.
   long smallLeaseBytes;
   long largeLeaseBytes;
+  long sessionLeaseBytes;
 
   TenantShare(TenantShares shares, String tenantId, long nowNanos) {
     this.shares = shares;

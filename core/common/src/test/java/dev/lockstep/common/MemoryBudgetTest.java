@@ -98,6 +98,28 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void limitsSmallSessionLeasesAndLeavesAThirdToOtherTenants() {
+    TenantShares shares = new TenantShares(() -> 0);
+    TenantShare first = shares.getShare("first");
+    TenantShare second = shares.getShare("second");
+
+    assertThat(countSessionLeases(first)).isEqualTo(100);
+    assertThat(countSessionLeases(second)).isEqualTo(33);
+    assertThat(countSessionLeases(TenantShare.UNATTRIBUTED)).isEqualTo(17);
+    assertThat(budget.openLease().tryReserveBytes(9 * MIB)).isTrue();
+  }
+
+  private int countSessionLeases(TenantShare tenant) {
+    for (int leaseCount = 0; ; leaseCount++) {
+      MemoryBudget.Lease lease = budget.openSessionLease();
+      lease.setTenant(tenant);
+      if (!lease.tryRetainBytes(MIB)) {
+        return leaseCount;
+      }
+    }
+  }
+
+  @Test
   void leavesHalfOfTheSmallShareToRequestsWhenBuffersGrow() {
     assertThat(budget.openBufferLease().tryRetainBytes(150 * MIB)).isTrue();
 

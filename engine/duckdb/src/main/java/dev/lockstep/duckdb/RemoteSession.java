@@ -63,6 +63,7 @@ final class RemoteSession {
   private ResultPrefix prefix = new ResultPrefix();
   private @Nullable ResultSpool spool;
   private boolean isResuming;
+  private long chargedCpuNanos;
   private int resumptionCount;
   private boolean hasResumedAfterFailure;
   private boolean stateObserved;
@@ -98,6 +99,7 @@ final class RemoteSession {
     for (int attempt = 1; ; attempt++) {
       try {
         closeSpool();
+        chargedCpuNanos = 0;
         Message result = checkResult(sendWithPermit(request));
         if (request.getType() == MessageType.EXECUTE) {
           stateRequests.add(request);
@@ -170,7 +172,7 @@ final class RemoteSession {
   private Message sendWithPermit(Message request) throws IOException {
     boolean runsAlone = getLease() == null ? acquireIsolation() : isIsolated();
     if (workload != Workload.QUERIES || runsAlone) {
-      return connect().sendRequest(request);
+      return sendToProcess(request);
     }
     QueryPermits permits = database.getQueryPermits();
     try (QueryPermits.Permit permit = permits.requestPermit(execution.getTenant())) {
@@ -186,7 +188,7 @@ final class RemoteSession {
       }
       Runnable endTracking = execution.getTenant().trackDuckDbStatement();
       try {
-        return connect().sendRequest(request);
+        return sendToProcess(request);
       } finally {
         endTracking.run();
       }
@@ -236,7 +238,24 @@ final class RemoteSession {
   private Message receiveFromProcess() throws IOException {
     Lease current = getLease();
     execution.checkActive();
-    return checkResult(requireNonNull(current).receiveResult(MessageType.CONTINUE));
+    return checkResult(
+        awaitMessage(() -> requireNonNull(current).receiveResult(MessageType.CONTINUE)));
+  }
+
+  private Message sendToProcess(Message request) throws IOException {
+    Lease current = connect();
+    return awaitMessage(() -> current.sendRequest(request));
+  }
+
+  /** No message reports the last CPU time of a stopped request, so the wait is charged instead. */
+  private Message awaitMessage(MessageReceiver receiver) throws IOException {
+    long startNanos = MonotonicClock.SYSTEM.getNanos();
+    try {
+      return receiver.receiveMessage();
+    } catch (IOException | RuntimeException e) {
+      execution.getTenant().addUsedNanos(MonotonicClock.SYSTEM.getNanos() - startNanos);
+      throw e;
+    }
   }
 
   /** Returns why the process of a started result ended, if the request may be repeated. */
@@ -265,9 +284,9 @@ final class RemoteSession {
     execution.reserveResultHeap(
         result.getBuffer().capacity()
             * (workload == Workload.PLANNING ? HEAP_BYTES_PER_JSON_BYTE : HEAP_BYTES_PER_ROW_BYTE));
-    if (result.getType() != MessageType.PART) {
-      execution.addCpuNanos(result.removeLastLong());
-    }
+    long cpuNanos = result.removeLastLong();
+    execution.addCpuNanos(Math.max(0, cpuNanos - chargedCpuNanos));
+    chargedCpuNanos = result.getType() == MessageType.PART ? cpuNanos : 0;
     execution.checkInputs(result.getType() != MessageType.PART && workload != Workload.PLANNING);
     if (result.getType() == MessageType.ERROR) {
       String text = result.readString();
@@ -428,6 +447,10 @@ final class RemoteSession {
       isolated = false;
       processes.getIsolationPermit().release();
     }
+  }
+
+  private interface MessageReceiver {
+    Message receiveMessage() throws IOException;
   }
 
   private static final class LostConnectionException extends UncheckedIOException {

@@ -1,8 +1,10 @@
 package dev.lockstep.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.Closer;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -15,8 +17,12 @@ import com.nimbusds.jwt.SignedJWT;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
+import dev.lockstep.server.service.Admission;
+import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -110,6 +116,64 @@ class TenantUsageTest {
     assertThat(gateway.readMetric("lockstep_failed_forwards_total")).isEqualTo(failedCount);
     assertThat(replica.send("DELETE", "/v1/quotas/tenant:limited", "").getStatus()).isEqualTo(204);
     tenant.query(COUNT_SQL).expectOk();
+  }
+
+  @Test
+  void chargesAStatementThatTimesOut() {
+    TestClient tenant = createClient("\"claims\": {\"tenant\": \"stopped\"}");
+    setQuota("tenant:stopped", "{\"cores\": 0.05}").expectOk();
+    String body = "{\"sql\": \"%s\", \"timeout_ms\": 3000}".formatted(ENDLESS_SQL);
+
+    // On a loaded machine, a statement may time out before DuckDB starts it.
+    assertThat(Stream.generate(() -> tenant.send("POST", "/v1/query", body).getText()).limit(5))
+        .anyMatch(response -> response.contains("cores=0.05"));
+  }
+
+  @Test
+  void admitsSequentialQueriesUnderAQuotaOfOneStatement() {
+    // Several tenants keep the replica's threads busy, which delays the end of each page.
+    List<TestClient> tenants = new ArrayList<>();
+    for (int index = 0; index < 16; index++) {
+      tenants.add(createClient("\"claims\": {\"tenant\": \"serial%d\"}".formatted(index)));
+      setQuota("tenant:serial" + index, "{\"concurrent_statements\": 1}").expectOk();
+    }
+
+    List<Long> refusalCounts =
+        Futures.mapConcurrently(
+            tenants,
+            tenant ->
+                Stream.generate(() -> tenant.query(COUNT_SQL).getText())
+                    .limit(500)
+                    .filter(response -> response.contains("quota exceeded"))
+                    .count(),
+            Futures.VIRTUAL_THREADS);
+
+    assertThat(refusalCounts).containsOnly(0L);
+  }
+
+  @Test
+  void leavesRequestPermitsToOthersWhileATenantSendsNoBodies() throws IOException {
+    String token = createToken("\"claims\": {\"tenant\": \"stalled\"}");
+    byte[] head =
+        "POST /v1/query HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\nContent-Length: 9\r\nExpect: 100-continue\r\n\r\n"
+            .formatted(token)
+            .getBytes(UTF_8);
+    Admission admission = cluster.getNode(1).getServices().admission();
+    try (Closer sockets = Closer.create()) {
+      for (int index = 0; index < Admission.MAX_CONCURRENT_REQUESTS; index++) {
+        Socket socket =
+            sockets.register(new Socket(gateway.url().getHost(), gateway.url().getPort()));
+        socket.getOutputStream().write(head);
+        if (RawHttpTest.readStatus(socket).endsWith("429")) {
+          break;
+        }
+      }
+
+      assertThat(admission.getActiveRequestCount())
+          .isLessThanOrEqualTo(Admission.MAX_CONCURRENT_REQUESTS * 2 / 3);
+      createClient("\"claims\": {\"tenant\": \"other\"}").query(COUNT_SQL).expectOk();
+    }
+    TestCluster.waitUntil(() -> admission.getActiveRequestCount() == 0);
   }
 
   @Test

@@ -1,5 +1,8 @@
 package dev.lockstep.postgres;
 
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.Futures;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.postgres.dialect.Dialect;
 import dev.lockstep.postgres.session.CatalogCache;
 import dev.lockstep.postgres.session.Session;
@@ -18,6 +21,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +36,9 @@ import org.slf4j.LoggerFactory;
 final class ClientConnection {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
   private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(60);
+
+  /** How long the session of a revoked token may take to send its last response. */
+  private static final Duration REVOKED_CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   private static final int CANCEL_REQUEST = 80877102;
   private static final int SSL_REQUEST = 80877103;
@@ -49,6 +56,9 @@ final class ClientConnection {
 
   /** The socket itself, or the TLS layer over it. */
   private Socket transport;
+
+  private volatile @Nullable Principal sessionPrincipal;
+  private volatile @Nullable PostgresException revocationError;
 
   ClientConnection(
       Socket socket,
@@ -87,7 +97,8 @@ final class ClientConnection {
       try {
         handleStartup();
       } catch (ConnectionFailure e) {
-        sendFatalError(e.findFatalError().orElseThrow(() -> e));
+        sendFatalError(
+            Optional.ofNullable(revocationError).or(e::findFatalError).orElseThrow(() -> e));
       } catch (RuntimeException e) {
         sendFatalError(Errors.translate(e));
       }
@@ -160,12 +171,13 @@ final class ClientConnection {
             writer,
             inputShutdown,
             input::setReadTimeout)) {
-      sessions.addSession(key, session);
+      sessions.addSession(key, session, principal);
+      sessionPrincipal = principal;
       try {
         writer.startMessage('K').putInt(key.processId()).putInt(key.secret()).finishMessage();
         session.serveMessages();
       } finally {
-        sessions.removeSession(key);
+        sessions.removeSession(key, principal);
       }
     }
   }
@@ -173,6 +185,26 @@ final class ClientConnection {
   /** Makes the session end after its running statement, which can still send its response. */
   void stopReading() {
     inputShutdown.requestShutdown();
+  }
+
+  /** Ends the session if its token was revoked or has expired, and returns whether it was. */
+  boolean endIfRevoked() {
+    Principal principal = sessionPrincipal;
+    if (principal != null && revocationError == null) {
+      try {
+        services.tokens().checkNotRevoked(principal);
+      } catch (LockstepException e) {
+        // While a token cannot be confirmed, its session can neither run nor renew anything.
+        if (e.getCode() == ErrorCode.UNAUTHENTICATED) {
+          revocationError = Errors.translate(e);
+          stopReading();
+          CompletableFuture.delayedExecutor(
+                  REVOKED_CLOSE_TIMEOUT.toSeconds(), TimeUnit.SECONDS, Futures.VIRTUAL_THREADS)
+              .execute(this::closeSocket);
+        }
+      }
+    }
+    return revocationError != null;
   }
 
   private void shutDownInput() {

@@ -1,6 +1,7 @@
 package dev.lockstep.postgres;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.common.Futures;
 import dev.lockstep.common.PemFiles;
 import dev.lockstep.common.TlsFiles;
 import dev.lockstep.postgres.dialect.Dialect;
@@ -13,6 +14,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -30,6 +32,7 @@ public final class PostgresServer implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(PostgresServer.class);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration TOKEN_CHECK_INTERVAL = Duration.ofSeconds(2);
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
 
   private final ServerSocket listener;
@@ -74,10 +77,22 @@ public final class PostgresServer implements AutoCloseable {
         .metrics()
         .addGauge("postgres_sessions", "Open PostgreSQL sessions", sessions::getSessionCount);
     Thread.ofVirtual().name("postgres-listener").start(() -> acceptConnections(services));
+    Thread.ofVirtual().name("postgres-token-check").start(this::endRevokedSessions);
   }
 
   public int getPort() {
     return listener.getLocalPort();
+  }
+
+  /** An idle session sends no request that would find its token revoked. */
+  private void endRevokedSessions() {
+    while (!listener.isClosed()) {
+      // Concurrent checks share their reads of the catalog.
+      var _ =
+          Futures.mapConcurrently(
+              List.copyOf(connections), ClientConnection::endIfRevoked, Futures.VIRTUAL_THREADS);
+      Uninterruptibles.sleepUninterruptibly(TOKEN_CHECK_INTERVAL);
+    }
   }
 
   private void acceptConnections(NodeServices services) {

@@ -70,12 +70,10 @@ final class ChildSession {
 
   /** Returns the last message of the response, which ends with the CPU time of this thread. */
   private Message runRequest(RequestHandler handler, DuckDBConnection connection, Message request) {
-    long startNanos = THREADS.getCurrentThreadCpuTime();
+    RequestCpuTimer timer = new RequestCpuTimer();
     setBusyConnection(connection);
     try {
-      return handler
-          .handleRequest(request)
-          .writeLong(THREADS.getCurrentThreadCpuTime() - startNanos);
+      return timer.appendCpuTime(handler.handleRequest(request, timer));
     } finally {
       setBusyConnection(null);
     }

@@ -29,9 +29,9 @@ final class RequestHandler {
   }
 
   /** Sends all messages of the response but the last, which it returns. */
-  Message handleRequest(Message request) {
+  Message handleRequest(Message request, RequestCpuTimer timer) {
     long executionId = request.readLong();
-    Response response = new Response(channel);
+    Response response = new Response(channel, timer);
     rowSources.addResponse(executionId, response);
     try (response) {
       return runStatement(request, request.readString(), response);

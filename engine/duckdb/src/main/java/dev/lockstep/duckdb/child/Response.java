@@ -3,6 +3,7 @@ package dev.lockstep.duckdb.child;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.lockstep.duckdb.protocol.Message;
 import dev.lockstep.duckdb.protocol.MessageChannel;
+import dev.lockstep.duckdb.protocol.MessageType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ final class Response implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("transfer").daemon().factory());
 
   private final MessageChannel channel;
+  private final RequestCpuTimer timer;
   private CompletableFuture<?> lastExchange = CompletableFuture.completedFuture(true);
 
   /** Keeps a run of exchanges on one thread, which saves a wake-up for each. */
@@ -26,7 +28,8 @@ final class Response implements AutoCloseable {
 
   private boolean closed;
 
-  Response(MessageChannel channel) {
+  Response(MessageChannel channel, RequestCpuTimer timer) {
+    this.timer = timer;
     this.channel = channel;
   }
 
@@ -63,7 +66,8 @@ final class Response implements AutoCloseable {
   }
 
   private Message transferMessage(Message message) throws IOException {
-    channel.sendMessage(message);
+    channel.sendMessage(
+        message.getType() == MessageType.PART ? timer.appendCpuTime(message) : message);
     return channel.receiveMessage();
   }
 

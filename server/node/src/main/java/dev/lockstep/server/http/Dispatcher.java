@@ -152,6 +152,7 @@ final class Dispatcher {
         operation = match.operation();
         // Probes bypass admission, so that an overloaded node is not restarted as dead.
         if (match.route().requiresToken()) {
+          admission.checkShare(() -> findToken().flatMap(tokens::findKnownHolder));
           ticket = admission.admitRequest();
         }
       } catch (LockstepException e) {
@@ -242,6 +243,7 @@ final class Dispatcher {
             ErrorCode.UNAUTHENTICATED, "the header 'Authorization: Bearer TOKEN' is required");
       }
       Principal principal = tokens.authenticate(token.get());
+      ticket = admission.attributeRequest(ticket, principal);
       if (!TENANT_OPERATIONS.contains(operation)) {
         principal.grants().checkUnrestricted(operation);
       }

@@ -88,17 +88,20 @@ public final class ForwardedQueryHandler {
           .getFeed()
           .addHint(leased.root(), ForwardedQueries.decodeDataset(query.getLeasedDataset()));
     }
-    try (var _ = admission.admitRequest();
+    try (var _ = admission.admitRequest(caller.principal());
         var _ = MDC.putCloseable(Admission.REQUEST_ID_KEY, query.getRequestId());
-        MemoryBudget.Lease memory = admission.getMemoryBudget().openBufferLease();
-        PageSource page =
-            executor.openPage(caller, request, datasets, query.getIsConfirmedBySender())) {
-      BatchOutput output = new BatchOutput(page, sink, memory);
-      if (request.format() == ResultFormat.ROWS) {
-        writeRows(page, CodedOutputStream.newInstance(output, BUFFER_BYTES));
-      } else {
-        page.writeResults(output);
+        MemoryBudget.Lease memory = admission.getMemoryBudget().openBufferLease()) {
+      BatchOutput output;
+      try (PageSource page =
+          executor.openPage(caller, request, datasets, query.getIsConfirmedBySender())) {
+        output = new BatchOutput(page, sink, memory);
+        if (request.format() == ResultFormat.ROWS) {
+          writeRows(page, CodedOutputStream.newInstance(output, BUFFER_BYTES));
+        } else {
+          page.writeResults(output);
+        }
       }
+      // The client may send its next page at once, and this one must then have left its quota.
       output.sendBatch(/* isLast= */ true);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

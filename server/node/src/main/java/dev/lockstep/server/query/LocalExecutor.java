@@ -25,6 +25,7 @@ import dev.lockstep.query.QueryStats;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.server.auth.Grants;
+import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.json.JsonResultWriter;
 import dev.lockstep.server.proto.ResultFormat;
 import dev.lockstep.server.service.QuotaLimiter;
@@ -115,6 +116,18 @@ public final class LocalExecutor {
     return lease;
   }
 
+  SessionQuery admitSessionQuery(Principal principal, String sql, @Nullable String defaultDataset) {
+    SessionQuery query =
+        new SessionQuery(
+            principal,
+            tenantShares.getShare(principal.tenantId()),
+            sql,
+            defaultDataset,
+            recorder.queryLog());
+    query.acquireQuota(quotas);
+    return query;
+  }
+
   void recordRefusal(String dataset) {
     membership.recordRefusal(dataset);
   }
@@ -150,7 +163,12 @@ public final class LocalExecutor {
     Supplier<Snapshot> latest = Suppliers.memoize(() -> snapshots.readLatest(datasets));
     LocalPage page = new LocalPage(caller, request, datasets, shape);
     try {
-      page.cleanups.push(quotas.admitPage(page.tenant)::close);
+      // A cancelled page, such as the slower call of a hedge, leaves its quota before it has
+      // stopped.
+      Runnable quotaRelease = quotas.admitPage(page.tenant)::close;
+      caller.cancellation().addListener(quotaRelease);
+      page.cleanups.push(quotaRelease);
+      page.cleanups.push(() -> caller.cancellation().removeListener(quotaRelease));
       scheduler.checkAdmissible(page.tenant, expectedTime);
       page.cleanups.push(
           SqlCost.openLease(engine.getMemoryBudget(), request.getSqlLength())::close);

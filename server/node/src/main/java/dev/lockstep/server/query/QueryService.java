@@ -12,6 +12,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.root.Dataset;
+import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.metrics.NodeMetrics;
 import dev.lockstep.server.proto.ForwardedQuery;
 import dev.lockstep.server.service.QuotaLimiter;
@@ -147,6 +148,12 @@ public final class QueryService {
       statement.close();
       throw e;
     }
+  }
+
+  /** Admits a query that its caller runs in an engine session, or throws its quota's refusal. */
+  public SessionQuery admitSessionQuery(
+      Principal principal, String sql, @Nullable String defaultDataset) {
+    return executor.admitSessionQuery(principal, sql, defaultDataset);
   }
 
   private PageSource dispatchPage(
@@ -478,6 +485,11 @@ public final class QueryService {
           mayBeFatal |= call.getStream().isRequestSent() && !hasSucceeded();
           recordLoss(call, e, /* mayHaveExecuted= */ true);
         } catch (LockstepException e) {
+          if (QuotaLimiter.isRefusal(e) && calls.size() > 1) {
+            // A quota applies on each node, so the other call may have been admitted.
+            removeCall(call);
+            continue;
+          }
           if (!e.getCode().isRetryable() || QuotaLimiter.isRefusal(e)) {
             throw e;
           }

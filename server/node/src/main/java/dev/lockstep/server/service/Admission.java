@@ -8,7 +8,9 @@ import dev.lockstep.common.TenantShare;
 import dev.lockstep.common.TenantShares;
 import dev.lockstep.server.auth.Principal;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 
 /** Bounds the requests in progress on all protocols, and drains them on shutdown. Thread-safe. */
 public final class Admission {
@@ -24,6 +26,7 @@ public final class Admission {
   }
 
   private final Semaphore permits = new Semaphore(MAX_CONCURRENT_REQUESTS);
+  private final TenantCounts requestCounts = new TenantCounts(MAX_CONCURRENT_REQUESTS);
   private final MemoryBudget memoryBudget;
   private final QueryQueue queryQueue;
   private final TenantShares tenantShares;
@@ -37,7 +40,32 @@ public final class Admission {
     this.memoryBudget = memoryBudget;
   }
 
-  /** Admits a request, or throws {@code OVERLOADED} or {@code UNAVAILABLE}. */
+  /** Admits a request of {@code caller}, or throws {@code OVERLOADED} or {@code UNAVAILABLE}. */
+  public Ticket admitRequest(Principal caller) {
+    checkShare(() -> Optional.of(caller));
+    return attributeRequest(admitRequest(), caller);
+  }
+
+  /**
+   * Throws {@code OVERLOADED} if a caller must leave the free permits to others.
+   *
+   * @param knownCaller is called only while many requests are in progress, and must not block
+   */
+  public void checkShare(Supplier<Optional<Principal>> knownCaller) {
+    int freeCount = permits.availablePermits();
+    if (freeCount < MAX_CONCURRENT_REQUESTS / 2
+        && !knownCaller
+            .get()
+            .map(caller -> requestCounts.isWithinShare(caller, freeCount))
+            .orElse(requestCounts.countUnreserved(freeCount) > 0)) {
+      throw new LockstepException(
+          ErrorCode.OVERLOADED,
+          "this caller has its share of the MAX_CONCURRENT_REQUESTS=%d requests in progress"
+              .formatted(MAX_CONCURRENT_REQUESTS));
+    }
+  }
+
+  /** Admits a request that {@link #attributeRequest} counts after its authentication. */
   public Ticket admitRequest() {
     checkNotDraining();
     if (!permits.tryAcquire()) {
@@ -46,6 +74,15 @@ public final class Admission {
           "MAX_CONCURRENT_REQUESTS=%d requests are in progress".formatted(MAX_CONCURRENT_REQUESTS));
     }
     return permits::release;
+  }
+
+  /** Counts a request toward the tenant of {@code caller}. The result replaces {@code ticket}. */
+  public Ticket attributeRequest(Ticket ticket, Principal caller) {
+    requestCounts.incrementCount(caller);
+    return () -> {
+      requestCounts.decrementCount(caller);
+      ticket.close();
+    };
   }
 
   public QueryQueue getQueryQueue() {

@@ -9,6 +9,7 @@ import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.common.TenantShare;
 import dev.lockstep.server.auth.Quota;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,7 @@ public final class QuotaLimiter {
         && String.valueOf(error.getMessage()).startsWith(REFUSAL_PREFIX);
   }
 
-  /** Admits a page of {@code tenant}, or throws {@code OVERLOADED}. */
+  /** Admits a page of {@code tenant}, or throws {@code OVERLOADED}. Only the first close counts. */
   public Admission.Ticket admitPage(TenantShare tenant) {
     Quota quota = quotaFinder.apply(tenant.getTenantId());
     if (quota == null) {
@@ -46,7 +47,12 @@ public final class QuotaLimiter {
     }
     Account account = accounts.get(tenant, _ -> new Account());
     account.startPage(quota, tenant);
-    return () -> account.finishPage(tenant);
+    AtomicBoolean isClosed = new AtomicBoolean();
+    return () -> {
+      if (!isClosed.getAndSet(true)) {
+        account.finishPage(tenant);
+      }
+    };
   }
 
   /** A token bucket of CPU time, which can go into debt, and the running pages. */

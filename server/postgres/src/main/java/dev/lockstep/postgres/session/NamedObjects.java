@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.session;
 
+import com.google.common.collect.Maps;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
@@ -15,7 +16,8 @@ final class NamedObjects {
   static final int MAX_STATEMENTS = 10_000;
   static final int MAX_PORTALS = 64;
 
-  private record Entry<T>(T value, int sizeBytes) {}
+  /** Entries are numbered in the order of their creation. */
+  private record Entry<T>(T value, int sizeBytes, long number) {}
 
   private final Map<String, Entry<ParsedStatement>> statements = new HashMap<>();
   private final Map<String, Entry<Portal>> portals = new HashMap<>();
@@ -23,8 +25,10 @@ final class NamedObjects {
   /** One for all entries, because the budget never refuses a small lease. */
   private final MemoryBudget.Lease memory;
 
-  NamedObjects(MemoryBudget budget) {
-    memory = budget.openSessionLease();
+  private long lastEntryNumber;
+
+  NamedObjects(MemoryBudget.Lease memory) {
+    this.memory = memory;
   }
 
   /** Adds a statement. Only the unnamed one is replaced implicitly. */
@@ -101,8 +105,16 @@ final class NamedObjects {
         .forEach(this::removePortal);
   }
 
+  /** Returns an action that removes the portals added after this call. It references no portal. */
+  Runnable createPortalRestorer() {
+    long savedNumber = lastEntryNumber;
+    return () ->
+        List.copyOf(Maps.filterValues(portals, entry -> entry.number() > savedNumber).keySet())
+            .forEach(this::removePortal);
+  }
+
   private <T> Entry<T> createEntry(T value, int sizeBytes) {
     memory.retainBytes(sizeBytes);
-    return new Entry<>(value, sizeBytes);
+    return new Entry<>(value, sizeBytes, ++lastEntryNumber);
   }
 }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Handles the messages of the simple and the extended query protocol. */
@@ -29,7 +30,7 @@ final class QueryProtocol {
   private final QueryRunner queries;
   private final CommandRunner commands;
   private final WriteRunner writes;
-  private final Admission admission;
+  private final Supplier<Admission.Ticket> admitter;
   private volatile @Nullable Cancellation activeCancellation;
   private volatile boolean isCancelRequested;
 
@@ -41,8 +42,8 @@ final class QueryProtocol {
       QueryRunner queries,
       CommandRunner commands,
       WriteRunner writes,
-      Admission admission) {
-    this.admission = admission;
+      Supplier<Admission.Ticket> admitter) {
+    this.admitter = admitter;
     this.writes = writes;
     this.reader = reader;
     this.writer = writer;
@@ -100,7 +101,7 @@ final class QueryProtocol {
   private Admission.Ticket admitStatements(List<ParsedStatement> statements) {
     return statements.stream().allMatch(statement -> statement.getCommand().isCleanup())
         ? () -> {}
-        : admission.admitRequest();
+        : admitter.get();
   }
 
   private void runScript(List<ParsedStatement> statements) {

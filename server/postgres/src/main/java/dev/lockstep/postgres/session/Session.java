@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.session;
 
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.postgres.dialect.Dialect;
 import dev.lockstep.postgres.wire.ConnectionFailure;
 import dev.lockstep.postgres.wire.Errors;
@@ -64,8 +65,10 @@ public final class Session implements AutoCloseable {
     this.writer = writer;
     this.readTimeoutSetter = readTimeoutSetter;
     settings = new Settings(startupSettings);
-    objects = new NamedObjects(services.admission().getMemoryBudget());
-    block = new TransactionBlock(services, principal, settings, objects, writer);
+    MemoryBudget.Lease memory = services.admission().getMemoryBudget().openSessionLease();
+    memory.setTenant(services.admission().getShare(principal));
+    objects = new NamedObjects(memory);
+    block = new TransactionBlock(services, principal, settings, objects, memory, writer);
     QueryRunner queries =
         new QueryRunner(
             services,
@@ -90,7 +93,14 @@ public final class Session implements AutoCloseable {
     CommandRunner commands = new CommandRunner(settings, block, queries, writes, objects, writer);
     protocol =
         new QueryProtocol(
-            reader, writer, block, objects, queries, commands, writes, services.admission());
+            reader,
+            writer,
+            block,
+            objects,
+            queries,
+            commands,
+            writes,
+            () -> services.admission().admitRequest(principal));
   }
 
   /** Cancels the running statement, if any. May be called from any thread. */

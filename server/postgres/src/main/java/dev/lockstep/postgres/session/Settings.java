@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The settings of one session. As in PostgreSQL, a rollback undoes SET. Not thread-safe. */
 final class Settings {
+  private static final int VALUE_OVERHEAD_BYTES = 64;
   private static final Splitter PATH_SPLITTER =
       Splitter.on(',').trimResults(CharMatcher.anyOf(" \"")).omitEmptyStrings();
   private static final Set<String> IMPLICIT_SCHEMAS = Set.of("$user", "pg_catalog", "pg_temp");
@@ -90,6 +91,13 @@ final class Settings {
       uncommittedValues.putAll(savedUncommitted);
       localValues.putAll(savedLocal);
     };
+  }
+
+  /** Returns the heap that a result of {@link #createRestorer} keeps. */
+  long estimateRestorerBytes() {
+    return Stream.concat(uncommittedValues.values().stream(), localValues.values().stream())
+        .mapToLong(value -> VALUE_OVERHEAD_BYTES + (long) Character.BYTES * value.length())
+        .sum();
   }
 
   void endTransaction(boolean isCommitted) {

@@ -16,6 +16,7 @@ import dev.lockstep.query.StatementDescription;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.query.SessionQuery;
 import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.Translation;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -151,7 +153,8 @@ record SystemQueryRunner(
       QueryContext context,
       Snapshot catalogSnapshot,
       BiConsumer<InternalSession, QueryResult> readRecorder) {
-    InternalSession session = services.engine().openReadSession(context);
+    SessionQuery admitted = admitQuery(statement.sql());
+    InternalSession session = services.engine().openReadSession(admitted.attributeContext(context));
     try {
       query.createObjects(session, createEnvironment(context.withSnapshot(catalogSnapshot)));
       return calls.executeCalls(
@@ -162,11 +165,17 @@ record SystemQueryRunner(
               statement.parameters(),
               context,
               session,
+              admitted,
               result -> readRecorder.accept(session, result)));
     } catch (RuntimeException e) {
       session.close();
+      admitted.recordFailure(e);
       throw e;
     }
+  }
+
+  private SessionQuery admitQuery(String sql) {
+    return services.queries().admitSessionQuery(principal, sql, settings.getDefaultDataset());
   }
 
   /** The query is as untrusted as any other, and reaches only the objects that it exposes. */
@@ -176,6 +185,7 @@ record SystemQueryRunner(
       List<Expression> parameters,
       QueryContext context,
       InternalSession session,
+      SessionQuery admitted,
       Consumer<QueryResult> scanRecorder) {
     Translation translation =
         dialect.translateInSession(
@@ -195,19 +205,29 @@ record SystemQueryRunner(
       }
       QueryResult result = session.query(boundSql);
       scanRecorder.accept(result);
+      AtomicLong rowCount = new AtomicLong();
       return new Rows(
               Lists.transform(result.getColumns(), CatalogQuery::restoreColumn),
               () -> {
-                List<@Nullable Object> row = result.readRow();
-                if (row == null) {
-                  unregister.run();
+                try {
+                  List<@Nullable Object> row = result.readRow();
+                  if (row == null) {
+                    unregister.run();
+                    admitted.recordSuccess(result.getStats(), rowCount.get());
+                  } else {
+                    rowCount.incrementAndGet();
+                  }
+                  return row;
+                } catch (RuntimeException e) {
+                  admitted.recordFailure(e);
+                  throw e;
                 }
-                return row;
               },
               () -> {
                 unregister.run();
                 result.close();
                 session.close();
+                admitted.close();
               })
           .restoreResult(translation);
     } catch (RuntimeException e) {
@@ -234,7 +254,9 @@ record SystemQueryRunner(
     List<Expression> nulls =
         statement.bindParameters(
             Collections.nCopies(statement.getParameterCount(), Parameter.NULL));
-    try (InternalSession session = services.engine().openReadSession(context)) {
+    SessionQuery admitted = admitQuery(statement.getSql());
+    try (InternalSession session =
+        services.engine().openReadSession(admitted.attributeContext(context))) {
       query.createObjects(session, createEnvironment(context));
       List<String> parameterTypes = List.of();
       if (statement.hasUntypedParameter()) {
@@ -251,12 +273,17 @@ record SystemQueryRunner(
           parameterTypes.set(entry.getKey() - 1, entry.getValue());
         }
       }
-      Rows rows = runSystemQuery(statement.getSql(), query, nulls, context, session, _ -> {});
+      Rows rows =
+          runSystemQuery(statement.getSql(), query, nulls, context, session, admitted, _ -> {});
+      admitted.recordSuccess(/* stats= */ null, /* rowCount= */ -1);
       rows.closer().run();
       return new StatementDescription(
           rows.columns().stream().map(SessionCalls::describeColumn).toList(),
           parameterTypes,
           Set.of());
+    } catch (RuntimeException e) {
+      admitted.recordFailure(e);
+      throw e;
     }
   }
 

@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.postgres.command.Command;
@@ -62,16 +63,19 @@ final class TransactionBlock {
       KeyedWrites.Savepoint keyedWrites,
       boolean hasWritten,
       Runnable settingsRestorer,
-      Set<Portal> portals) {}
+      Runnable portalRestorer,
+      long sizeBytes) {}
 
   private static final int MAX_RETRY_COUNT = 100;
   private static final int MAX_SAVEPOINTS = 10_000;
+  private static final int SAVEPOINT_OVERHEAD_BYTES = 256;
   private static final int MAX_NAME_LENGTH = 63;
 
   private final NodeServices services;
   private final Principal principal;
   private final Settings settings;
   private final NamedObjects objects;
+  private final MemoryBudget.Lease memory;
   private final List<Savepoint> savepoints = new ArrayList<>();
 
   private final TransactionVersion version;
@@ -93,9 +97,11 @@ final class TransactionBlock {
       Principal principal,
       Settings settings,
       NamedObjects objects,
+      MemoryBudget.Lease memory,
       MessageWriter writer) {
     this.version = new TransactionVersion(services, principal, settings, writer);
     this.objects = objects;
+    this.memory = memory;
     this.services = services;
     this.principal = principal;
     this.settings = settings;
@@ -467,6 +473,8 @@ final class TransactionBlock {
       throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
           "the transaction has MAX_SAVEPOINTS=%d savepoints; release some", MAX_SAVEPOINTS);
     }
+    long sizeBytes = SAVEPOINT_OVERHEAD_BYTES + settings.estimateRestorerBytes();
+    memory.retainBytes(sizeBytes);
     savepoints.add(
         new Savepoint(
             Ascii.truncate(name, MAX_NAME_LENGTH, ""),
@@ -474,17 +482,18 @@ final class TransactionBlock {
             keyedWrites == null ? KeyedWrites.Savepoint.START : keyedWrites.createSavepoint(),
             hasWritten,
             settings.createRestorer(),
-            objects.listPortals()));
+            objects.createPortalRestorer(),
+            sizeBytes));
   }
 
   void releaseSavepoint(String name) {
-    savepoints.subList(getSavepointIndex(name), savepoints.size()).clear();
+    removeSavepoints(getSavepointIndex(name));
   }
 
   void rollBackToSavepoint(String name) {
-    savepoints.subList(getSavepointIndex(name) + 1, savepoints.size()).clear();
+    removeSavepoints(getSavepointIndex(name) + 1);
     Savepoint savepoint = savepoints.getLast();
-    objects.removePortals(portal -> !savepoint.portals().contains(portal));
+    savepoint.portalRestorer().run();
     Optional.ofNullable(transaction).ifPresent(current -> current.rollBackTo(savepoint.writes()));
     savepoint.settingsRestorer().run();
     Optional<KeyedWrites> keyed = Optional.ofNullable(keyedWrites);
@@ -494,6 +503,12 @@ final class TransactionBlock {
           !keyed.map(KeyedWrites::getKey).equals(settings.findValue(Setting.IDEMPOTENCY_KEY));
     }
     state = State.EXPLICIT;
+  }
+
+  private void removeSavepoints(int firstIndex) {
+    while (savepoints.size() > firstIndex) {
+      memory.releaseBytes(savepoints.removeLast().sizeBytes());
+    }
   }
 
   private int getSavepointIndex(String name) {
@@ -553,7 +568,7 @@ final class TransactionBlock {
     hasUndoneKey = false;
     clearRoutedReads();
     settings.endTransaction(isCommitted);
-    savepoints.clear();
+    removeSavepoints(0);
     try {
       objects.removePortals(_ -> true);
       ended.ifPresent(Transaction::close);

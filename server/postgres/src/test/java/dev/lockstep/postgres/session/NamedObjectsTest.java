@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.MemoryBudget;
+import java.lang.ref.WeakReference;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -12,9 +14,26 @@ class NamedObjectsTest {
   private static final long HEAP_BYTES = 64 << 20;
 
   @Test
+  void keepsNoClosedPortalForASavepoint() {
+    NamedObjects objects = new NamedObjects(new MemoryBudget(HEAP_BYTES).openSessionLease());
+    objects.addPortal("kept", new Portal(null, List.of(), null, null, null), 1);
+    objects.addPortal("closed", new Portal(null, List.of(), null, null, null), 1);
+    WeakReference<Portal> closedPortal = new WeakReference<>(objects.getPortal("closed"));
+    Runnable restorer = objects.createPortalRestorer();
+
+    objects.removePortal("closed");
+    objects.addPortal("closed", new Portal(null, List.of(), null, null, null), 1);
+    System.gc();
+
+    assertThat(closedPortal.get()).isNull();
+    restorer.run();
+    assertThat(objects.listPortals()).containsExactly(objects.getPortal("kept"));
+  }
+
+  @Test
   void refusesManySmallStatementsBeforeTheyFillTheHeap() {
     MemoryBudget budget = new MemoryBudget(HEAP_BYTES);
-    NamedObjects objects = new NamedObjects(budget);
+    NamedObjects objects = new NamedObjects(budget.openSessionLease());
 
     assertThatThrownBy(
             () ->
