@@ -1,9 +1,9 @@
 # A reader that never stops blocks the erasure of all datasets
 
-- Ids: N22a
-- Rank: 3
 - Status: open
-- Finder: an independent tester (a model), testing the known issues
+- Ids: N22a, K40
+- Rank: 2
+- Found by: an independent tester (a model), testing the known issues
 - Known issue: A token that keeps querying one version, or keeps a transaction open, keeps the deleted data of every dataset in the store until it is revoked.
 
 ## Symptom

@@ -1,13 +1,14 @@
 # A writer of one dataset can occupy the idempotency keys of another
 
-- Ids: N22b
+- Status: open
+- Ids: N22b, K41
 - Rank: 2
-- Status: fixed
-- Finder: an independent tester (a model), testing the known issues
+- Found by: an independent tester (a model), testing the known issues
 
 ## Symptom
 
 A commit gets `IDEMPOTENCY_KEY_REUSED`, or waits for an open intent, because a token of another dataset has used its key.
+Principals prevent that. It remains among tokens without one, which is the default.
 
 ## Cause
 
@@ -41,10 +42,14 @@ committed under one key, and a retry replayed its own version. But a lookup name
 
 So the lookup would have to name a dataset, which changes the API. Intents were not reached: a key has one catalog path, which a sequencer of the previous release relies on.
 
+No fix exists for tokens without a principal. Suppose token A has committed under a key, and token B sends the same key with another request. B is either an unrelated writer, which should commit,
+or A's successor, whose job has computed other rows on its retry and must not commit twice. Nothing stored links or separates the two tokens: names are free text, and rights change at a rotation.
+A refusal that applies nothing is the only answer that is safe in both cases.
+
 ## Cost
 
 A key can no longer contain U+0000. Tokens without a principal still share their keys, because a retry across the upgrade must replay.
 
 ## Tests
 
-`PrincipalKeysTest`, and `PrincipalRetryTest` for the PostgreSQL port.
+`PrincipalKeysTest`, and `PrincipalRetryTest` for the PostgreSQL port. `SharedNamesTest.commitsUnderAKeyThatAWriterOfAnotherDatasetHasUsed`, without principals, is expected to fail.

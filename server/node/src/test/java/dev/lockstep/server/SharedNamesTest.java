@@ -52,6 +52,16 @@ class SharedNamesTest extends SingleNodeTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/unrelated-token-occupies-key.md",
+      withExceptions = AssertionError.class)
+  void commitsUnderAKeyThatAWriterOfAnotherDatasetHasUsed() {
+    otherWriter.commit(dataset, TestClient.formatAppend(other + ".events", ROWS));
+
+    writer.commit(dataset, TestClient.formatAppend(events, ROWS)).expectOk();
+  }
+
+  @Test
   void expiresAVersionThatOnlyAnUnrelatedTokenPins(@TempDir Path directory) {
     try (TestCluster maintained = new TestCluster(directory)) {
       TestClient admin = maintained.startNode(Duty.values());
