@@ -64,4 +64,4 @@ That missed a copy that is written back to the original's address, which is the 
 | **Record the time of a sentinel object, which each revocation replaces** | Chosen. A copy from before a revocation must write its sentinel again. Times are only compared for equality. A revocation costs three more requests. |
 
 A snapshot of the store's own disks keeps the times. With the catalog lost too, that is a rollback of every disk, which no design can detect.
-A node that dies between a revocation's entry and its delete leaves the old sentinel, so a sync over the original of a copy from just that period is not recognized.
+A node that dies between a revocation's entry and its delete leaves the old sentinel, until [a later request deletes it](bugs/failed-delete-revives-token.md).

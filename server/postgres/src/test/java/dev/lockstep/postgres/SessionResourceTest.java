@@ -1,12 +1,12 @@
 package dev.lockstep.postgres;
 
-import dev.lockstep.common.MemoryBudget;
 import static dev.lockstep.postgres.RawClient.encodeMessage;
 import static dev.lockstep.postgres.TestNodes.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.lockstep.cluster.membership.Duty;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;

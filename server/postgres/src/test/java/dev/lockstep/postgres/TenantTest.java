@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** Uses a tenant's token on both ports of a node that forwards all queries. */
@@ -124,6 +125,16 @@ class TenantTest extends EndpointTestBase {
           .contains("events")
           .doesNotContain("secret");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/policies-do-not-bind-writers.md",
+      withExceptions = AssertionError.class)
+  void namesNoHiddenTableInTheErrorOfAView() throws Exception {
+    execute("CREATE VIEW report AS SELECT * FROM secret");
+
+    assertThat(sendQuery(token, "FROM " + dataset + ".report").body()).doesNotContain("secret");
   }
 
   @Test

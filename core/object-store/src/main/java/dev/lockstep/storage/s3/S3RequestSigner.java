@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import dev.lockstep.storage.RequestSigner;
 import dev.lockstep.storage.S3Config;
 import java.time.Clock;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
@@ -40,6 +42,9 @@ public final class S3RequestSigner implements RequestSigner {
   private static final Pattern AMAZON_HOST =
       Pattern.compile(
           "(?i)(.+\\.)?s3(-fips)?(\\.dualstack)?(\\.[a-z]+(-[a-z]+)+-\\d+)?(\\.vpce)?\\.amazonaws\\.com(\\.cn)?");
+
+  /** A store refuses a request whose signed date is further from its own clock. */
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(15);
 
   private final boolean isAmazon;
   private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
@@ -84,6 +89,7 @@ public final class S3RequestSigner implements RequestSigner {
                     .identity(credentials.resolveCredentials())
                     .request(guardedHead)
                     .putProperty(HttpSigner.SIGNING_CLOCK, clock)
+                    .putProperty(HttpSigner.SIGNING_CLOCK, createSigningClock(request.expiryTime()))
                     .putProperty(AwsV4HttpSigner.REGION_NAME, request.region())
                     .putProperty(AwsV4FamilyHttpSigner.SERVICE_SIGNING_NAME, "s3")
                     .putProperty(AwsV4FamilyHttpSigner.PAYLOAD_SIGNING_ENABLED, false)
@@ -102,5 +108,12 @@ public final class S3RequestSigner implements RequestSigner {
       guarded.putHeader(EXTRACTION_GUARD_HEADER, "false");
     }
     return guarded.build();
+  }
+
+  /** A signature in headers has no expiry, so an earlier date shortens its life instead. */
+  private static Clock createSigningClock(@Nullable Instant expiryTime) {
+    return expiryTime == null
+        ? Clock.systemUTC()
+        : Clock.fixed(expiryTime.minus(MAX_CLOCK_SKEW), ZoneOffset.UTC);
   }
 }

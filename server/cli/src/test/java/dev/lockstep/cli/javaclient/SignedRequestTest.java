@@ -17,6 +17,7 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -146,6 +147,27 @@ class SignedRequestTest extends JavaClientTestBase {
             createNodeRequest(writer, attemptPath).header("Idempotency-Key", "own").DELETE());
     assertThat(signer.signRequest("GET", prefix + FILE_NAME, Map.of()).body())
         .contains("ATTEMPT_DISCARDED");
+  }
+
+  @Test
+  void endsAReadSignatureWithinTheTimeOfARevocation() throws Exception {
+    ClientConfig writer = createTokenConfig(WRITE);
+    JsonNode attempt = JSON.readTree(postJson(writer, "/v1/intents", "expiry", "{}").body());
+    String key =
+        attempt.requiredAt("/store/location").asText()
+            + attempt.required("staging_prefix").asText()
+            + FILE_NAME;
+    HttpResponse<String> signature =
+        new Signer(
+                writer, "/v1/intents/" + attempt.required("attempt").asText() + "/sign", "expiry")
+            .signRequest("GET", key, Map.of());
+    assertThat(sendSigned(signature, "GET", "", "Range", "bytes=0-").statusCode()).isEqualTo(404);
+
+    Thread.sleep(Duration.ofSeconds(30));
+
+    assertThat(sendSigned(signature, "GET", "", "Range", "bytes=0-").body())
+        .contains("RequestTimeTooSkewed");
+    assertThat(signature.headers().firstValue("Cache-Control")).contains("no-cache");
   }
 
   @Test

@@ -17,6 +17,8 @@ import dev.lockstep.storage.s3.S3RequestSigner;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +61,9 @@ public final class StoreRequest {
 
   /** Has no spelling that a gateway could normalize to another key. */
   private static final Pattern KEY = Pattern.compile("(?:\\w[\\w.-]*+/){1,8}\\w[\\w.-]*+");
+
+  /** Below the 30 s within which a revocation ends a token's access. */
+  private static final Duration READ_SIGNATURE_LIFETIME = Duration.ofSeconds(25);
 
   private final Backends backends;
   private final RequestSigner.Request request;
@@ -109,7 +114,11 @@ public final class StoreRequest {
     return READS.contains(operation);
   }
 
-  /** Responds with the signature, which the store accepts for 15 minutes and for any range. */
+  /**
+   * Responds with the signature. That of a read is valid for any range, and for {@link
+   * #READ_SIGNATURE_LIFETIME}. That of a write, which reveals and commits nothing, lasts 15
+   * minutes.
+   */
   public void sendSignature(Exchange exchange) throws IOException {
     Map<String, List<String>> headers =
         backends
@@ -119,10 +128,19 @@ public final class StoreRequest {
                     request.method(),
                     request.uri(),
                     request.region(),
-                    Maps.filterKeys(request.headers(), SIGNED_HEADERS::contains)));
-    exchange.setHeader("Cache-Control", isRead() ? "private" : "no-cache");
+                    Maps.filterKeys(request.headers(), SIGNED_HEADERS::contains),
+                    isRead() ? computeReadExpiryTime() : null));
+    exchange.setHeader("Cache-Control", "no-cache");
     exchange.sendJson(
         Json.createObject().put("uri", request.uri().toString()).putPOJO("headers", headers));
+  }
+
+  private Instant computeReadExpiryTime() {
+    return backends
+        .store()
+        .estimateServerTime()
+        .orElseGet(Instant::now)
+        .plus(READ_SIGNATURE_LIFETIME);
   }
 
   public static void checkAllowed(boolean isAllowed, String reason) {

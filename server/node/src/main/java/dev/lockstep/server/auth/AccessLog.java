@@ -130,14 +130,24 @@ public final class AccessLog implements AutoCloseable {
 
   /** Returns the state in memory. Blocks only if it is older than {@link #MAX_STATE_AGE}. */
   AccessState getRecentState() {
-    long ageNanos = clock.getNanos() - confirmedNanos;
-    if (ageNanos >= MAX_STATE_AGE.toNanos()) {
+    if (clock.hasElapsed(confirmedNanos, MAX_STATE_AGE)) {
       return readLatest();
     }
-    if (ageNanos >= REFRESH_INTERVAL.toNanos() && isRefreshing.compareAndSet(false, true)) {
+    refreshIfDue();
+    return getState();
+  }
+
+  /** Returns whether the state is older than {@link #MAX_STATE_AGE}. Does not block. */
+  boolean isStale() {
+    refreshIfDue();
+    return clock.hasElapsed(confirmedNanos, MAX_STATE_AGE);
+  }
+
+  private void refreshIfDue() {
+    if (clock.hasElapsed(confirmedNanos, REFRESH_INTERVAL)
+        && isRefreshing.compareAndSet(false, true)) {
       var _ = refreshes.submitRequest(true).whenComplete((_, _) -> isRefreshing.set(false));
     }
-    return getState();
   }
 
   /** Returns a state with every change that was acknowledged before this call. */
@@ -148,7 +158,9 @@ public final class AccessLog implements AutoCloseable {
 
   /** Like {@link #readLatest}, and completes the changes whose writers failed after their PUT. */
   AccessState resolveLatest() {
-    return announceState(advanceState(objects.readLatest(readLatest())));
+    AccessState latest = announceState(advanceState(objects.readLatest(readLatest())));
+    sentinels.deleteReplacedSentinels(latest);
+    return latest;
   }
 
   /**
@@ -270,6 +282,7 @@ public final class AccessLog implements AutoCloseable {
       if (changes.isEmpty()) {
         // A refusal reveals the state, for example that a token is already revoked.
         announceState(base);
+        sentinels.deleteReplacedSentinels(base);
         return;
       }
       storeIdentity.checkWritable();
@@ -277,7 +290,7 @@ public final class AccessLog implements AutoCloseable {
       Optional<CopySentinel> sentinel =
           changes.stream().allMatch(AccessChange::hasToken)
               ? Optional.empty()
-              : Optional.of(sentinels.createSentinel());
+              : Optional.of(sentinels.createSentinel(base.sequence() + 1));
       AccessEntry entry =
           AccessEntry.newBuilder()
               .setSequence(base.sequence() + 1)
@@ -292,7 +305,7 @@ public final class AccessLog implements AutoCloseable {
           tryWriteSnapshot(next);
         }
         if (sentinel.isPresent()) {
-          base.sentinel().ifPresent(sentinels::deleteSentinel);
+          sentinels.deleteReplacedSentinels(next);
         }
         return;
       }

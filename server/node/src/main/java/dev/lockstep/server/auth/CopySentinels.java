@@ -16,6 +16,7 @@ import java.util.UUID;
  */
 public final class CopySentinels {
   private static final String PREFIX = "access/sentinels/";
+  private static final String SEQUENCE_SEPARATOR = "_";
 
   private final ObjectStore store;
 
@@ -31,8 +32,9 @@ public final class CopySentinels {
         .forEach(new CopySentinels(store)::deleteSentinel);
   }
 
-  CopySentinel createSentinel() {
-    String key = PREFIX + UUID.randomUUID();
+  /** Creates the sentinel for the entry with {@code sequence}. */
+  CopySentinel createSentinel(long sequence) {
+    String key = PREFIX + sequence + SEQUENCE_SEPARATOR + UUID.randomUUID();
     store.putIfAbsent(key, new byte[0]);
     String writeStamp =
         findWriteStamp(key)
@@ -52,6 +54,30 @@ public final class CopySentinels {
     if (!store.deleteObjects(List.of(sentinel.getKey())).isEmpty()) {
       throw new LockstepException(ErrorCode.UNAVAILABLE, "could not delete " + sentinel.getKey());
     }
+  }
+
+  /**
+   * Deletes every sentinel that {@code state} has replaced, also those that a failed delete or a
+   * crash has left. Later entries may name the others.
+   */
+  void deleteReplacedSentinels(AccessState state) {
+    state
+        .sentinel()
+        .ifPresent(
+            current ->
+                store
+                    .streamObjects(PREFIX)
+                    .map(ObjectSummary::key)
+                    .filter(key -> !key.equals(current.getKey()))
+                    .filter(key -> parseSequence(key) <= state.sequence())
+                    .map(key -> CopySentinel.newBuilder().setKey(key).build())
+                    .forEach(this::deleteSentinel));
+  }
+
+  /** Returns 0 for a key of release 0.3.0, which has no sequence. */
+  private static long parseSequence(String key) {
+    int endIndex = key.indexOf(SEQUENCE_SEPARATOR);
+    return endIndex < 0 ? 0 : Long.parseLong(key.substring(PREFIX.length(), endIndex));
   }
 
   private Optional<String> findWriteStamp(String key) {

@@ -134,6 +134,11 @@ public final class TokenStore {
     }
   }
 
+  /** Returns whether this node may have missed a revocation for too long. Does not block. */
+  public boolean isUnconfirmed(Principal principal) {
+    return !principal.tokenId().equals(ADMIN_TOKEN_ID) && log.isStale();
+  }
+
   public IssuedToken createToken(Principal caller, String name, Grants grants) {
     return createToken(caller, name, grants, null);
   }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class RunningStatement implements AutoCloseable {
   static final String SUCCESS = "OK";
 
+  /** The first statement of an idle node may start just before its tokens become stale. */
+  private static final Duration MIN_CONFIRMATION_TIME = Duration.ofSeconds(1);
+
   private final long number;
   private final Caller caller;
   private final List<String> sqlTexts;
@@ -105,6 +108,13 @@ final class RunningStatement implements AutoCloseable {
               "the statement exceeded its timeout of %d ms, waiting included"
                   .formatted(timeout.toMillis()));
       Futures.VIRTUAL_THREADS.execute(() -> cancellation.cancel(error));
+    } else if (tokens.isUnconfirmed(caller.principal())
+        && getElapsedTime().compareTo(MIN_CONFIRMATION_TIME) > 0) {
+      LockstepException error =
+          new LockstepException(
+              ErrorCode.UNAVAILABLE,
+              "this node cannot confirm that the token is still valid; retry on another node");
+      Futures.VIRTUAL_THREADS.execute(() -> cancellation.cancel(error));
     } else if (isBeingChecked.compareAndSet(false, true)) {
       Futures.VIRTUAL_THREADS.execute(() -> checkCaller(tokens));
     }
@@ -117,7 +127,7 @@ final class RunningStatement implements AutoCloseable {
       }
       tokens.checkNotRevoked(caller.principal());
     } catch (LockstepException e) {
-      // An outage of the catalog revokes nothing.
+      // A short outage of the catalog revokes nothing.
       if (e.getCode() == ErrorCode.UNAUTHENTICATED) {
         caller.cancellation().cancel(e);
       }
