@@ -145,7 +145,14 @@ public final class TableRestorer {
   }
 
   private void copyEntries(Table source, BoundTable table) {
-    List<FileEntry> entries = source.listEntries(_ -> true, MAX_ENTRY_COUNT + 1);
+    List<FileEntry> entries =
+        source.listEntries(
+            _ -> true,
+            entry -> {
+              workspace.countCopiedEntry(entry);
+              return true;
+            },
+            MAX_ENTRY_COUNT + 1);
     if (entries.size() > MAX_ENTRY_COUNT) {
       throw new LockstepException(
           ErrorCode.LIMIT_EXCEEDED,

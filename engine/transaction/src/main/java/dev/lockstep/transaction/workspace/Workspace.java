@@ -275,9 +275,7 @@ public final class Workspace {
 
   /** Adds a change to a dataset, to a view, or to the definition of a table. */
   public void addDefinitionChange(Change change) {
-    if (change instanceof Change.RestoreEntries restore) {
-      restore.entries().forEach(this::countCopiedEntry);
-    }
+
     changes.add(change);
     resolvedTables.clear();
   }
@@ -286,7 +284,7 @@ public final class Workspace {
    * Counts an entry that the next change clones or restores. Decoded entries take many times their
    * encoded size, so the limit on a commit's metadata cannot wait for the change set.
    */
-  private void countCopiedEntry(FileEntry entry) {
+  public void countCopiedEntry(FileEntry entry) {
     long copiedBytes =
         copiedBytesByChangeIndex.sequencedValues().getLast() + entry.toProto().getSerializedSize();
     if (copiedBytes > ValidationLoop.MAX_CHANGE_SET_BYTES) {
