@@ -101,6 +101,22 @@ public record DataFile(
         resolution);
   }
 
+  public DataFile withBounds(Bounds newBounds) {
+    return new DataFile(
+        location,
+        rowCount,
+        schemaId,
+        columnIds,
+        importedNames,
+        newBounds,
+        sourceUri,
+        decodedBytes,
+        level,
+        importIds,
+        partials,
+        resolution);
+  }
+
   public DataFile withSourceUri(String uri) {
     return new DataFile(
         location,

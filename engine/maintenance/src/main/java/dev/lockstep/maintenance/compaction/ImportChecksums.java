@@ -9,8 +9,6 @@ import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
-import dev.lockstep.maintenance.compaction.CompactionPlan.Merge;
-import dev.lockstep.maintenance.compaction.CompactionPlan.Output;
 import dev.lockstep.scan.file.OldImportChecksums;
 import dev.lockstep.storage.ObjectStore;
 import java.io.IOException;
@@ -35,18 +33,10 @@ final class ImportChecksums {
         limit);
   }
 
-  /** A file stays where it is, unless a pending delete removes some of its rows. */
   static Optional<CompactionPlan> findPlan(
       Table table, FileWeights weights, Predicate<FileEntry> isAvailable) {
-    List<FileEntry> files = listFiles(table, isAvailable, CompactionPlan.MAX_INPUT_COUNT);
-    if (files.isEmpty()) {
-      return Optional.empty();
-    }
-    List<Merge> merges =
-        weights.takePrefix(files, weights.getMaxOutputWeight()).stream()
-            .map(file -> new Merge(List.of(file), Output.INPUT_IF_LIVE, /* level= */ 1))
-            .toList();
-    return Optional.of(new CompactionPlan(table, merges));
+    return new MajorPlanner(table, weights, isAvailable)
+        .planEntryUpdates(listFiles(table, isAvailable, CompactionPlan.MAX_INPUT_COUNT));
   }
 
   /** Returns {@code output}, with block checksums if it is an import that lacks them. */

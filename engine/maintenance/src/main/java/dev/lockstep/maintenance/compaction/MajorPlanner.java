@@ -84,12 +84,12 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
   }
 
   /**
-   * Plans the removal of replaced rows from a file that no merge has reached for days. It lists all
-   * files of the table.
+   * Plans the removal of replaced rows from a file that no merge has reached for days, or of
+   * dropped columns from the bounds of imports. It lists all files of the table.
    */
   Optional<CompactionPlan> findErasurePlan(Instant now) {
     if (!table.getSchema().hasPrimaryKey()) {
-      return Optional.empty();
+      return planEntryUpdates(ImportBounds.listOutdatedFiles(table, isAvailable));
     }
     long lastSequence = Sequences.getEndOfVersion(table.getContentVersion());
     return planPurge(
@@ -101,6 +101,20 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
                         >= MAX_PURGE_DELAY.toSeconds()
                     && isAvailable.test(file)
                     && hasNewerOverlap(file)));
+  }
+
+  /** Plans new entries for imported {@code files}. One stays unless a delete removes rows of it. */
+  Optional<CompactionPlan> planEntryUpdates(List<FileEntry> files) {
+    if (files.isEmpty()) {
+      return Optional.empty();
+    }
+    List<CompactionPlan.Merge> merges =
+        weights.takePrefix(files, weights.getMaxOutputWeight()).stream()
+            .map(
+                file ->
+                    new CompactionPlan.Merge(List.of(file), Output.INPUT_IF_LIVE, /* level= */ 1))
+            .toList();
+    return Optional.of(new CompactionPlan(table, merges));
   }
 
   /** Plans the rewrite of {@code file} alone, even if all its rows are live. */

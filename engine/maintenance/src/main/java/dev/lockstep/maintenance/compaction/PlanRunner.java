@@ -200,6 +200,9 @@ record PlanRunner(
                 .map(
                     output ->
                         ImportChecksums.addChecksums(output, context.store(), scratchDirectory))
+                .map(
+                    output ->
+                        ImportBounds.eraseDroppedColumns(output, plan.table().getRewriteSchema()))
                 .map(partials::aggregateOutput)
                 .toList();
         changes.add(createChange(plan.table(), version, merge.inputs(), outputs));

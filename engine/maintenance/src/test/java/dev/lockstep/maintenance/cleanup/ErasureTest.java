@@ -9,9 +9,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.MoreCollectors;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import dev.lockstep.commit.Committer;
+import dev.lockstep.commit.OpenResult;
+import dev.lockstep.commit.outcome.Fingerprint;
+import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.retention.RetentionPolicy;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.KeyHashes;
@@ -23,10 +29,16 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.input.parquet.ParquetImporter;
 import dev.lockstep.maintenance.MaintainedWarehouse;
 import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ObjectSummary;
+import dev.lockstep.storage.RestoredImports;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +53,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No object keeps a deleted value after its rewrite and the retention period. */
 class ErasureTest {
@@ -53,6 +66,8 @@ class ErasureTest {
 
   /** Column bounds keep only a prefix of this value. */
   private static final String LONG_VALUE = "-".repeat(200) + SECRET;
+
+  private static final String IMPORT_URI = "s3://lake/import.parquet";
 
   private MaintainedWarehouse warehouse;
   private TableName drivers;
@@ -166,6 +181,87 @@ class ErasureTest {
     warehouse.passTime(ERASURE_TIME);
 
     assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/idle-outcome-keeps-deleted-key.md",
+      withExceptions = AssertionError.class)
+  void erasesMessageOfRefusalInIdleWarehouse() {
+    Committer committer = warehouse.context.committer();
+    var opened = (OpenResult.Opened) committer.openAttempt("key", Fingerprint.of(new byte[0]));
+    Outcome outcome =
+        committer.submit(
+            opened.attempt(),
+            ChangeSet.of(new Change.DropView(new TableName("fleet", SECRET))),
+            ConflictChecker.CONSERVATIVE);
+    checkState(outcome instanceof Outcome.Refused, "outcome=%s is no refusal", outcome);
+    warehouse.createTable("last", false);
+    checkState(!listKeysWithSecret().isEmpty(), "no object has the message");
+
+    for (int day = 0; day < 7; day++) {
+      warehouse.sequencerScheduler.advance(Duration.ofDays(1));
+      warehouse.passTime(Duration.ofDays(1), RetentionPolicy.DEFAULT);
+    }
+
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void erasesBoundsOfDroppedColumnOfImportedFile(@TempDir Path directory) throws Exception {
+    TableName table = importFileWithSecret(directory);
+    Table imported = warehouse.getTable(table);
+    TableSchema schema =
+        imported.getSchema().evolve(imported.getSchema().columns().subList(0, 2), List.of());
+    warehouse.commit(_ -> List.of(new Change.AlterTable(TableTarget.of(imported), schema)));
+    warehouse.compactFully();
+
+    warehouse.passTime(ERASURE_TIME);
+
+    assertThat(listKeysWithSecret()).isEmpty();
+    assertThat(warehouse.readRowsCold(new VersionSelector.Latest(), table)).hasSize(20_000);
+    assertThat(warehouse.metrics.compactionBytesWritten.sum()).isZero();
+    assertThat(warehouse.verify().problems()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/copies-outlive-erasure.md",
+      withExceptions = AssertionError.class)
+  void erasesRestoredImportOfDroppedTable(@TempDir Path directory) throws Exception {
+    Table table = warehouse.getTable(importFileWithSecret(directory));
+    String copyKey = RestoredImports.formatKey(IMPORT_URI);
+    warehouse.objects.putIfAbsent(copyKey, warehouse.objects.getObject(IMPORT_URI));
+    warehouse.commit(_ -> List.of(new Change.DropTable(TableTarget.of(table))));
+
+    warehouse.passTime(Duration.ofDays(7));
+
+    assertThat(listKeysWithSecret()).doesNotContain(copyKey);
+  }
+
+  /** The file is too large for a merge, and the maximum of its last column is the secret. */
+  private TableName importFileWithSecret(Path directory) throws Exception {
+    Path file = directory.resolve("import.parquet");
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "COPY (SELECT i AS id, i AS customer, if(i = 0, '%s', '0' || repeat(md5(i::VARCHAR), 40)) AS payload FROM range(20000) r(i)) TO '%s' (FORMAT parquet, COMPRESSION uncompressed)"
+              .formatted(SECRET, file));
+    }
+    warehouse.objects.overwriteObject(IMPORT_URI, Files.readAllBytes(file));
+    Table table = warehouse.getTable(warehouse.createTable("imported", false));
+    warehouse.commit(
+        stager -> {
+          DataFile imported =
+              new ParquetImporter(warehouse.objects, stager)
+                  .importFile(IMPORT_URI, table.getSchema())
+                  .getFirst();
+          return List.of(
+              new Change.WriteRows(
+                  TableTarget.of(table), List.of(new EntryContent.Rows(imported)), null));
+        });
+    checkState(!listKeysWithSecret().isEmpty(), "no bounds have the value");
+    return table.getName();
   }
 
   @Test
