@@ -5,6 +5,7 @@ import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.NestedValue;
 import java.util.HashSet;
 import java.util.Set;
+import org.apache.arrow.flatbuf.Endianness;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Type;
@@ -20,6 +21,11 @@ final class ArrowSchemaValidator {
   private ArrowSchemaValidator() {}
 
   static void checkSchema(Schema schema) {
+    // Arrow's Java reader ignores the byte order.
+    if (schema.endianness() != Endianness.Little) {
+      throw new InvalidInputException(
+          "the Arrow data is big-endian; write it as little-endian, or as Parquet");
+    }
     ArrowSchemaValidator validator = new ArrowSchemaValidator();
     for (int index = 0; index < schema.fieldsLength(); index++) {
       Field field = schema.fields(index);

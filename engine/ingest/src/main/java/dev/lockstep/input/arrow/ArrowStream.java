@@ -12,10 +12,10 @@ import dev.lockstep.parquet.InvalidInputException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import org.apache.arrow.compression.CommonsCompressionFactory;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.OutOfMemoryException;
 import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.Float2Vector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.apache.arrow.vector.util.ValueVectorUtility;
@@ -60,10 +60,8 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
         () -> {
           if (reader == null) {
             reader =
-                new ArrowStreamReader(
-                    new ArrowMessageReader(ArrowFiles.openStream(file), allocator),
-                    allocator,
-                    CommonsCompressionFactory.INSTANCE);
+                new CheckedStreamReader(
+                    new ArrowMessageReader(ArrowFiles.openStream(file), allocator), allocator);
           }
           if (!reader.loadNextBatch()) {
             return null;
@@ -78,7 +76,8 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
   }
 
   /**
-   * Arrow's type validation refuses every map, so a nested vector gets only that of its buffers.
+   * Arrow's type validation refuses every map and half-precision float, so nested and such vectors
+   * get only that of their buffers.
    */
   private static void validateBatch(VectorSchemaRoot batch) {
     for (FieldVector vector : batch.getFieldVectors()) {
@@ -88,7 +87,7 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
           vector.getName(),
           vector.getValueCount(),
           batch.getRowCount());
-      if (vector.getField().getChildren().isEmpty()) {
+      if (vector.getField().getChildren().isEmpty() && !(vector instanceof Float2Vector)) {
         ValueVectorUtility.validate(vector);
       } else {
         vector.accept(new ValidateVectorBufferVisitor(), null);

@@ -85,11 +85,13 @@ final class LaterHeaders {
     if (foundNames.size() > Math.max(1, loadedIndexes.length / 2)) {
       return true;
     }
+    if (loadedIndexes.length != 1) {
+      return false;
+    }
     // With one known name, the header itself is no better evidence than one name in a row.
     int index = loadedIndexes[0];
-    return loadedIndexes.length == 1
-        && (trimField(fields[index]).equals(names.get(index))
-            || (isFirstRow && !headerNames.containsAll(foundNames)));
+    return trimField(fields[index]).equals(names.get(index))
+        || (isFirstRow && !headerNames.containsAll(foundNames));
   }
 
   private static Set<String> createNameSet(List<String> names) {
