@@ -23,7 +23,7 @@ Safety does not depend on either rule: the epoch fences the previous sequencer.
 
 ## What remains of K37
 
-In a cluster of two nodes with a cut between them, each side sees the same as if the other were at fault. Any rule that replaces the sequencer would also depose a healthy one, and then its successor. Commits through the sequencer's own node continue.
+[A cut between the only two nodes](two-nodes-keep-sequencer.md) is a limit of the design.
 One catalog or store member down and another restarting leaves one of three, which is no majority. [Large PUTs that fail](large-puts-keep-epoch.md) are still open.
 
 ## Tests
