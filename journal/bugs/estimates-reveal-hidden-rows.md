@@ -23,11 +23,12 @@
 | Tested rows, which decide about workers and the memory forecast | Returned rows |
 | Memory for decoding, which counted toward the statement's limit | Only in the node's budget |
 | A materialized view that was used because a file's hidden groups matched | Used only if a visible group matches |
+| Cached partial aggregates, which a filter on hidden bounds had the node compute, and which changed a later sum's rounding. The first fix missed this; a tester of it found it (retest-tenants-2). | Only stored ones are used |
 
 **Options that were rejected without building them.** Estimates from the policy's filter alone still count the hidden rows of shared files, which a join with `range(n)` reads out. A constant estimate would hash the large side of a join. Ignoring the order hint would make a tenant's ten newest rows a scan of its whole history.
 
-**Cost.** Only for tokens with claims. A join, a large aggregation and any statement that DuckDB runs first count the visible rows. `DISTINCT ON` reads all of them. Cold scans fetch ahead but do not decode ahead, and text is grouped without dictionaries. Not measured.
+**Cost.** Only for tokens with claims. A join, a large aggregation and any statement that DuckDB runs first count the visible rows. `DISTINCT ON` reads all of them, and a materialized view serves only compacted files. Cold scans fetch ahead but do not decode ahead, and text is grouped without dictionaries. Not measured.
 
 **What remains.** The stored order [depends on the sizes of files](row-order-reveals-file-sizes.md).
 
-**Test.** `HiddenRowsTest` changes only the values and the number of hidden rows, and compares columns, rows in order, errors and the executor. `MaterializedViewTest.givesATenantEqualRowsIfOnlyHiddenGroupsDiffer` does so for partial aggregates.
+**Test.** `HiddenRowsTest` changes only the values and the number of hidden rows, and compares columns, rows in order, errors and the executor. `MaterializedViewTest.givesATenantEqualRowsIfOnlyHiddenGroupsDiffer` and `givesATenantOneSumWhicheverPartialsAreCached` do so for partial aggregates.

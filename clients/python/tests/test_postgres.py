@@ -251,9 +251,12 @@ def test_view_has_the_same_values_over_http(cluster_directory: Path) -> None:
                 ts::date AS day, payload->>'a' AS a FROM {schema}.t"""
         )
         rows = connection.execute(f"SELECT * FROM {schema}.v").fetchall()
+        connection.execute("SET TimeZone = 'UTC'")
+        utc_rows = connection.execute(f"SELECT * FROM {schema}.v").fetchall()
     table = (
         lockstep.Client.from_cluster_directory(cluster_directory).query(f"FROM {schema}.v").table
     )
 
     assert rows == [(500000, Decimal("0.000002000002"), datetime.date(2026, 3, 2), "1.50")]
-    assert [tuple(row.values()) for row in table.to_pylist()] == rows
+    assert utc_rows == [(500000, Decimal("0.000002000002"), datetime.date(2026, 3, 1), "1.50")]
+    assert [tuple(row.values()) for row in table.to_pylist()] == utc_rows

@@ -39,6 +39,12 @@ final class PartitionLoader implements AutoCloseable {
   /** The worker seeks before its next poll. Until then it reports the offsets before the seek. */
   private boolean isSeekPending;
 
+  /**
+   * If a pause or resume has interrupted a rebalance, the worker discards the next poll's records
+   * without a seek. So the first delivery after a rebalance seeks again.
+   */
+  private boolean mayHaveLostPoll;
+
   PartitionLoader(TaskServices services) {
     this.services = services;
     this.context = services.context();
@@ -52,6 +58,7 @@ final class PartitionLoader implements AutoCloseable {
    */
   void openPartitions() {
     runStep(this::startSession);
+    mayHaveLostPoll = true;
   }
 
   /** Commits the buffer, so that the position is near a record on which a converter has failed. */
@@ -75,7 +82,9 @@ final class PartitionLoader implements AutoCloseable {
     isSeekPending = false;
     runStep(
         () -> {
-          if (session != null && session.getPartitions().equals(context.assignment())) {
+          if (session != null
+              && !mayHaveLostPoll
+              && session.getPartitions().equals(context.assignment())) {
             session.loadRecords(records);
           } else {
             // The records precede the seek, so they are dropped.
@@ -106,6 +115,7 @@ final class PartitionLoader implements AutoCloseable {
   }
 
   private void startSession() {
+    mayHaveLostPoll = false;
     discardSession();
     StreamPositions positions = new StreamPositions(services, context.assignment());
     context.offset(positions.getOffsets());

@@ -47,6 +47,19 @@ class DeliveryTest extends SinkTestBase {
   }
 
   @Test
+  void loadsAPollThatTheWorkerDiscardsAfterARebalance() throws Exception {
+    FakeWorker worker = startWorker();
+    addEvents(1, 2);
+    worker.loader.openPartitions();
+    var _ = worker.fetchRecords();
+    addEvents(3);
+
+    worker.loadAllRecords();
+
+    assertThat(readIds()).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
   void fencesZombieTask() throws Exception {
     FakeWorker zombie = startWorker();
     zombie.loadAllRecords();

@@ -57,6 +57,10 @@ final class FakeWorker implements SinkTaskContext {
   }
 
   void pollOnce() {
+    loader.loadRecords(fetchRecords());
+  }
+
+  List<SinkRecord> fetchRecords() {
     consumedOffsets.putAll(requestedSeeks);
     requestedSeeks.clear();
     List<SinkRecord> records = new ArrayList<>();
@@ -78,7 +82,7 @@ final class FakeWorker implements SinkTaskContext {
             consumedOffsets.put(partition, (long) end);
           }
         });
-    loader.loadRecords(records);
+    return records;
   }
 
   private SinkRecord copyRecord(SinkRecord record) {

@@ -13,6 +13,7 @@ import java.util.Set;
  * @param schema all columns of those partial aggregates
  * @param groupedColumnIds the table's columns that they hold unchanged, under the same ids
  * @param aggregator computes partial aggregates that are not stored, possibly after the scan ends
+ * @param usesCachedPartials whether such aggregates may be computed and read
  */
 public record RollupRequest(
     long rollupId,
@@ -20,4 +21,5 @@ public record RollupRequest(
     Set<Integer> groupedColumnIds,
     List<Column> columns,
     Filter filter,
-    FileAggregator aggregator) {}
+    FileAggregator aggregator,
+    boolean usesCachedPartials) {}

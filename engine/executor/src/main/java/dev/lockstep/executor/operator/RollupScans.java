@@ -143,7 +143,8 @@ final class RollupScans {
                     match.definition().getGroupedColumnIds(),
                     groups.request().columns(),
                     groups.request().filter(),
-                    new RollupAggregator(table, rollup)))
+                    new RollupAggregator(table, rollup),
+                    /* usesCachedPartials= */ true))
             .orElseThrow(
                 () ->
                     new UnsupportedPlanException("no selected file has usable partial aggregates"));

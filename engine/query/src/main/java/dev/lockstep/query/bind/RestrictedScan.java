@@ -78,7 +78,8 @@ final class RestrictedScan implements Scan {
 
   /**
    * Only a rollup that groups by the policy's columns has no group with both visible and hidden
-   * rows. It needs a visible group, because a file may be selected for its hidden ones.
+   * rows. It needs a visible group, because a file may be selected for its hidden ones. For that
+   * reason an earlier query could also have chosen which partial aggregates are cached.
    */
   @Override
   public Optional<RollupSplit> splitByRollup(RollupRequest rollup) {
@@ -93,7 +94,8 @@ final class RestrictedScan implements Scan {
             rollup.groupedColumnIds(),
             rollup.columns(),
             groupFilter,
-            rollup.aggregator());
+            rollup.aggregator(),
+            /* usesCachedPartials= */ false);
     ScanRequest groups = ScanRequest.of(request.table(), rollup.columns(), groupFilter);
     ScanRequest rawRows = copyRequest(request, Filter.all(), null);
     return filtered

@@ -47,7 +47,7 @@ final class RollupCoverage {
   }
 
   private void addFile(ScanEntry file) {
-    if (!tryAddStoredPartial(file) && !tryAddCachedPartial(file)) {
+    if (!tryAddStoredPartial(file) && !(rollup.usesCachedPartials() && tryAddCachedPartial(file))) {
       rawFiles.add(file);
     }
   }

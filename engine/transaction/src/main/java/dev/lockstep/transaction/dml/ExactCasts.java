@@ -30,6 +30,9 @@ final class ExactCasts {
   private static final String ERROR_MARKER = "inexact assignment: ";
   private static final int MAX_EXACT_DOUBLE_DIGITS = 15;
 
+  private static final Pattern DISTANT_DATE =
+      Pattern.compile("^(?:\\d{5,}|\\d{4}(?=.{6} \\(BC\\)))(-\\d\\d-\\d\\d)(?: \\(BC\\))?");
+
   /** A literal, or a parameter as {@link SqlLiterals} renders it. */
   private static final Pattern NUMBER =
       Pattern.compile(
@@ -87,6 +90,14 @@ final class ExactCasts {
     return value.startsWith("CAST(") && value.endsWith(" AS " + type + ")");
   }
 
+  /** DuckDB writes a distant year in an unambiguous form that files lack. The rest is checked. */
+  private static String replaceDistantYear(String text, ColumnType type) {
+    return switch (type.kind()) {
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> DISTANT_DATE.matcher(text).replaceFirst("2000$1");
+      default -> text;
+    };
+  }
+
   /** Returns an expression that an ordinary cast to the type of {@code column} converts exactly. */
   static String renderCast(String value, Column column, BoundTable table) {
     ColumnType type = column.type();
@@ -97,7 +108,8 @@ final class ExactCasts {
     }
     ValueConverter converter = new ValueConverter(table.schema(), InputOptions.DEFAULT);
     try {
-      findText(value).ifPresent(text -> converter.convertValue(text, column));
+      findText(value)
+          .ifPresent(text -> converter.convertValue(replaceDistantYear(text, type), column));
     } catch (InvalidInputException e) {
       throw e.withPosition("table " + table.name());
     }

@@ -19,8 +19,10 @@ import dev.lockstep.transaction.Operation;
 import dev.lockstep.transaction.Transaction;
 import dev.lockstep.transaction.WarehouseTestBase;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.assertj.core.api.AbstractStringAssert;
 import org.junit.jupiter.api.BeforeEach;
@@ -183,6 +185,28 @@ final class MaterializedViewTest extends WarehouseTestBase {
   }
 
   @Test
+  void givesATenantOneSumWhicheverPartialsAreCached() {
+    // Beside 1e20, each 1 is lost in a sum of rows, and their group survives.
+    warehouse.execute(
+        "CREATE TABLE fleet.rides AS SELECT 1 AS tenant, (range % 9999 = 0)::INT AS kind,"
+            + " if(range = 0, 1e20, if(range = 9999, -1e20, 1))::DOUBLE AS meters FROM range(10000)",
+        "CREATE MATERIALIZED VIEW fleet.sums AS SELECT tenant, kind, sum(meters) FROM fleet.rides GROUP BY 1, 2",
+        "CREATE POLICY own ON fleet.rides USING (tenant = lockstep_claim('tenant'))");
+    Set<List<?>> sums = new HashSet<>();
+    for (int round = 0; round < 4; round++) {
+      sums.add(
+          warehouse
+              .queryAsTenant(Map.of("tenant", "1"), "SELECT sum(meters) FROM fleet.rides")
+              .readAllRows());
+      assertThat(warehouse.query("FROM fleet.sums")).hasSize(2);
+      awaitBackgroundWork();
+    }
+
+    assertThat(queryPartials("FROM fleet.sums")).hasSize(2);
+    assertThat(sums).hasSize(1);
+  }
+
+  @Test
   void appliesTheRowPolicyToCachedPartials() {
     warehouse.execute(
         "CREATE TABLE fleet.rides AS SELECT 't' || range % 4 AS tenant, range AS meters FROM range(10000)",
@@ -196,6 +220,7 @@ final class MaterializedViewTest extends WarehouseTestBase {
                   .queryAsTenant(Map.of("tenant", "t" + tenant), "FROM fleet.by_tenant")
                   .readAllRows())
           .hasToString("[[t%d, %d]]", tenant, 9996 + tenant);
+      assertThat(warehouse.query("FROM fleet.by_tenant")).hasSize(4);
       awaitBackgroundWork();
       assertThat(warehouse.query("FROM fleet.no_groups")).containsExactly("null");
       awaitBackgroundWork();
