@@ -15,12 +15,17 @@ A replica sent the last batch before it closed the page. A cancelled call, such 
 
 ## Fix
 
-The replica closes the page first. A cancellation releases the quota at once. A call that a quota refuses is dropped while another is open.
+The replica closes the page first, and a cancellation releases the quota at once. A tenant with `concurrent_statements` gets no call that may be discarded: no hedge, and none before its version is confirmed.
+For other quotas, a refused call is dropped while another is open.
+
+## Failed attempts
+
+With hedges kept, 2 of 20,000 queries were still refused. A cancellation reaches a replica asynchronously.
 
 ## Cost
 
-None known. A cancellation still reaches a replica asynchronously, so a query that follows a hedged one can find it counted for that moment.
+Such a tenant waits for a slow replica, and for a frozen one until it is suspected. Its forwarded pages check their version before they run. Not measured.
 
 ## Tests
 
-`TenantUsageTest.admitsSequentialQueriesUnderAQuotaOfOneStatement`, which depends on timing to fail. It has one replica, so no test covers hedges under a quota.
+`TenantUsageTest.admitsSequentialQueriesUnderAQuotaOfOneStatement`, which depends on timing to fail. `ForwardingTest.hedgesNoQueryOfATenantWithAStatementQuota`.

@@ -27,6 +27,7 @@ import dev.lockstep.common.TenantShares;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.auth.Quota;
 import dev.lockstep.server.metrics.DatasetMetrics;
 import dev.lockstep.server.proto.ForwardedQuery;
 import dev.lockstep.server.proto.ForwardedStatement;
@@ -64,6 +65,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -111,6 +113,7 @@ class ForwardingTest extends SingleNodeTest {
   private final List<FreezableProxy> proxies = new ArrayList<>();
   private final List<RpcServer> servers = new ArrayList<>();
   private volatile long maxRpcNanos = Long.MAX_VALUE;
+  private volatile Quota quota;
   private final MonotonicClock rpcClock =
       () -> Math.min(MonotonicClock.SYSTEM.getNanos(), maxRpcNanos);
   @AutoClose private final RpcClient rpcClient = new RpcClient(SECURITY, rpcClock);
@@ -279,6 +282,20 @@ class ForwardingTest extends SingleNodeTest {
   }
 
   @Test
+  void hedgesNoQueryOfATenantWithAStatementQuota() {
+    quota = new Quota("token:admin", null, 1L);
+    IntStream.range(0, 500).forEach(_ -> runQuery());
+    maxRpcNanos = MonotonicClock.SYSTEM.getNanos();
+    behaviors.add(Behavior.STALL);
+
+    var nodeName = CompletableFuture.supplyAsync(this::runQuery, Futures.VIRTUAL_THREADS);
+
+    assertThat(nodeName)
+        .failsWithin(Duration.ofSeconds(1))
+        .withThrowableOfType(TimeoutException.class);
+  }
+
+  @Test
   void hedgesANewShapeAsOneThatMayBeFatal() {
     // Earns back the hedges that the first, slow calls may have used.
     IntStream.range(0, 500).forEach(_ -> runQuery());
@@ -370,14 +387,14 @@ class ForwardingTest extends SingleNodeTest {
         () -> false);
   }
 
-  private static LocalExecutor createExecutor(NodeServices services) {
+  private LocalExecutor createExecutor(NodeServices services) {
     return new LocalExecutor(
         services.engine(),
         services.snapshots(),
         services.scheduler(),
         services.membership(),
         new TenantShares(MonotonicClock.SYSTEM),
-        new QuotaLimiter(_ -> null, MonotonicClock.SYSTEM),
+        new QuotaLimiter(_ -> quota, MonotonicClock.SYSTEM),
         new StatementRecorder(
             new SlowQueryLog(Duration.ofMinutes(1)),
             new QueryLog("node", InstantSource.system()),

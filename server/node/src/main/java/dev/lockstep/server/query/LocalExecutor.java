@@ -128,6 +128,11 @@ public final class LocalExecutor {
     return query;
   }
 
+  /** A discarded call ends asynchronously, and until then would count toward such a quota. */
+  boolean allowsDiscardedCalls(Caller caller) {
+    return !quotas.limitsConcurrentStatements(caller.principal().tenantId());
+  }
+
   void recordRefusal(String dataset) {
     membership.recordRefusal(dataset);
   }
@@ -163,7 +168,7 @@ public final class LocalExecutor {
     Supplier<Snapshot> latest = Suppliers.memoize(() -> snapshots.readLatest(datasets));
     LocalPage page = new LocalPage(caller, request, datasets, shape);
     try {
-      // A cancelled page, such as the slower call of a hedge, leaves its quota before it has
+      // A cancelled page leaves its quota before it has
       // stopped.
       Runnable quotaRelease = quotas.admitPage(page.tenant)::close;
       caller.cancellation().addListener(quotaRelease);

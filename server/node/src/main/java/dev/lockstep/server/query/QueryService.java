@@ -162,6 +162,7 @@ public final class QueryService {
     // Only the last statement would show whether a page has read anything but its dataset.
     if (request.statements().size() == 1
         && snapshots.hasWitnesses()
+        && executor.allowsDiscardedCalls(statement.getCaller())
         && speculation.allowsRequest(request, datasets)) {
       Optional<PageSource> page =
           new Dispatch(statement, request, datasets, /* checksVersion= */ true).openConfirmedPage();
@@ -385,7 +386,8 @@ public final class QueryService {
         if (calls.isEmpty()
             || calls.size() + lostCount >= MAX_ATTEMPTS
             || lostExecutionCount > 0
-            || refusal != null) {
+            || refusal != null
+            || !executor.allowsDiscardedCalls(statement.getCaller())) {
           return;
         }
         long executionCount = calls.stream().filter(call -> !wasFrozenBefore(call)).count();

@@ -39,6 +39,11 @@ public final class QuotaLimiter {
         && String.valueOf(error.getMessage()).startsWith(REFUSAL_PREFIX);
   }
 
+  public boolean limitsConcurrentStatements(String tenantId) {
+    Quota quota = quotaFinder.apply(tenantId);
+    return quota != null && quota.concurrentStatements() != null;
+  }
+
   /** Admits a page of {@code tenant}, or throws {@code OVERLOADED}. Only the first close counts. */
   public Admission.Ticket admitPage(TenantShare tenant) {
     Quota quota = quotaFinder.apply(tenant.getTenantId());
