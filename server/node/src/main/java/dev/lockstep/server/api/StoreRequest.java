@@ -136,11 +136,8 @@ public final class StoreRequest {
   }
 
   private Instant computeReadExpiryTime() {
-    return backends
-        .store()
-        .estimateServerTime()
-        .orElseGet(Instant::now)
-        .plus(READ_SIGNATURE_LIFETIME);
+    Instant storeTime = backends.store().estimateServerTime().orElse(Instant.now());
+    return storeTime.plus(READ_SIGNATURE_LIFETIME);
   }
 
   public static void checkAllowed(boolean isAllowed, String reason) {
