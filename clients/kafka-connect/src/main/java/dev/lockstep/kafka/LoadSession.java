@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Range;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.client.Changes;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -37,7 +38,10 @@ final class LoadSession implements AutoCloseable {
   /** One commits, and one checks the logs meanwhile. */
   private static final int THREAD_COUNT = 2;
 
-  private static final int MAX_REPORT_ATTEMPTS = 3;
+  private static final int MAX_REPORT_ATTEMPTS = 16;
+
+  /** Separates the attempts, so that one busy period of the machine cannot affect them all. */
+  private static final Duration REPORT_RETRY_DELAY = Duration.ofMillis(50);
 
   private static final Duration BUSY_POLL_TIMEOUT = Duration.ofMillis(10);
   private static final Duration IDLE_POLL_TIMEOUT = Duration.ofMillis(500);
@@ -199,6 +203,7 @@ final class LoadSession implements AutoCloseable {
       if (!acknowledgement.isDone() || !services.config().hasDeadLetterQueue()) {
         return new BufferEntry.Reported(acknowledgement);
       }
+      Uninterruptibles.sleepUninterruptibly(REPORT_RETRY_DELAY);
     }
     return new BufferEntry.Fatal(
         new DataException(

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HttpOnlyClientTest extends JavaClientTestBase {
   @AutoClose
@@ -112,6 +113,20 @@ class HttpOnlyClientTest extends JavaClientTestBase {
           .isInstanceOf(IllegalArgumentException.class);
     }
     assertThat(http.query(Query.of("FROM " + table)).getRows()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/http-client-values-for-new-columns.md",
+      withExceptions = AssertionError.class)
+  void refusesBytesForATextColumnThatTheCommitCreates() {
+    Changes changes =
+        new Changes()
+            .executeSql("CREATE TABLE fleet.names (name VARCHAR)")
+            .appendRows("fleet.names", List.of(Map.of("name", new byte[] {'N'})));
+
+    assertThatThrownBy(() -> http.commitChanges("names", changes))
+        .isInstanceOf(RuntimeException.class);
   }
 
   @Test
