@@ -183,6 +183,20 @@ def test_run_transaction(cluster: Cluster, proxy: Proxy) -> None:
     assert cluster.read_distances("totals") == [100]
 
 
+def test_run_transaction_that_is_not_repeatable(cluster: Cluster, proxy: Proxy) -> None:
+    client = lockstep.Client(proxy.url, cluster.token, retry_timeout_s=0)
+    restarted_client = lockstep.Client(proxy.url, cluster.token, retry_timeout_s=0)
+
+    def build_operations(_: lockstep.Snapshot) -> list[lockstep.Operation]:
+        return [lockstep.Append("fleet.events", create_reader())]
+
+    lose_responses(proxy, lambda: client.run_transaction("events", build_operations))
+
+    assert client.run_transaction("events", build_operations).replayed
+    assert restarted_client.run_transaction("events", build_operations).replayed
+    assert cluster.read_distances() == [1, 2]
+
+
 def test_command_with_key(
     cluster: Cluster, proxy: Proxy, base_version: int, tmp_path: Path
 ) -> None:

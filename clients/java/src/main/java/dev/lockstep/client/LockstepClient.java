@@ -23,12 +23,15 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.arrow.memory.BufferAllocator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Queries and changes a cluster. Thread-safe; create one per process. */
 public final class LockstepClient implements AutoCloseable {
   /** The number of times that one call of {@link #runTransaction} runs its body at most. */
   public static final int MAX_RUN_COUNT = 20;
 
+  private static final Logger LOG = LoggerFactory.getLogger(LockstepClient.class);
   private static final Backoff CONFLICT_BACKOFF =
       new Backoff(Duration.ofMillis(20), Duration.ofSeconds(2));
   private static final Set<ErrorCode> RERUN_CODES =
@@ -38,6 +41,7 @@ public final class LockstepClient implements AutoCloseable {
       "the function was not run again, because it may have consumed its input; if each run sees all of the input, use runRepeatableTransaction";
 
   private static final int MAX_FAILED_KEY_COUNT = 10_000;
+  private static final int MAX_UNKNOWN_COMMIT_COUNT = 256;
 
   /** Well within the 24 hours for which a refusal is kept after it was last read. */
   private static final Duration REFUSAL_RECHECK_AGE = Duration.ofHours(12);
@@ -53,6 +57,10 @@ public final class LockstepClient implements AutoCloseable {
   /** The keys of the functions that are not repeatable, and have run without a known commit. */
   private final Cache<String, Boolean> failedKeys =
       CacheBuilder.newBuilder().maximumSize(MAX_FAILED_KEY_COUNT).build();
+
+  /** By run key, the commits of such functions that may still arrive. */
+  private final Cache<String, Transaction> unknownCommits =
+      CacheBuilder.newBuilder().maximumSize(MAX_UNKNOWN_COMMIT_COUNT).build();
 
   LockstepClient(
       ClientConfig config,
@@ -147,7 +155,8 @@ public final class LockstepClient implements AutoCloseable {
    * refusal is final, so at most one of these keys ever commits.
    *
    * <p>If the key has committed, {@code body} runs on the preceding version, and its changes are
-   * compared with the committed ones instead of being applied.
+   * compared with the committed ones instead of being applied. After an unknown outcome, the
+   * earlier call's commit is first sent again.
    *
    * @throws LockstepException with {@code CONFLICT} or {@code ATTEMPT_DISCARDED} where {@link
    *     #runRepeatableTransaction} would run {@code body} again. With {@code OUTCOME_UNKNOWN} if
@@ -173,9 +182,13 @@ public final class LockstepClient implements AutoCloseable {
     int runCount = 0;
     long startNanos = clock.getNanos();
     while (true) {
-      switch (beginTransaction(key + "#" + keyIndex)) {
+      String runKey = key + "#" + keyIndex;
+      if (!isRepeatable) {
+        resendUnknownCommit(runKey);
+      }
+      switch (beginTransaction(runKey)) {
         case Committed committed -> {
-          runWithoutCommit(committed.version() - 1, body).checkCommittedAs(key + "#" + keyIndex);
+          runWithoutCommit(committed.version() - 1, body).checkCommittedAs(runKey);
           return committed;
         }
         case Refused _ -> keyIndex++;
@@ -200,6 +213,9 @@ public final class LockstepClient implements AutoCloseable {
           } catch (RuntimeException e) {
             if (!isRepeatable) {
               failedKeys.put(key, true);
+              if (transaction.hasUnknownOutcome()) {
+                unknownCommits.put(runKey, transaction);
+              }
             }
             if (!(e instanceof LockstepException error && RERUN_CODES.contains(error.getCode()))) {
               throw e;
@@ -216,6 +232,24 @@ public final class LockstepClient implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** The function cannot build its commit again, but its attempt may still be open. */
+  private void resendUnknownCommit(String runKey) {
+    Transaction transaction = unknownCommits.getIfPresent(runKey);
+    if (transaction == null) {
+      return;
+    }
+    try {
+      var _ = transaction.sendCommit();
+    } catch (LockstepException e) {
+      if (transaction.hasUnknownOutcome()) {
+        throw e;
+      }
+      // Beginning the key tells its state, which no late request can change any more.
+      LOG.info("the commit of key={} failed when it was sent again: {}", runKey, e.getMessage());
+    }
+    unknownCommits.invalidate(runKey);
   }
 
   private boolean areRunsRefused(String key, int runCount) {

@@ -58,6 +58,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
   private boolean hasStagedRows;
   private boolean hasRead;
   private boolean finished;
+  private boolean hasUnknownOutcome;
 
   Transaction(
       Transport transport,
@@ -200,19 +201,30 @@ public final class Transaction implements BeginResult, AutoCloseable {
     uploadPack();
     request.put("content_digest", computeContentDigest());
     finished = true;
+    return sendCommit();
+  }
+
+  /** Sends the request that {@link #commit} has completed. */
+  Committed sendCommit() {
     try {
       JsonNode response = transport.sendCommit(attempt.getKey(), request);
       pinDataDirectory();
       return new Committed(
           response.required("version").asLong(), response.required("replayed").asBoolean());
     } catch (LockstepException e) {
-      if (e.getCode() != ErrorCode.OUTCOME_UNKNOWN && e.getCode() != ErrorCode.CONFLICT) {
+      hasUnknownOutcome = e.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+      if (!hasUnknownOutcome && e.getCode() != ErrorCode.CONFLICT) {
         attempt.abandon();
       }
       throw e;
     } finally {
       attempt.stopRenewal();
     }
+  }
+
+  /** Returns whether the last failure of {@link #sendCommit} was {@code OUTCOME_UNKNOWN}. */
+  boolean hasUnknownOutcome() {
+    return hasUnknownOutcome;
   }
 
   /** Throws {@code IDEMPOTENCY_KEY_REUSED} unless {@code committedKey} has the same changes. */

@@ -30,8 +30,9 @@ class JavaClientFaultTest extends JavaClientTestBase {
 
   private static final String COLUMNS = "id BIGINT, total BIGINT";
 
-  @Test
-  void jobThatCrashesAtAnyStepCommitsOnceAfterRestart() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jobThatCrashesAtAnyStepCommitsOnceAfterRestart(boolean isRepeatable) {
     String events = createTable(COLUMNS);
     String copies = createTable(COLUMNS);
     List<Long> steps = LongStream.range(0, STEP_COUNT).boxed().toList();
@@ -39,7 +40,9 @@ class JavaClientFaultTest extends JavaClientTestBase {
     // Concurrent, because each restart waits for the lease of the crashed job to expire.
     List<Committed> results =
         Futures.mapConcurrently(
-            steps, step -> crashAndRestart(step, events, copies), Futures.VIRTUAL_THREADS);
+            steps,
+            step -> crashAndRestart(step, events, copies, isRepeatable),
+            Futures.VIRTUAL_THREADS);
 
     assertThat(readRows(events))
         .isEqualTo(steps.stream().map(step -> List.of(step, 1L)).toList())
@@ -48,8 +51,9 @@ class JavaClientFaultTest extends JavaClientTestBase {
     assertThat(results.getLast().replayed()).isTrue();
   }
 
-  private static Committed crashAndRestart(long crashStep, String events, String copies) {
-    String key = "crash " + crashStep;
+  private static Committed crashAndRestart(
+      long crashStep, String events, String copies, boolean isRepeatable) {
+    String key = "crash %s %d".formatted(events, crashStep);
     Consumer<Transaction> job =
         transaction -> {
           transaction.append(events, createRow(crashStep, 1));
@@ -74,18 +78,26 @@ class JavaClientFaultTest extends JavaClientTestBase {
         };
     try (FaultyProxy proxy = new FaultyProxy(config.urls().getFirst(), crash);
         LockstepClient crashing = connectThrough(proxy, Duration.ZERO)) {
-      assertThatThrownBy(() -> crashing.runRepeatableTransaction(key, job))
+      assertThatThrownBy(() -> runJob(crashing, key, job, isRepeatable))
           .satisfies(
               hasCode(
                   crashStep >= STEP_COUNT - 2 ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return client.runRepeatableTransaction(key, job);
+    return runJob(client, key, job, isRepeatable);
   }
 
-  @Test
-  void resolvesLostCommitResponseByKey() throws IOException {
+  private static Committed runJob(
+      LockstepClient runner, String key, Consumer<Transaction> job, boolean isRepeatable) {
+    return isRepeatable
+        ? runner.runRepeatableTransaction(key, job)
+        : runner.runTransaction(key, job);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resolvesLostCommitResponseByKey(boolean isRepeatable) throws IOException {
     String table = createTable(COLUMNS);
     AtomicInteger responseCount = new AtomicInteger();
     FaultyProxy.Fault fault =
@@ -95,12 +107,8 @@ class JavaClientFaultTest extends JavaClientTestBase {
                 && responseCount.incrementAndGet() <= 2;
     try (FaultyProxy proxy = new FaultyProxy(config.urls().getFirst(), fault);
         LockstepClient unlucky = connectThrough(proxy, config.retryTimeout())) {
-      assertThat(
-              unlucky
-                  .runRepeatableTransaction(
-                      "lost response", transaction -> transaction.append(table, createRow(1, 1)))
-                  .replayed())
-          .isTrue();
+      Consumer<Transaction> job = transaction -> transaction.append(table, createRow(1, 1));
+      assertThat(runJob(unlucky, "lost response " + table, job, isRepeatable).replayed()).isTrue();
     }
     assertThat(readRows(table)).hasSize(1);
   }

@@ -2,6 +2,7 @@ package dev.lockstep.cli.javaclient;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterators;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Retries with rows that can be iterated only once. */
 class OneShotInputTest extends JavaClientTestBase {
@@ -180,6 +182,43 @@ class OneShotInputTest extends JavaClientTestBase {
     }
 
     assertThat(readRows(table)).containsExactly(List.of(1L));
+  }
+
+  @Test
+  void resendsTheCommitOfAFunctionThatIsNotRepeatableAfterALostRequest() throws IOException {
+    String table = createTable("id BIGINT");
+    Consumer<Transaction> body = transaction -> transaction.append(table, createOneShotRows(1L));
+    AtomicBoolean dropsCommit = new AtomicBoolean(true);
+    FaultyProxy.Fault fault =
+        (request, _) -> request.equals("POST /v1/commits") && dropsCommit.get();
+
+    try (FaultyProxy proxy = new FaultyProxy(config.urls().getFirst(), fault);
+        LockstepClient proxied = connectThrough(proxy, Duration.ZERO)) {
+      for (int index = 0; index < 2; index++) {
+        assertThatThrownBy(() -> proxied.runTransaction("lost " + table, body))
+            .satisfies(hasCode(ErrorCode.OUTCOME_UNKNOWN));
+      }
+      dropsCommit.set(false);
+      assertThat(proxied.runTransaction("lost " + table, body).replayed()).isTrue();
+    }
+
+    assertThat(readRows(table)).containsExactly(List.of(1L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/repeated-call-consumes-equal-item.md",
+      withExceptions = AssertionError.class)
+  void losesNoEqualItemOfAnOuterIteratorInARepeatedCall() {
+    String table = createTable("id BIGINT");
+    Iterator<Long> ids = List.of(1L, 1L).iterator();
+    Consumer<Transaction> body =
+        transaction -> transaction.append(table, createOneShotRows(ids.next()));
+    client.runTransaction("feed " + table, body);
+
+    Throwable refusal = catchThrowable(() -> client.runTransaction("feed " + table, body));
+
+    assertThat(refusal != null || ids.hasNext()).as("the call fails or takes no item").isTrue();
   }
 
   @Test
