@@ -1,10 +1,12 @@
 package dev.lockstep.transaction;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.schema.TableName;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +46,25 @@ class StoredSizeTest extends WarehouseTestBase {
         .contains("limit of 8388608");
     warehouse.execute(createView(7, 1_000_001), createView(8, 1_000));
     assertThat(warehouse.query("FROM fleet.view7")).containsExactly("1000001");
+  }
+
+  @Test
+  void countsTheColumnsThatViewsRecord() {
+    for (int index = 0; index < 8; index++) {
+      warehouse.execute(createView(index, 1_040_000));
+    }
+    String columns =
+        IntStream.range(0, 400)
+            .mapToObj(index -> "%s%d INTEGER".formatted("c".repeat(100), index))
+            .collect(joining(", "));
+    warehouse.execute("CREATE TABLE fleet.wide (%s)".formatted(columns));
+    warehouse.execute("CREATE VIEW fleet.first_star AS SELECT * FROM fleet.wide");
+
+    warehouse
+        .assertRefused(
+            ErrorCode.LIMIT_EXCEEDED,
+            () -> warehouse.execute("CREATE VIEW fleet.second_star AS SELECT * FROM fleet.wide"))
+        .contains("limit of 8388608");
   }
 
   private static String createView(int index, int length) {

@@ -117,6 +117,19 @@ class ViewScopeTest extends EndpointTestBase {
         .anyMatch(line -> line.matches("executor.java.*"));
   }
 
+  @Test
+  void summarizesAViewWithQualify() throws SQLException {
+    execute(ROWS);
+    executeInEngine("CREATE VIEW latest AS " + bindNames(VIEWS.getFirst(), List.of("x", "y"), ""));
+    executeInEngine("CREATE TABLE copied AS FROM latest");
+
+    for (String sql : List.of("SUMMARIZE @v", "SUMMARIZE SELECT k FROM @v", "DESCRIBE FROM @v")) {
+      assertThat(queryInEngine(sql.replace("@v", "latest")))
+          .isNotEmpty()
+          .isEqualTo(queryInEngine(sql.replace("@v", "copied")));
+    }
+  }
+
   private static String bindNames(String sql, List<String> aliases, String relation) {
     return sql.replace("@a", aliases.get(0)).replace("@b", aliases.get(1)).replace("@v", relation);
   }

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After any DDL, a view means what it meant at its creation, or the DDL or the view fails. */
 class ViewSignatureTest extends EndpointTestBase {
@@ -161,6 +162,10 @@ class ViewSignatureTest extends EndpointTestBase {
         "SELECT count(*) FROM (FROM t UNION ALL FROM t) | ALTER TABLE t ADD COLUMN x integer | 6",
         "SELECT max(x) FROM (FROM t UNION ALL BY NAME FROM u) | ALTER TABLE t ADD COLUMN y integer | 7",
         "FROM t UNION ALL BY NAME FROM u ORDER BY x LIMIT 1 | ALTER TABLE u ADD COLUMN fee integer | null,null,10,null,1",
+        "SELECT * FROM t JOIN u USING (n) ORDER BY 1 | ALTER TABLE t ADD COLUMN y integer | 1,a,10,3,null,1",
+        "SELECT *, -k AS m FROM t ORDER BY 4 LIMIT 1 | ALTER TABLE t ADD COLUMN y integer | 3,c,30,1,null,-3",
+        "SELECT k, unnest([7]), sum(n) FROM (FROM t) WHERE k = 1 GROUP BY 1 | ALTER TABLE t ADD COLUMN y integer | 1,7,10",
+        "SELECT * FROM u a JOIN u b USING (x) WHERE x = 1 | ALTER TABLE u ADD COLUMN y integer | 1,10,null,10,null",
         "SELECT max(c) FROM t e(a, b, c) | ALTER TABLE t DROP COLUMN fee | 30"
       })
   void followsAChangeThatKeepsItsMeaning(String query, String change, String expectedRow)
@@ -180,6 +185,11 @@ class ViewSignatureTest extends EndpointTestBase {
         "SELECT * FROM t, u",
         "SELECT e FROM (SELECT *, 1 FROM t) s(a, b, c, d, e)",
         "SELECT *, -k FROM t ORDER BY 5 LIMIT 1",
+        "SELECT * EXCLUDE (k), -n FROM t ORDER BY 4 LIMIT 1",
+        "SELECT * FROM t, u ORDER BY ALL",
+        "SELECT * FROM t, (SELECT 1 AS name, * FROM u) s ORDER BY name",
+        "SELECT count(*) FROM t a NATURAL JOIN t b",
+        "PIVOT t ON note IN ('a') USING sum(n)",
         "SELECT #5 FROM t, u"
       })
   void failsIfANewColumnTakesAnotherOnesNameOrPosition(String query) throws SQLException {
@@ -187,6 +197,62 @@ class ViewSignatureTest extends EndpointTestBase {
     executeInEngine("CREATE VIEW v AS " + query);
     assertThat(queryInEngine("FROM v")).isNotEmpty();
     executeInEngine("ALTER TABLE t ADD COLUMN x integer");
+
+    assertThatThrownBy(() -> queryInEngine("FROM v")).hasMessageContaining(LOST_MEANING);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT count(*) FROM t NATURAL JOIN u | u | y",
+        "SELECT * FROM t JOIN u USING (n) | u | y",
+        "SELECT * FROM t, json_each('[1]') | prices | value"
+      })
+  void failsIfANewColumnCollidesWithOneThatItDoesNotRecord(
+      String query, String otherTable, String column) throws SQLException {
+    createTables();
+    executeInEngine("CREATE VIEW v AS " + query);
+    executeInEngine("ALTER TABLE %s ADD COLUMN %s integer".formatted(otherTable, column));
+    assertThat(queryInEngine("FROM v")).isNotEmpty();
+    executeInEngine("ALTER TABLE t ADD COLUMN %s integer".formatted(column));
+
+    assertThatThrownBy(() -> queryInEngine("FROM v")).hasMessageContaining(LOST_MEANING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM t WHERE (k, n) IN (SELECT * FROM u)",
+        "SELECT coalesce(*COLUMNS(*)) FROM u",
+        "SELECT x FROM u whole ORDER BY whole LIMIT 1"
+      })
+  void failsIfColumnsMoveInARowOfValues(String query) throws SQLException {
+    createTables();
+    executeInEngine("CREATE VIEW v AS " + query);
+    assertThat(queryInEngine("FROM v")).isNotEmpty();
+    executeInEngine("CREATE OR REPLACE TABLE u AS SELECT n, x FROM u");
+
+    assertThatThrownBy(() -> queryInEngine("FROM v")).hasMessageContaining(LOST_MEANING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/view-with-column-list-fails-after-rename.md",
+      withExceptions = LockstepException.class)
+  void followsARenamedColumnThatItReadsByPosition() throws SQLException {
+    createTables();
+    executeInEngine("CREATE VIEW v(p, q) AS SELECT * FROM u");
+    executeInEngine("ALTER TABLE u RENAME COLUMN n TO amount");
+
+    assertThat(queryInEngine("SELECT sum(q) FROM v")).containsExactly("80");
+  }
+
+  @Test
+  void failsIfADroppedColumnHadTheOrdinal() throws SQLException {
+    createTables();
+    executeInEngine("CREATE VIEW v AS SELECT *, k + 0 FROM t ORDER BY 4 LIMIT 1");
+    executeInEngine("ALTER TABLE t DROP COLUMN fee");
 
     assertThatThrownBy(() -> queryInEngine("FROM v")).hasMessageContaining(LOST_MEANING);
   }

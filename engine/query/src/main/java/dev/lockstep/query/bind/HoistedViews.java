@@ -18,6 +18,9 @@ final class HoistedViews {
   private static final Pattern QUALIFY = Pattern.compile("(?i)\\bQUALIFY\\b");
   private static final Pattern WITH_KEYWORDS = Pattern.compile("^WITH (RECURSIVE )?");
 
+  /** DuckDB accepts no WITH directly before these. */
+  private static final Pattern SUMMARY_KEYWORD = Pattern.compile("^[ (]*(SUMMARIZE|DESCRIBE)\\b");
+
   private final List<String> definitions = new ArrayList<>();
 
   private HoistedViews() {}
@@ -38,7 +41,8 @@ final class HoistedViews {
     var keywords = WITH_KEYWORDS.matcher(query);
     return keywords.find()
         ? keywords.group() + definitions + ", " + query.substring(keywords.end())
-        : "WITH " + definitions + " " + query;
+        : (SUMMARY_KEYWORD.matcher(query).find() ? "WITH %s FROM (%s)" : "WITH %s %s")
+            .formatted(definitions, query);
   }
 
   /** Returns {@code query} as a whole statement, which defines the views that it hoists. */

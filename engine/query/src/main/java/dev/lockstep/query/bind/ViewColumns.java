@@ -3,6 +3,7 @@ package dev.lockstep.query.bind;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.lockstep.common.ErrorCode;
@@ -30,23 +31,21 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** Records the columns of a view's sources in its signature, and compares them with it later. */
 final class ViewColumns {
-  /** Makes the name of a column one that no statement can write. */
+  /** With its source's index, makes a column's name one that no text or other source has. */
   private static final String MASK = ErrorTranslator.INTERNAL_PREFIX + "masked";
 
   private static final Pattern SPELLING =
-      Pattern.compile(MASK + "|\"query_location(_length)?\":\\d+,?");
-
-  /** Such a union is meant to merge the columns that have one name. */
-  private static final Pattern BY_NAME = Pattern.compile("(?i)\\bBY\\s+NAME\\b");
+      Pattern.compile(MASK + "\\d+|\"query_location(_length)?\":\\d+,?");
 
   /** A source, and the columns that it has gained or lost and that the view may notice. */
   private record Difference(Source source, List<Field> current, Set<Field> changed) {
     /** Returns an empty relation with the columns of both times, but names only for one time. */
-    String renderStub(boolean isOriginal) {
+    String renderStub(boolean isOriginal, String mask) {
       Set<Field> all = new LinkedHashSet<>(current);
       all.addAll(changed);
       return all.stream()
@@ -55,7 +54,7 @@ final class ViewColumns {
                 boolean isVisible =
                     !changed.contains(field) || current.contains(field) != isOriginal;
                 return ExposedRelations.renderNull(
-                    new ResultColumn(field.name() + (isVisible ? "" : MASK), field.type()));
+                    new ResultColumn(field.name() + (isVisible ? "" : mask), field.type()));
               })
           .collect(joining(", ", "(SELECT ", ")"));
     }
@@ -66,6 +65,7 @@ final class ViewColumns {
   private final StatementParser.Parsed parsed;
   private final Function<TableName, Optional<List<ResultColumn>>> sourceDescriber;
   private final Set<String> identifiers;
+  private final Supplier<Boolean> hasJoin;
 
   /** {@code sourceDescriber} returns the current columns of a table or view, if it has any. */
   ViewColumns(
@@ -77,6 +77,7 @@ final class ViewColumns {
     this.view = view;
     this.parsed = parsed;
     this.sourceDescriber = sourceDescriber;
+    this.hasJoin = Suppliers.memoize(() -> StarPositions.hasJoin(execution, parsed.sql()));
     this.identifiers =
         Lexer.tokenize(parsed.sql()).stream()
             .filter(Token::isIdentifier)
@@ -139,7 +140,8 @@ final class ViewColumns {
     Optional<String> originalPlan = createPlan(renderer, differences, true);
     if (originalPlan.isEmpty()
         || !originalPlan.equals(createPlan(renderer, differences, false))
-        || differences.stream().anyMatch(this::changesKeyword)) {
+        || differences.stream().anyMatch(this::changesKeyword)
+        || differences.stream().anyMatch(this::mayJoinItselfNaturally)) {
       throw createError(
           differences.stream()
               .map(
@@ -153,11 +155,15 @@ final class ViewColumns {
   private Difference compareSource(ViewSignature signature, Source source, List<Field> current) {
     List<String> oldNames = Lists.transform(source.columns(), Field::name);
     List<String> newNames = Lists.transform(current, Field::name);
+    int commonCount = Math.min(oldNames.size(), newNames.size());
     int comparedCount =
         switch (source.usage()) {
           case NAMES, STAR -> 0;
-          case LEADING_POSITIONS -> Math.min(oldNames.size(), newNames.size());
-          case ALL_POSITIONS -> Math.max(oldNames.size(), newNames.size());
+          case LEADING_POSITIONS -> commonCount;
+          case ALL_POSITIONS ->
+              StarPositions.countUsedPositions(execution, parsed.sql()) <= commonCount
+                  ? commonCount
+                  : Math.max(oldNames.size(), newNames.size());
         };
     if (!oldNames.stream()
         .limit(comparedCount)
@@ -174,7 +180,7 @@ final class ViewColumns {
         Sets.symmetricDifference(
             new LinkedHashSet<>(source.columns()), new LinkedHashSet<>(current))) {
       if (replacedNames.contains(field.name())
-          ? mayCollide(signature, source, field.name())
+          ? mayCollide(field.name())
           : signature.hasFixedTypes()) {
         changed.add(field);
       }
@@ -182,14 +188,22 @@ final class ViewColumns {
     return new Difference(source, current, changed);
   }
 
-  /** Returns whether a column {@code name} of {@code source} can hide something else. */
-  private boolean mayCollide(ViewSignature signature, Source source, String name) {
-    return identifiers.contains(name)
-        || identifiers.contains("natural")
-        || (signature.sources().stream()
-                .filter(other -> !other.equals(source))
-                .anyMatch(other -> Lists.transform(other.columns(), Field::name).contains(name))
-            && !BY_NAME.matcher(parsed.sql()).find());
+  /**
+   * Returns whether a column {@code name} can hide something else. A join or {@code unnest} also
+   * brings columns that the signature lacks: those of functions, and those that came later.
+   */
+  private boolean mayCollide(String name) {
+    return identifiers.contains(name) || identifiers.contains("unnest") || hasJoin.get();
+  }
+
+  /** Both operands then have the same masked columns, which NATURAL JOIN matches. */
+  private boolean mayJoinItselfNaturally(Difference difference) {
+    TableName name = difference.source().name();
+    return identifiers.contains("natural")
+        && parsed.template().scans().stream()
+                .filter(scan -> RelationResolver.qualifyName(scan, view.dataset()).equals(name))
+                .count()
+            > 1;
   }
 
   /** A column takes precedence over a session keyword, which the template has already replaced. */
@@ -208,7 +222,8 @@ final class ViewColumns {
       List<Difference> differences,
       boolean isOriginal) {
     Map<TableName, String> stubs = new LinkedHashMap<>();
-    differences.forEach(each -> stubs.put(each.source().name(), each.renderStub(isOriginal)));
+    differences.forEach(
+        each -> stubs.put(each.source().name(), each.renderStub(isOriginal, MASK + stubs.size())));
     String query = SqlLiterals.quote("FROM (" + renderer.apply(stubs) + ")");
     String plan =
         String.valueOf(

@@ -1,10 +1,14 @@
 package dev.lockstep.query.sql;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.duckdb.Execution;
+import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.ViewSignature.Usage;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -15,7 +19,8 @@ public final class StarPositions {
 
   public static Usage findUsage(Execution execution, String sql) {
     List<ObjectNode> nodes = Ast.listNodes(Ast.parse(execution, sql));
-    if (nodes.stream().anyMatch(node -> Ast.hasClass(node, "POSITIONAL_REFERENCE"))) {
+    if (nodes.stream()
+        .anyMatch(node -> Ast.hasClass(node, "POSITIONAL_REFERENCE") || groupsByStar(node))) {
       return Usage.ALL_POSITIONS;
     }
     if (nodes.stream().anyMatch(node -> renamesStar(node) || hasOrdinalOfStar(node))) {
@@ -23,10 +28,57 @@ public final class StarPositions {
           ? Usage.ALL_POSITIONS
           : Usage.LEADING_POSITIONS;
     }
-    // The operands must have equal widths, so they can gain a column only together.
-    return nodes.stream().anyMatch(StarPositions::combinesStarByPosition)
+    // The operands of a union or IN must have equal widths, so they gain a column only together.
+    return nodes.stream()
+                .anyMatch(node -> combinesStarByPosition(node) || expandsStarToValues(node))
+            || sortsByWholeRow(nodes)
         ? Usage.LEADING_POSITIONS
         : Usage.STAR;
+  }
+
+  /** Returns whether the query has a join, whose operands can have columns of one name. */
+  public static boolean hasJoin(Execution execution, String sql) {
+    return Ast.listNodes(Ast.parse(execution, sql)).stream()
+        .anyMatch(node -> Ast.hasType(node, "JOIN"));
+  }
+
+  /**
+   * Returns how many leading columns of a star the query refers to by position. A source with that
+   * many columns fills those positions before any that it gains or loses at its end.
+   */
+  public static int countUsedPositions(Execution execution, String sql) {
+    List<ObjectNode> nodes = Ast.listNodes(Ast.parse(execution, sql));
+    long plainStarCount =
+        nodes.stream()
+            .flatMap(node -> node.path("select_list").valueStream())
+            .filter(StarPositions::isPlainStar)
+            .count();
+    if (nodes.stream().filter(node -> Ast.hasClass(node, "STAR")).count() != plainStarCount
+        || nodes.stream().anyMatch(node -> Ast.hasType(node, "PIVOT"))) {
+      return Integer.MAX_VALUE;
+    }
+    return nodes.stream().mapToInt(StarPositions::findLastPosition).max().orElse(0);
+  }
+
+  /** Returns whether {@code item} is a star that omits no column. */
+  private static boolean isPlainStar(JsonNode item) {
+    return Ast.hasClass(item, "STAR")
+        && !item.path("columns").asBoolean()
+        && item.path("exclude_list").isEmpty()
+        && item.path("qualified_exclude_list").isEmpty();
+  }
+
+  private static int findLastPosition(JsonNode node) {
+    if (Ast.hasClass(node, "POSITIONAL_REFERENCE")) {
+      return node.path("index").asInt(Integer.MAX_VALUE);
+    }
+    if (renamesStar(node)) {
+      return Math.max(node.path("aliases").size(), node.path("column_name_alias").size());
+    }
+    return streamOrdinalsOfStar(node)
+        .mapToInt(key -> key.at("/literal/text").asInt(Integer.MAX_VALUE))
+        .max()
+        .orElse(0);
   }
 
   private static boolean renamesStar(JsonNode node) {
@@ -40,12 +92,18 @@ public final class StarPositions {
   }
 
   private static boolean hasOrdinalOfStar(JsonNode query) {
-    return selectsStar(query)
-        && Stream.concat(
-                query.path("group_expressions").valueStream(),
-                query.path("modifiers").valueStream().flatMap(StarPositions::streamKeys))
-            .map(key -> Ast.hasClass(key, "COLLATE") ? key.path("child") : key)
-            .anyMatch(key -> Ast.hasClass(key, "CONSTANT") || Ast.hasClass(key, "STAR"));
+    return streamOrdinalsOfStar(query).findAny().isPresent();
+  }
+
+  private static Stream<JsonNode> streamOrdinalsOfStar(JsonNode query) {
+    if (!selectsStar(query)) {
+      return Stream.empty();
+    }
+    return Stream.concat(
+            query.path("group_expressions").valueStream(),
+            query.path("modifiers").valueStream().flatMap(StarPositions::streamKeys))
+        .map(key -> Ast.hasClass(key, "COLLATE") ? key.path("child") : key)
+        .filter(key -> Ast.hasClass(key, "CONSTANT") || Ast.hasClass(key, "STAR"));
   }
 
   private static Stream<JsonNode> streamKeys(JsonNode modifier) {
@@ -58,6 +116,38 @@ public final class StarPositions {
     return !query.has("select_list")
         && !Ast.getText(query, "setop_type").equals("UNION_BY_NAME")
         && selectsStar(query);
+  }
+
+  /** Matches {@code (a, b) IN (SELECT * ...)} and {@code coalesce(*COLUMNS(*))}. */
+  private static boolean expandsStarToValues(JsonNode node) {
+    return Ast.hasType(node, "OPERATOR_UNPACK")
+        || (Ast.getText(node, "subquery_type").equals("ANY")
+            && selectsStar(node.at("/subquery/node")));
+  }
+
+  /** PIVOT without GROUP BY groups by every column of its source that it does not read. */
+  private static boolean groupsByStar(JsonNode node) {
+    JsonNode source = node.path("source");
+    return Ast.hasType(node, "PIVOT")
+        && !node.path("aggregates").isEmpty()
+        && node.path("groups").isEmpty()
+        && (!Ast.hasType(source, "SUBQUERY") || selectsStar(source.at("/subquery/node")));
+  }
+
+  private static boolean sortsByWholeRow(List<ObjectNode> nodes) {
+    Set<String> relationNames =
+        nodes.stream()
+            .filter(Ast::isRelation)
+            .flatMap(node -> Stream.of(Ast.getText(node, "alias"), Ast.getText(node, "table_name")))
+            .map(Identifiers::normalize)
+            .collect(toSet());
+    return nodes.stream()
+        .flatMap(node -> node.path("orders").valueStream())
+        .map(order -> Ast.getTexts(order.at("/expression/column_names")))
+        .anyMatch(
+            names ->
+                names.size() == 1
+                    && relationNames.contains(Identifiers.normalize(names.getFirst())));
   }
 
   private static boolean selectsStar(JsonNode query) {

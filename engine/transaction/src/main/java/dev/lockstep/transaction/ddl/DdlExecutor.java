@@ -242,11 +242,13 @@ public final class DdlExecutor {
                 .formatted(
                     create.query(),
                     String.join(", ", Lists.transform(create.columnNames(), Identifiers::quote)));
-    ViewLimits.checkLength(workspace.getSnapshot(), name, sql + create.postgresTemplate());
+    String storedText = sql + create.postgresTemplate();
+    ViewLimits.checkLength(name, storedText);
     ViewSignature signature =
         workspace
             .getEngine()
             .createViewSignature(workspace.getQueryContext(), name, sql, create.isTranslated());
+    ViewLimits.checkTotalLength(workspace.getSnapshot(), name, storedText, signature);
     String baseTable = create.isMaterialized() ? materializedViews.addRollup(name, sql) : "";
     workspace.addDefinitionChange(
         new Change.PutView(

@@ -5,8 +5,13 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.ViewSignature;
+import org.jspecify.annotations.Nullable;
 
-/** Bounds the text of views, which a node holds in memory whenever it lists their dataset. */
+/**
+ * Bounds the texts and signatures of views, which a node holds in memory whenever it lists their
+ * dataset.
+ */
 final class ViewLimits {
   private static final int MAX_VIEW_LENGTH = 1 << 20;
   private static final int MAX_TOTAL_LENGTH = 8 << 20;
@@ -17,29 +22,41 @@ final class ViewLimits {
   private ViewLimits() {}
 
   /** Throws {@code LIMIT_EXCEEDED} unless the view {@code name} may have the text {@code sql}. */
-  static void checkLength(Snapshot snapshot, TableName name, String sql) {
+  static void checkLength(TableName name, String sql) {
     if (sql.length() > MAX_VIEW_LENGTH) {
       throw new LockstepException(
           ErrorCode.LIMIT_EXCEEDED,
           "view %s has %d characters, above the limit of %d; store long lists in tables"
               .formatted(name, sql.length(), MAX_VIEW_LENGTH));
     }
-    if (sql.length() < MIN_COUNTED_LENGTH) {
+  }
+
+  /** Throws {@code LIMIT_EXCEEDED} unless the dataset has room for the view {@code name}. */
+  static void checkTotalLength(
+      Snapshot snapshot, TableName name, String sql, ViewSignature signature) {
+    long totalLength = sql.length() + computeLength(signature);
+    if (totalLength < MIN_COUNTED_LENGTH) {
       return;
     }
-    long totalLength = sql.length();
     for (Relation relation :
         snapshot.listRelations(snapshot.findDataset(name.dataset()).orElseThrow())) {
       if (relation instanceof Relation.View view
           && !name.equals(new TableName(name.dataset(), view.name()))) {
-        totalLength += view.sql().length() + view.postgresTemplate().length();
+        totalLength +=
+            view.sql().length()
+                + view.postgresTemplate().length()
+                + computeLength(view.signature());
       }
     }
     if (totalLength > MAX_TOTAL_LENGTH) {
       throw new LockstepException(
           ErrorCode.LIMIT_EXCEEDED,
-          "with view %s, the views of its dataset have %d characters, above the limit of %d"
+          "with view %s, the views of its dataset have %d characters in their texts and their sources' column lists, above the limit of %d"
               .formatted(name, totalLength, MAX_TOTAL_LENGTH));
     }
+  }
+
+  private static long computeLength(@Nullable ViewSignature signature) {
+    return signature == null ? 0 : signature.toProto().getSerializedSize();
   }
 }
