@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Expressions keep PostgreSQL's meaning in and above the syntax that only DuckDB has. */
 class EngineSyntaxTest extends EndpointTestBase {
@@ -42,6 +43,8 @@ class EngineSyntaxTest extends EndpointTestBase {
           PIVOT t ON kind IN ('gps'), id IN (1, 3) USING arg_max(note, fee) GROUP BY kind ==> gps|12.61|null
           FROM (SELECT kind, id, fee FROM t) PIVOT (sum(fee) FOR (kind, id) IN (('gps', 2))) ==> 1.01
           PIVOT (SELECT kind FROM t) ON kind IN ('gps', 'other') ==> 2|0
+          PIVOT (SELECT id, id + 1 AS other FROM t) USING sum(id) ==> 3
+          PIVOT t GROUP BY kind ==> gps
           PIVOT means ON mean IN (1.5) USING max(kind) ==> gps
           SELECT p.a FROM (t JOIN means USING (kind)) PIVOT (max(mean) FOR id IN (1 AS a) GROUP BY kind) p ==> 1.5
           SELECT name, round(value, 1) FROM (UNPIVOT (SELECT speed, fee FROM t WHERE id = 1) ON *) ORDER BY 1 ==> fee|1;speed|62.3
@@ -176,6 +179,27 @@ class EngineSyntaxTest extends EndpointTestBase {
 
     assertThat(execute("DELETE FROM t WHERE try_cast(note AS numeric) < 11.5")).isEqualTo(1);
     assertThat(runQuery("SELECT id FROM t")).containsExactly("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/rare-engine-syntax-is-refused.md",
+      withExceptions = SQLException.class)
+  void unpivotsACastOfColumns() throws SQLException {
+    assertThat(
+            query("SELECT count(*) FROM (UNPIVOT (SELECT id, kind FROM t) ON COLUMNS(*)::text) u"))
+        .containsExactly("4");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/rare-engine-syntax-is-refused.md",
+      withExceptions = SQLException.class)
+  void excludesAQualifiedColumnOfUsing() throws SQLException {
+    assertThat(
+            query(
+                "SELECT count(*) FROM (SELECT * EXCLUDE (a.id) FROM t a JOIN (SELECT id FROM t) b USING (id)) j"))
+        .containsExactly("2");
   }
 
   @Test

@@ -53,6 +53,18 @@ class ViewTemplateTest extends EndpointTestBase {
   }
 
   @Test
+  void parsesATextConstantInUtcIfAnotherZoneCreatedTheView() throws SQLException {
+    execute("SET TimeZone = 'Asia/Tokyo'");
+    execute(
+        "CREATE VIEW starts AS SELECT '2026-03-01'::text::timestamptz::text AS from_text, '2026-03-01'::timestamptz::text AS from_literal");
+    execute("SET TimeZone = 'UTC'");
+
+    assertThat(query("TABLE starts"))
+        .isEqualTo(queryInEngine("FROM starts"))
+        .containsExactly("2026-03-01 00:00:00+00|2026-02-28 15:00:00+00");
+  }
+
+  @Test
   void computesInUtcOverHttp() throws SQLException {
     execute("SET TimeZone = 'Asia/Tokyo'");
     execute("CREATE VIEW tokyo AS SELECT ts::date AS day FROM t WHERE ts = '2026-03-02 05:00'");

@@ -145,7 +145,7 @@ final class Casts {
 
   /** A view parses an untyped literal at its creation, but a text constant at each read. */
   private static boolean needsReaderZone(Context context, Expression text, SqlType target) {
-    return context.findViewDraft().isPresent()
+    return context.isInView()
         && TimeZones.needsSessionZone(text.findConstant().orElseThrow(), target);
   }
 

@@ -46,11 +46,14 @@ final class PivotParser {
   /** Reads the text after {@code PIVOT source}. */
   Query readPivotStatement() {
     List<List<Entry>> axes = cursor.accept("on") ? cursor.readList(this::readAxis) : List.of();
-    List<Expression> cells =
-        cursor.accept("using")
-            ? readCells(axes)
-            : Lists.transform(combineAxes(axes), this::countRows);
-    return createPivot(List.copyOf(cells));
+    if (cursor.accept("using")) {
+      return createPivot(readCells(axes), !axes.isEmpty());
+    }
+    if (axes.isEmpty() && !cursor.isAt("group")) {
+      throw cursor.createSyntaxError();
+    }
+    List<Entry> cells = axes.isEmpty() ? List.of() : combineAxes(axes);
+    return createPivot(cells.stream().map(this::countRows).toList(), !axes.isEmpty());
   }
 
   /** Reads {@code PIVOT (...)} or {@code UNPIVOT (...)} after a FROM item. */
@@ -77,7 +80,7 @@ final class PivotParser {
       throw cursor.createSyntaxError();
     }
     cursor.setPosition(end);
-    return createPivot(cells);
+    return createPivot(cells, /* hasAxes= */ true);
   }
 
   /** Reads {@code key IN (value, ...)}. */
@@ -202,12 +205,14 @@ final class PivotParser {
         alias.isEmpty() && isLone ? cellName : cellName + "_" + alias.orElse(text));
   }
 
-  /** Reads the optional GROUP BY. Its default is the columns that PIVOT does not read. */
-  private Query createPivot(List<Expression> cells) {
+  /**
+   * Reads the optional GROUP BY. With axes, its default is the columns that PIVOT does not read.
+   */
+  private Query createPivot(List<Expression> cells, boolean hasAxes) {
     List<Expression> keys =
         cursor.accept("group", "by")
             ? cursor.readList(() -> getColumn(cursor.readName()))
-            : listUnreadColumns();
+            : hasAxes ? listUnreadColumns() : List.of();
     keys.forEach(Comparisons::checkGroupable);
     keys.forEach(context::addGroupKey);
     List<Expression> items = new ArrayList<>(keys);
