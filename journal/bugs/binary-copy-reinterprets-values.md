@@ -17,7 +17,8 @@ A lone `COPY` commits on the version that follows its transfer. It kept only the
 
 Each attempt compares the wire types with those at the start of the `COPY`, and fails with `40001` if one differs.
 
-A change that commits between a driver's own description of the table and its `COPY` cannot be seen, since the format carries no types. PostgreSQL has the same gap outside a transaction.
+Drivers take the types from the description of a query that they never run. So the types are also compared with those at the session's last description of a query of one table without parameters, unless that query has run since.
+A client that got its types in another way or session is trusted, as in PostgreSQL, since the format carries none.
 
 ## Failed attempts
 

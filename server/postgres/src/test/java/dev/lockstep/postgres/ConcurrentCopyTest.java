@@ -2,15 +2,20 @@ package dev.lockstep.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
 
-/** A lone binary COPY, during whose transfer another session replaces the table. */
+/** A binary COPY, before or during whose transfer another session replaces the table. */
 class ConcurrentCopyTest extends EndpointTestBase {
   @Test
   void failsIfTheTypeOfAColumnChanges() throws SQLException {
@@ -26,16 +31,71 @@ class ConcurrentCopyTest extends EndpointTestBase {
     assertThat(query("TABLE t")).containsExactly("null|1500");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsIfATypeHasChangedSinceTheDescription(boolean autoCommit) throws Exception {
+    execute("CREATE TABLE t (amount float8)");
+    connection.setAutoCommit(autoCommit);
+    describeTable();
+    try (Connection other = connect("")) {
+      execute(other, "CREATE OR REPLACE TABLE t (amount bigint)");
+    }
+
+    assertSqlState("40001", () -> copyValue("1500::float8"));
+
+    if (!autoCommit) {
+      connection.rollback();
+    }
+    describeTable();
+    copyValue("1500::bigint");
+    assertThat(query("TABLE t")).containsExactly("1500");
+  }
+
+  @Test
+  void ignoresTheDescriptionOfAQueryThatHasRun() throws Exception {
+    execute("CREATE TABLE t (amount float8)");
+    describeTable();
+    assertThat(query("SELECT amount FROM t")).isEmpty();
+    execute("CREATE OR REPLACE TABLE t (amount bigint)");
+
+    copyValue("1500::bigint");
+
+    assertThat(query("TABLE t")).containsExactly("1500");
+  }
+
+  private void describeTable() throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement("SELECT amount FROM t")) {
+      assertThat(statement.getMetaData().getColumnCount()).isOne();
+    }
+  }
+
+  private void copyValue(String value) throws SQLException, IOException {
+    byte[] data = encodeValue(value);
+    getCopyManager(connection)
+        .copyIn("COPY t FROM STDIN (FORMAT binary)", new ByteArrayInputStream(data));
+  }
+
+  private byte[] encodeValue(String value) throws SQLException, IOException {
+    ByteArrayOutputStream data = new ByteArrayOutputStream();
+    try (Connection other = connect("")) {
+      getCopyManager(other)
+          .copyOut("COPY (SELECT %s) TO STDOUT (FORMAT binary)".formatted(value), data);
+    }
+    return data.toByteArray();
+  }
+
+  private static CopyManager getCopyManager(Connection session) throws SQLException {
+    return session.unwrap(PGConnection.class).getCopyAPI();
+  }
+
   private void copyDuring(String ddl) throws Exception {
     execute("CREATE TABLE t (amount float8)");
-    CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
-    ByteArrayOutputStream data = new ByteArrayOutputStream();
-    copies.copyOut("COPY (SELECT 1500::float8) TO STDOUT (FORMAT binary)", data);
-    CopyIn copy = copies.copyIn("COPY t FROM STDIN (FORMAT binary)");
+    byte[] data = encodeValue("1500::float8");
+    CopyIn copy = getCopyManager(connection).copyIn("COPY t FROM STDIN (FORMAT binary)");
     try (Connection other = connect("")) {
       execute(other, ddl);
     }
-    copy.writeToCopy(data.toByteArray(), 0, data.size());
+    copy.writeToCopy(data, 0, data.length);
     copy.endCopy();
   }
 }

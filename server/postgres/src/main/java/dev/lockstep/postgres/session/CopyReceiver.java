@@ -132,20 +132,22 @@ record CopyReceiver(
   }
 
   /** A binary value does not tell its type, and the bytes of one type can be valid for another. */
-  private static void checkTypes(Target requested, Target current) {
-    for (String name : requested.columnNames()) {
-      Optional<ScalarType> before = findWireType(requested, name);
-      Optional<ScalarType> after = findWireType(current, name);
+  private static void checkTypes(
+      List<String> columnNames, @Nullable TableSchema clientSchema, Target current) {
+    for (String name : columnNames) {
+      Optional<ScalarType> before = findWireType(clientSchema, name);
+      Optional<ScalarType> after = findWireType(current.schema(), name);
       if (before.isPresent() && after.isPresent() && !before.equals(after)) {
         throw SqlState.SERIALIZATION_FAILURE.createError(
-            "the type of column %s of %s has changed during a binary COPY; send the rows again",
+            "the type of column %s of %s has changed since the client last saw it; describe the table again, and repeat the binary COPY",
             name, current.name());
       }
     }
   }
 
-  private static Optional<ScalarType> findWireType(Target target, String columnName) {
-    return Optional.ofNullable(target.schema())
+  private static Optional<ScalarType> findWireType(
+      @Nullable TableSchema tableSchema, String columnName) {
+    return Optional.ofNullable(tableSchema)
         .flatMap(schema -> schema.findColumn(columnName))
         .map(column -> PostgresType.fromEngineName(column.type().toString()).scalar());
   }
@@ -156,7 +158,10 @@ record CopyReceiver(
     QueryContext context = queries.openContext(cancellation);
     Target target = resolveTarget(copy, context);
     if (copy.isBinary() && !block.skipsWrites()) {
-      checkTypes(requested, target);
+      checkTypes(requested.columnNames(), requested.schema(), target);
+      queries
+          .findDescribedSchema(target.name())
+          .ifPresent(described -> checkTypes(requested.columnNames(), described, target));
     }
     TableSchema schema = target.schema();
     ZoneId zone = settings.getTimeZone();

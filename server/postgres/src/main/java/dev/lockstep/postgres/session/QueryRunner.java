@@ -1,9 +1,13 @@
 package dev.lockstep.postgres.session;
 
+import com.google.common.collect.Iterables;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.postgres.catalog.CatalogQuery;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.dialect.Constants;
@@ -54,6 +58,10 @@ final class QueryRunner {
   private final ClientConnection connection;
   private final NamedObjects objects;
   private final SystemQueryRunner systemQueries;
+  private @Nullable DescribedTable describedTable;
+
+  /** The only table of the query {@code sql}, as it was when the query was described. */
+  private record DescribedTable(String sql, TableName name, TableSchema schema) {}
 
   QueryRunner(
       NodeServices services,
@@ -89,12 +97,33 @@ final class QueryRunner {
     return settings.getTimeZone();
   }
 
+  /**
+   * Returns the schema from which the client may have taken the types of a binary COPY. Drivers get
+   * them by describing a query that they never run.
+   */
+  Optional<TableSchema> findDescribedSchema(TableName name) {
+    return Optional.ofNullable(describedTable)
+        .filter(described -> described.name().equals(name))
+        .map(DescribedTable::schema);
+  }
+
+  private void recordDescription(String sql, Table table) {
+    describedTable = new DescribedTable(sql, table.getName(), table.getSchema());
+  }
+
+  private void discardDescription(String executedSql) {
+    if (describedTable != null && describedTable.sql().equals(executedSql)) {
+      describedTable = null;
+    }
+  }
+
   /** Runs a query outside any transaction, on a node whose caches hold its dataset. */
   void runRouted(
       Dialect.Statement statement,
       VersionSelector selector,
       Cancellation cancellation,
       Consumer<Rows> consumer) {
+    discardDescription(statement.sql());
     try (LazyContext context =
         new LazyContext(block.mergeSelector(selector), statement, cancellation)) {
       dialect.runQuery(
@@ -204,6 +233,7 @@ final class QueryRunner {
       Cancellation cancellation) {
     return switch (command) {
       case Command.Query _ -> {
+        discardDescription(statement.sql());
         block.selectVersion(selector);
         block.markQueried();
         yield openInTransaction(statement, cancellation);
@@ -331,6 +361,12 @@ final class QueryRunner {
         statement.getCommand() instanceof Command.Query
             ? services.engine().describe(context, translation.sql())
             : new StatementDescription(List.of(), List.of(), Set.of());
+    if (bound.tables().size() == 1 && statement.getParameterCount() == 0) {
+      context
+          .snapshot()
+          .findTable(Iterables.getOnlyElement(bound.tables()))
+          .ifPresent(table -> recordDescription(statement.getSql(), table));
+    }
     List<String> parameterTypes =
         listParameterTypes(statement, bound.parameterTypes(), translation);
     return new StatementDescription(
