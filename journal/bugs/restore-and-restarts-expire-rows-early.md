@@ -15,4 +15,4 @@
 
 **Cost.** A short suspension or a step of the only clock delays expiry, which catches up by 86 s a day. With a right clock, nothing is stored.
 
-**What no clock can show.** A jump of up to 15 minutes during a reboot looks like its downtime, and counts. A warehouse that is restored from a backup has no earlier clock, and trusts the time of the backup's version.
+**What no clock can show.** A jump of up to 15 minutes during a reboot looks like its downtime, and [counts](clock-jump-during-reboot-counts.md).

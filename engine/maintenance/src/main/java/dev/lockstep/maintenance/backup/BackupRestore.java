@@ -14,6 +14,8 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.NodeFetcher;
 import dev.lockstep.format.root.RootPointer;
+import dev.lockstep.format.schema.Timestamps;
+import dev.lockstep.maintenance.expiry.ConfirmedClock;
 import dev.lockstep.maintenance.proto.BackupManifest;
 import dev.lockstep.maintenance.proto.ImportedFile;
 import dev.lockstep.maintenance.proto.IndexedBackup;
@@ -112,6 +114,12 @@ public final class BackupRestore {
             ? RetentionPolicy.ofMillis(manifest.getRetentionMillis())
             : null,
         VersionSet.union(List.of(backup.getVersions(), VersionSet.from(fork.getVersion()))));
+    // The restored version is dated by this machine's clock, which may be ahead.
+    ConfirmedClock.writeRestoredTime(
+        target,
+        manifest.hasConfirmedTimeMicros()
+            ? Timestamps.toInstant(manifest.getConfirmedTimeMicros())
+            : Instant.ofEpochMilli(selected.getCreatedAtMillis()));
     fork.publishWarehouse(catalog, backup.getPointer());
     return new Result(selected.getVersion(), fork.getVersion());
   }

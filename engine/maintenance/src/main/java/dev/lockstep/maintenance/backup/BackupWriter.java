@@ -11,11 +11,13 @@ import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.root.VersionIndex;
+import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceContext;
+import dev.lockstep.maintenance.expiry.ConfirmedClock;
 import dev.lockstep.maintenance.proto.BackupIndex;
 import dev.lockstep.maintenance.proto.BackupManifest;
 import dev.lockstep.maintenance.proto.ImportedFile;
@@ -75,6 +77,8 @@ final class BackupWriter {
             .setRootPointer(pointer.toBytes())
             .putAllTags(tags)
             .setAccessSnapshot(accessSnapshot);
+    ConfirmedClock.findStoredTime(context.catalog())
+        .ifPresent(time -> manifest.setConfirmedTimeMicros(Timestamps.toMicros(time)));
     Backup backup = new Backup(manifest.build());
     ObjectCopier copier = new ObjectCopier(pointer.version(), scratchDirectory, progressListener);
     try (var _ = context.snapshots().holdVersions(backup.getVersions(), Duration.ZERO)) {

@@ -52,6 +52,25 @@ public final class ConfirmedClock {
     return first.until(second).abs().compareTo(TOLERANCE) <= 0;
   }
 
+  /** Returns the confirmed time that {@code catalog} has stored last. */
+  public static Optional<Instant> findStoredTime(Catalog catalog) {
+    return catalog
+        .readStale(PATH)
+        .map(entry -> Messages.parse(ConfirmedTime.parser(), entry.value()))
+        .map(stored -> Timestamps.toInstant(stored.getConfirmedTimeMicros()));
+  }
+
+  /** Makes the first catalog of {@code store} start as if it had been shut down at {@code time}. */
+  public static void writeRestoredTime(ObjectStore store, Instant time) {
+    new ConfirmedTimeCopies(store)
+        .replaceCopy(
+            ConfirmedTime.newBuilder()
+                .setConfirmedTimeMicros(Timestamps.toMicros(time))
+                .setWallTimeMicros(Timestamps.toMicros(time))
+                .setHasUncountedReboot(true)
+                .build());
+  }
+
   /**
    * Returns the latest confirmed time up to {@code wallTime}.
    *
@@ -88,7 +107,7 @@ public final class ConfirmedClock {
   /** A copy stays valid as time passes, so only a lag that has changed needs a new one. */
   private void updateCopy(ConfirmedTime stored, ConfirmedTime value) {
     if (getLag(value).compareTo(WRITE_INTERVAL) <= 0) {
-      if (getLag(stored).compareTo(WRITE_INTERVAL) > 0) {
+      if (getLag(stored).compareTo(WRITE_INTERVAL) > 0 || stored.getHasUncountedReboot()) {
         copies.deleteCopies();
       }
     } else if (!stored.getBootId().equals(bootId)

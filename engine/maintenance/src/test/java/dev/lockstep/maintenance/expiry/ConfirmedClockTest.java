@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConfirmedClockTest {
   private static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
@@ -84,6 +85,17 @@ class ConfirmedClockTest {
 
       assertThat(readTimeAfterRestart()).isEqualTo(START);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/clock-jump-during-reboot-counts.md",
+      withExceptions = AssertionError.class)
+  void acceptsNoShortJumpDuringAReboot() {
+    clockError = Duration.ofMinutes(14);
+    rebootMachine(Duration.ZERO);
+
+    assertThat(readTimeAfterRestart()).isEqualTo(START);
   }
 
   @Test
