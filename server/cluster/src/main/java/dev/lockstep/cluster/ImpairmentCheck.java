@@ -1,12 +1,16 @@
 package dev.lockstep.cluster;
 
+import dev.lockstep.cluster.membership.ClusterView;
 import dev.lockstep.cluster.membership.Duty;
+import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.Futures;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -15,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives up a node's maintenance while it cannot reach the store or the sequencer. It still answers
- * pings then, so the other nodes would not notice.
+ * Gives up a node's maintenance and readiness while it cannot reach the store or the sequencer. It
+ * still answers pings then, so the other nodes would not notice.
  */
 public final class ImpairmentCheck implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ImpairmentCheck.class);
@@ -40,7 +44,7 @@ public final class ImpairmentCheck implements AutoCloseable {
   }
 
   public void start() {
-    if (membership.getSelf().duties().contains(Duty.MAINTENANCE)) {
+    if (!ClusterView.listProbedDuties(membership.getSelf()).isEmpty()) {
       var _ =
           executor.scheduleWithFixedDelay(
               this::checkBackends, INTERVAL.toMillis(), INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
@@ -49,7 +53,7 @@ public final class ImpairmentCheck implements AutoCloseable {
 
   private void checkBackends() {
     try {
-      if (hasOtherMaintainer()) {
+      if (hasSubstitute()) {
         Futures.await(
             CompletableFuture.runAsync(this::probeBackends, Futures.VIRTUAL_THREADS)
                 .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
@@ -57,17 +61,17 @@ public final class ImpairmentCheck implements AutoCloseable {
       failureCount = 0;
     } catch (RuntimeException e) {
       if (++failureCount == MIN_FAILURE_COUNT) {
-        LOG.warn("cannot reach the store or the sequencer, so maintenance moves to other nodes", e);
+        LOG.warn("cannot reach the store or the sequencer, so other nodes take over", e);
       }
     }
     membership.setImpaired(failureCount >= MIN_FAILURE_COUNT);
   }
 
-  private boolean hasOtherMaintainer() {
+  private boolean hasSubstitute() {
+    Member self = membership.getSelf();
+    Set<Duty> duties = ClusterView.listProbedDuties(self);
     return membership.getView().getMembers().stream()
-        .anyMatch(
-            member ->
-                member.duties().contains(Duty.MAINTENANCE) && !member.equals(membership.getSelf()));
+        .anyMatch(member -> !member.equals(self) && !Collections.disjoint(member.duties(), duties));
   }
 
   private void probeBackends() {

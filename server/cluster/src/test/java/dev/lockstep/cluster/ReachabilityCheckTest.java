@@ -15,9 +15,11 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReachabilityCheckTest {
   private static final RpcSecurity SECURITY = new RpcSecurity("cluster-secret", null);
@@ -42,15 +44,10 @@ class ReachabilityCheckTest {
   void isUnreachableOnlyIfItsOwnPingAndThatOfAPeerFail(
       boolean reachesItself, boolean isReachedByPeer, boolean hasPeer, boolean expectedVerdict)
       throws InterruptedException {
-    Member peer =
-        new Member(
-            "peer", getAddress(peerServer), URI.create("http://127.0.0.1"), Set.of(Duty.QUERY), 1);
     RpcClient peerClient = isReachedByPeer == reachesItself ? goodClient : wrongClient;
     try (RpcServer server = startServer(reachesItself ? SECURITY : WRONG_SECURITY);
-        Membership membership =
-            new Membership(
-                peer, catalog.openSession(), peerServer, goodClient, MonotonicClock.SYSTEM);
-        var _ = new ReachabilityCheck(peer.rpcAddress(), catalog, peerServer, peerClient);
+        Membership membership = createMembership("peer", peerServer);
+        var _ = new ReachabilityCheck(getAddress(peerServer), catalog, peerServer, peerClient);
         var check = new ReachabilityCheck(getAddress(server), catalog, server, goodClient)) {
       if (hasPeer) {
         membership.start(() -> false);
@@ -63,6 +60,38 @@ class ReachabilityCheckTest {
 
       assertThat(check.isSelfUnreachable()).isEqualTo(expectedVerdict);
     }
+  }
+
+  @Timeout(120)
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/external-firewall-goes-unnoticed.md",
+      withExceptions = AssertionError.class)
+  void isUnreachableIfItReachesItselfButTwoPeersDoNot() throws InterruptedException {
+    try (RpcServer server = startServer(SECURITY);
+        RpcServer secondServer = startServer(SECURITY);
+        Membership first = createMembership("first", peerServer);
+        Membership second = createMembership("second", secondServer);
+        var _ = new ReachabilityCheck(getAddress(peerServer), catalog, peerServer, wrongClient);
+        var _ =
+            new ReachabilityCheck(getAddress(secondServer), catalog, secondServer, wrongClient);
+        var check = new ReachabilityCheck(getAddress(server), catalog, server, goodClient)) {
+      first.start(() -> false);
+      second.start(() -> false);
+      while (check.listMembers().size() < 2) {
+        Thread.sleep(20);
+      }
+
+      check.start();
+
+      assertThat(check.isSelfUnreachable()).isTrue();
+    }
+  }
+
+  private Membership createMembership(String name, RpcServer server) {
+    Member member =
+        new Member(name, getAddress(server), URI.create("http://127.0.0.1"), Set.of(Duty.QUERY), 1);
+    return new Membership(member, catalog.openSession(), server, goodClient, MonotonicClock.SYSTEM);
   }
 
   private static RpcServer startServer(RpcSecurity security) {

@@ -3,6 +3,7 @@ package dev.lockstep.server;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lockstep.catalog.Catalog;
+import dev.lockstep.cluster.CatalogAccessCheck;
 import dev.lockstep.cluster.ImpairmentCheck;
 import dev.lockstep.cluster.ReachabilityCheck;
 import dev.lockstep.cluster.SequencerRpc;
@@ -286,6 +287,7 @@ final class NodeAssembly {
         startBackups(maintenance, tokens, duties),
         membership,
         reachability,
+        new CatalogAccessCheck(catalog, membership, rpcServer, rpcClient),
         backends,
         metrics,
         uploadDirectory);

@@ -1,5 +1,6 @@
 package dev.lockstep.server;
 
+import dev.lockstep.cluster.CatalogAccessCheck;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.Committer;
@@ -51,6 +52,7 @@ public record NodeServices(
     BackupService backups,
     Membership membership,
     ClusterPeers peers,
+    CatalogAccessCheck catalogCheck,
     Backends backends,
     NodeMetrics metrics,
     Path uploadDirectory) {

@@ -94,6 +94,22 @@ class ClusterDutiesTest {
     }
   }
 
+  @Test
+  void failsReadinessOfTheOnlyQueryNodeThatCannotReachTheStore(@TempDir Path directory) {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      TestClient healthy = cluster.startNode(Duty.values());
+      TestClient faulty = cluster.startNode(Duty.QUERY);
+      TestCluster.waitForMembers(2, faulty, healthy);
+
+      cluster.failStoreLookups(Set.of(1));
+      TestCluster.waitUntil(() -> faulty.get("/ready").getText().contains("but others can"));
+
+      cluster.failStoreLookups(Set.of(0, 1));
+      TestCluster.waitUntil(() -> faulty.get("/ready").getStatus() == 200);
+      TestCluster.waitUntil(() -> healthy.get("/ready").getStatus() == 200);
+    }
+  }
+
   private static RpcServer startServer() {
     return RpcServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), SECURITY);
   }

@@ -11,6 +11,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import dev.lockstep.cluster.proto.ClusterViewMessage;
 import dev.lockstep.cluster.proto.MemberMessage;
@@ -152,11 +153,23 @@ public final class ClusterView {
     return standbyMembers.contains(member);
   }
 
-  /** Returns whether {@code member} is impaired, and at least half of the maintainers are not. */
+  /** Returns the duties of {@code member} whose nodes probe the store and the sequencer. */
+  public static Set<Duty> listProbedDuties(Member member) {
+    return Sets.intersection(member.duties(), Set.of(Duty.QUERY, Duty.MAINTENANCE));
+  }
+
+  /**
+   * Returns whether {@code member} is impaired, and at least half of the nodes of a duty are not.
+   */
   boolean isInImpairedMinority(Member member) {
     return impairedMembers.contains(member)
-        && !maintainers.contains(member)
-        && impairedMembers.size() <= maintainers.size();
+        && listProbedDuties(member).stream()
+            .anyMatch(
+                duty -> 2 * countMembers(impairedMembers, duty) <= countMembers(members, duty));
+  }
+
+  private static long countMembers(Collection<Member> candidates, Duty duty) {
+    return candidates.stream().filter(member -> member.duties().contains(duty)).count();
   }
 
   /** Returns the owners of {@code dataset} that answer its queries. */

@@ -7,7 +7,6 @@ import com.google.common.io.Resources;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.election.NodeIdentity;
-import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.server.NodeServices;
@@ -100,9 +99,11 @@ final class OperationsApi {
           ErrorCode.UNAVAILABLE,
           "the node is warming up; it answers requests, but more slowly than other nodes");
     }
+    if (services.catalogCheck().pollOwnFault()) {
+      throw new LockstepException(
+          ErrorCode.UNAVAILABLE, "the node cannot read the catalog, but others can");
+    }
     services.commits().getHeadTracker().readLatest();
-    // The witnesses have answered that, but commits need a session of the catalog.
-    var _ = services.backends().catalog().readStale(RootEntry.PATH);
     getHealth(exchange);
   }
 
