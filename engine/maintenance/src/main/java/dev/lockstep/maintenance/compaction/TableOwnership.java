@@ -108,13 +108,14 @@ final class TableOwnership {
     Map<String, Backlog> backlogs = new HashMap<>();
     for (Table table : snapshot.listTables(dataset)) {
       String tableName = table.getName().name();
-      if (table.getBacklog() >= STALLED_BACKLOG && filter.test(tableName)) {
+      long backlog = filter.test(tableName) ? BacklogThrottle.computeWeightedBacklog(table) : 0;
+      if (backlog >= STALLED_BACKLOG) {
         Backlog earlier = previous == null ? null : previous.backlogsByTable().get(tableName);
         long progressNanos =
-            earlier != null && earlier.entryCount() <= table.getBacklog()
+            earlier != null && earlier.entryCount() <= backlog
                 ? earlier.progressNanos()
                 : scheduler.getNanos();
-        backlogs.put(tableName, new Backlog(table.getBacklog(), progressNanos));
+        backlogs.put(tableName, new Backlog(backlog, progressNanos));
       }
     }
     return new Observation(dataset, backlogs);

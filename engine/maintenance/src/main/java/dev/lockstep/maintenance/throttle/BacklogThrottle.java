@@ -36,6 +36,15 @@ public final class BacklogThrottle implements WriteThrottle {
     }
   }
 
+  /**
+   * Returns the backlog of {@code table}, or else the one that is as near its limit as the table's
+   * delete conditions are, if that is higher.
+   */
+  public static long computeWeightedBacklog(Table table) {
+    return Math.max(
+        table.getBacklog(), table.estimatePredicateBytes() * MAX_BACKLOG / MAX_PREDICATE_BYTES);
+  }
+
   /** Returns the writes that neither truncate their table nor follow its truncation. */
   static List<Change.WriteRows> listThrottledWrites(ChangeSet changeSet) {
     Set<Long> truncatedTableIds = new HashSet<>();

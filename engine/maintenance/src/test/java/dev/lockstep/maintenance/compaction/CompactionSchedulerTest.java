@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
@@ -20,6 +21,7 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintainedWarehouse;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
+import dev.lockstep.maintenance.throttle.BacklogThrottle;
 import dev.lockstep.storage.ObjectSummary;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,6 +38,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -254,32 +257,36 @@ class CompactionSchedulerTest {
   }
 
   @Test
+  void takesOverATableWhoseDeleteConditionsDoNotShrink(@TempDir Path directory) {
+    try (MaintainedWarehouse warehouse = new MaintainedWarehouse(directory)) {
+      TableName table = warehouse.createTable("stalled", false);
+      appendRows(warehouse, table, 3);
+      String ids =
+          LongStream.range(0, 50_000).mapToObj(id -> String.valueOf(2 * id)).collect(joining(","));
+      while (warehouse.getTable(table).estimatePredicateBytes()
+          < BacklogThrottle.MAX_PREDICATE_BYTES / 2) {
+        warehouse.deleteRows(table, "id IN (%s)".formatted(ids));
+      }
+      CompactionScheduler compactions = createSubstitute(warehouse);
+
+      for (int count = 0; count < 30; count++) {
+        warehouse.scheduler.advance(TableOwnership.STALL_TIMEOUT);
+        compactions.startDueRounds();
+      }
+      compactions.close();
+
+      assertThat(warehouse.getTable(table).estimatePredicateBytes()).isZero();
+    }
+  }
+
+  @Test
   void takesOverOnlyTheTableWhoseLongBacklogDoesNotShrink(@TempDir Path directory) {
     try (MaintainedWarehouse warehouse = new MaintainedWarehouse(directory)) {
       TableName stalledTable = warehouse.createTable("stalled", false);
       TableName otherTable = warehouse.createTable("other", false);
       appendRows(warehouse, stalledTable, TableOwnership.STALLED_BACKLOG);
       appendRows(warehouse, otherTable, 3);
-      MaintenanceDuties duties =
-          new MaintenanceDuties() {
-            @Override
-            public boolean isCollector() {
-              return false;
-            }
-
-            @Override
-            public boolean ownsDataset(String dataset) {
-              return false;
-            }
-
-            @Override
-            public Optional<Predicate<String>> createSubstituteFilter(String dataset) {
-              return Optional.of(_ -> true);
-            }
-          };
-      CompactionScheduler compactions =
-          new CompactionScheduler(
-              createSynchronousContext(warehouse), warehouse.compactor, duties, warehouse.metrics);
+      CompactionScheduler compactions = createSubstitute(warehouse);
       compactions.startDueRounds();
       assertThat(warehouse.getTable(stalledTable).getBacklog())
           .isEqualTo(TableOwnership.STALLED_BACKLOG);
@@ -408,6 +415,29 @@ class CompactionSchedulerTest {
       compactions.startDueRounds();
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
     }
+  }
+
+  /** Returns the scheduler of a node that owns no table, but substitutes for all. */
+  private static CompactionScheduler createSubstitute(MaintainedWarehouse warehouse) {
+    MaintenanceDuties duties =
+        new MaintenanceDuties() {
+          @Override
+          public boolean isCollector() {
+            return false;
+          }
+
+          @Override
+          public boolean ownsDataset(String dataset) {
+            return false;
+          }
+
+          @Override
+          public Optional<Predicate<String>> createSubstituteFilter(String dataset) {
+            return Optional.of(_ -> true);
+          }
+        };
+    return new CompactionScheduler(
+        createSynchronousContext(warehouse), warehouse.compactor, duties, warehouse.metrics);
   }
 
   private static void appendRows(MaintainedWarehouse warehouse, TableName table, int commitCount) {
