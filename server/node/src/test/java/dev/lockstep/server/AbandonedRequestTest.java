@@ -3,6 +3,7 @@ package dev.lockstep.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.MemoryBudget;
@@ -11,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After each test, both nodes must have released everything that its requests held. */
 class AbandonedRequestTest {
@@ -107,6 +110,24 @@ class AbandonedRequestTest {
       }
       socket.setSoLinger(ending == Ending.RESET, 0);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/long-pipeline-hides-disconnect.md",
+      withExceptions = AssertionError.class)
+  void stopsQueryOfClientThatLeavesBehindALongPipeline() throws Exception {
+    String pipelined = formatQuery("SELECT '%s'".formatted("x".repeat(256 << 10)), "");
+    try (var _ = sendRequest(replica, formatQuery(ENDLESS_SQL, "") + pipelined)) {
+      TestCluster.waitUntil(() -> replica.get("/v1/queries").getText().contains("md5"));
+    }
+
+    Thread.sleep(Duration.ofSeconds(3));
+
+    JsonNode queries = replica.get("/v1/queries").expectOk().path("queries");
+    queries.forEach(
+        query -> replica.send("DELETE", "/v1/queries/" + query.path("id").asText(), ""));
+    assertThat(queries).isEmpty();
   }
 
   @Test

@@ -5,16 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.format.edit.HeadEditor;
+import dev.lockstep.storage.DeleteFailure;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.MultipartUpload;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IdentityCheckingStoreTest {
   private static final String ID = UUID.randomUUID().toString();
@@ -85,6 +88,36 @@ class IdentityCheckingStoreTest {
 
     assertThatThrownBy(() -> checked.putIfAbsent("metadata/1", new byte[1]))
         .hasMessageContaining(ID);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/old-node-acts-during-restore-in-place.md",
+      withExceptions = AssertionError.class)
+  void failsAPutRightAfterThePrefixGetsAnotherId() {
+    writeId(UUID.randomUUID().toString());
+
+    assertThatThrownBy(() -> store.putIfAbsent("metadata/1", new byte[1])).hasMessageContaining(ID);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/old-node-acts-during-restore-in-place.md",
+      withExceptions = AssertionError.class)
+  void deletesNothingAfterAPauseDuringARestore() {
+    ObjectStore pausing =
+        new ForwardingObjectStore(objects) {
+          @Override
+          public List<DeleteFailure> deleteObjects(Collection<String> keys) {
+            writeId(UUID.randomUUID().toString());
+            objects.putIfAbsent("data/a", new byte[1]);
+            return super.deleteObjects(keys);
+          }
+        };
+
+    var _ = new IdentityCheckingStore(pausing, ID, nanos::get).deleteObjects(List.of("data/a"));
+
+    assertThat(objects.findSize("data/a")).isPresent();
   }
 
   private void writeId(String id) {

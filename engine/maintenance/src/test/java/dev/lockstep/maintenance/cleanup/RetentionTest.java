@@ -16,6 +16,7 @@ import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.commit.proto.RetentionProtos;
 import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.RetentionPolicy;
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What holds versions across differently configured nodes, upgrades and catalog losses. */
 class RetentionTest {
@@ -398,6 +400,23 @@ class RetentionTest {
     assertThat(node.listTags()).containsOnlyKeys("audit", "next");
     assertThat(node.readPeriod()).contains(RETENTION.multipliedBy(2));
     assertThat(isRetained(version)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/old-catalog-loses-pins.md",
+      withExceptions = AssertionError.class)
+  void keepsAPinThatAnOldCatalogLacks() {
+    warehouse.passTime(RETENTION.dividedBy(2));
+    ByteString oldRecord = context.catalog().read(Retention.PATH).orElseThrow().value();
+    var _ = context.snapshots().createPin(new VersionSelector.Exact(oldVersion));
+
+    deleteRecord();
+    context.catalog().transact(new Operation.Create(Retention.PATH, oldRecord));
+    ((InMemoryCatalog) context.catalog()).reconnect();
+    warehouse.passTime(RETENTION);
+
+    assertThat(isRetained(oldVersion)).isTrue();
   }
 
   @Test

@@ -38,6 +38,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tokens under failures of the catalog, the store and the nodes. */
 class AccessLogTest {
@@ -180,6 +181,27 @@ class AccessLogTest {
 
     InMemoryObjectStore newStore = new InMemoryObjectStore();
     assertThat(FormerStores.markAsCopies(catalog, newStore, newEndpoints, _ -> objects)).isEmpty();
+    assertRefused(startNode(new InMemoryCatalog(), "store"), token, ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/unreachable-former-store-keeps-tokens.md",
+      withExceptions = AssertionError.class)
+  void refusesTheTokensOfAStoreThatWasUnreachableDuringTheMove() {
+    Warehouse.openWarehouse(catalog, objects, SystemScheduler.INSTANCE);
+    String token = createToken(startNode()).token();
+    StoreEndpoints.read(catalog).replaceEndpoints(List.of(URI.create("http://former")));
+
+    var _ =
+        FormerStores.markAsCopies(
+            catalog,
+            new InMemoryObjectStore(),
+            List.of(URI.create("http://new")),
+            _ -> {
+              throw new LockstepException(ErrorCode.UNAVAILABLE, "injected failure");
+            });
+
     assertRefused(startNode(new InMemoryCatalog(), "store"), token, ErrorCode.UNAUTHENTICATED);
   }
 
