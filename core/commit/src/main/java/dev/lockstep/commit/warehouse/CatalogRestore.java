@@ -66,6 +66,9 @@ public final class CatalogRestore {
     String warehouseId = readId(store);
     StoredPacks packs = new StoredPacks(store);
     checkSingleHistory(store, packs);
+    if (!acceptsDataLoss) {
+      checkNoCommitsBeyondFork(store, packs);
+    }
     List<PackId> candidates = packs.listCandidates();
     observation.run();
     checkUnchanged(store, candidates);
@@ -160,6 +163,32 @@ public final class CatalogRestore {
     if (pack.isPresent()) {
       throw createDivergenceRefusal(store, pack.get(), "the last restore");
     }
+    Optional<PackId> foreignPack =
+        WarehouseFork.findForeignEpoch(store).flatMap(packs::findNewestPack);
+    if (foreignPack.isPresent()) {
+      throw createForeignRestoreRefusal(store, foreignPack.get().getObjectKey());
+    }
+  }
+
+  /** A copy and a node that outlived the backup restore can leave the same packs. */
+  private static void checkNoCommitsBeyondFork(ObjectStore store, StoredPacks packs) {
+    Optional<PackId> pack = packs.findPackBeyondFork();
+    if (pack.isPresent()) {
+      throw Warehouse.createRefusal(
+          "%s holds two histories: a backup was restored there, and %s continues its original; repeat the copy, and delete the objects that its source does not have, or give --accept-data-loss to discard the original's later commits"
+              .formatted(store.getLocation(), pack.get().getObjectKey()));
+    }
+  }
+
+  /** Returns whether only a restore, and no series of elections, leads to {@code epoch}. */
+  static boolean isRestoredEpoch(long epoch, long earlierEpoch) {
+    return epoch - earlierEpoch > EPOCH_GAP / 2;
+  }
+
+  static LockstepException createForeignRestoreRefusal(ObjectStore store, String key) {
+    return Warehouse.createRefusal(
+        "%s holds two histories: another catalog was restored there, as %s shows; repeat the copy, and delete the objects that its source does not have"
+            .formatted(store.getLocation(), key));
   }
 
   private static LockstepException createDivergenceRefusal(

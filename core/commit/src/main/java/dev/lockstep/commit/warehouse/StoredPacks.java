@@ -18,6 +18,9 @@ import java.util.TreeSet;
 
 /** One listing of all metadata objects, for a restore. A fence counts as a missing object. */
 final class StoredPacks {
+  /** Half the versions that a backup restore skips; its original may have assigned some since. */
+  private static final long MIN_FORK_VERSION_GAP = 1L << 31;
+
   private final ObjectStore store;
   private final NavigableSet<PackId> packs =
       new TreeSet<>(
@@ -64,6 +67,44 @@ final class StoredPacks {
   Optional<PackId> findDivergentPack(RestoreMarker marker) {
     return Optional.ofNullable(packs.lower(new PackId(false, marker.restoredEpoch(), 0)))
         .filter(pack -> marker.isContradictedBy(readSummary(pack)));
+  }
+
+  /**
+   * Returns a complete root that continues the original of a backup restore, whose own versions are
+   * too high for {@link #findDivergentPack()}. The late packs of a node that outlived the restore
+   * normally lack their predecessors.
+   */
+  Optional<PackId> findPackBeyondFork() {
+    PackId earlier = null;
+    for (PackId later : packs) {
+      if (earlier != null
+          && !later.checkpoint()
+          && CatalogRestore.isRestoredEpoch(later.epoch(), earlier.epoch())
+          && earlier.sequence() >= later.sequence()) {
+        RootPointer root = readSummary(earlier).pointer();
+        if (readSummary(later).pointer().version() - root.version() > MIN_FORK_VERSION_GAP
+            && hasLedgerPacks(root)) {
+          return Optional.of(earlier);
+        }
+      }
+      earlier = later;
+    }
+    return Optional.empty();
+  }
+
+  private boolean hasLedgerPacks(RootPointer root) {
+    try {
+      return openLedger(root).listSince(0).stream()
+          .flatMap(object -> PackId.parse(object.objectKey()).stream())
+          .allMatch(packs::contains);
+    } catch (ObjectNotFoundException _) {
+      return false;
+    }
+  }
+
+  /** Returns the newest pack if its epoch is at least {@code minEpoch}. */
+  Optional<PackId> findNewestPack(long minEpoch) {
+    return listCandidates().stream().findFirst().filter(pack -> pack.epoch() >= minEpoch);
   }
 
   /** Returns whether the store holds {@code key}, which may also be that of a data object. */

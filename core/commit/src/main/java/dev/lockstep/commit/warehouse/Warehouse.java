@@ -188,12 +188,16 @@ public final class Warehouse {
     long epoch = RootEntry.readLatest(catalog).pointer().head().pack().epoch();
     for (RestoreMarker marker : RestoreMarker.listMarkers(store)) {
       if (marker.restoredEpoch() > epoch) {
-        throw createRefusal(
-            "%s holds two histories: another catalog was restored from it, as %s shows; repeat the copy, and delete the objects that its source does not have"
-                .formatted(store.getLocation(), marker.getObjectKey()));
+        throw CatalogRestore.createForeignRestoreRefusal(store, marker.getObjectKey());
       }
     }
-    CatalogRestore.checkSingleHistory(store, new StoredPacks(store));
+    // A backup restore leaves no marker.
+    StoredPacks packs = new StoredPacks(store);
+    PackId newest = packs.listCandidates().getFirst();
+    if (CatalogRestore.isRestoredEpoch(newest.epoch(), Lease.readLatest(catalog).epoch())) {
+      throw CatalogRestore.createForeignRestoreRefusal(store, newest.getObjectKey());
+    }
+    CatalogRestore.checkSingleHistory(store, packs);
   }
 
   /** Returns the well-formed id of the warehouse in {@code store}, also during its restore. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.proto.CommitProtos.RestoreClaim;
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.edit.HeadEditor;
@@ -41,6 +42,19 @@ public final class WarehouseFork {
   /** Returns the fork that has claimed {@code store}, whether or not it is complete. */
   public static Optional<WarehouseFork> findFork(ObjectStore store) {
     return store.findSize(CLAIM_KEY).isPresent() ? Optional.of(readFork(store)) : Optional.empty();
+  }
+
+  /** Returns the first epoch of a fork whose warehouse id a copy has overwritten. */
+  static Optional<Long> findForeignEpoch(ObjectStore store) {
+    try {
+      return findFork(store).filter(fork -> !fork.hasOwnId()).map(fork -> fork.claim.getEpoch());
+    } catch (LockstepException e) {
+      // A damaged claim, or one of release 0.3.0, must not prevent a catalog restore.
+      if (e.getCode() != ErrorCode.DATA_CORRUPTED) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   /**
@@ -92,13 +106,22 @@ public final class WarehouseFork {
     return claim.getWarehouseId();
   }
 
+  /** Returns whether a run has stored all objects. It may not have filled its catalog. */
+  public boolean isComplete() {
+    return Warehouse.readMarker(store).isPresent();
+  }
+
+  private boolean hasOwnId() {
+    return Warehouse.findStoreId(store).equals(Optional.of(claim.getWarehouseId()));
+  }
+
   /**
    * Throws {@code INVALID_REQUEST} if the store has another identity by now, or if a sequencer or a
    * catalog restore has continued this warehouse.
    */
   public void checkUnused() {
     PackId firstPack = new PackId(/* checkpoint= */ false, claim.getEpoch(), claim.getSequence());
-    if (!Warehouse.findStoreId(store).equals(Optional.of(claim.getWarehouseId()))
+    if (!hasOwnId()
         || store
             .streamObjects(PackId.ROOT, firstPack.getObjectKey())
             .flatMap(object -> PackId.parse(object.key()).stream())

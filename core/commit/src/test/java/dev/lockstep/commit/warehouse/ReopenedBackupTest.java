@@ -10,6 +10,7 @@ import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.edit.HeadEditor;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeCache;
+import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
@@ -18,9 +19,13 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup that a restore has opened, and that is then updated from its original. */
 class ReopenedBackupTest {
+  private static final String CLAIM_KEY = PackId.ROOT + "restoring";
+
   private final ObjectStore original = new InMemoryObjectStore();
   private final ObjectStore backup = new InMemoryObjectStore();
   private final InMemoryCatalog catalog = new InMemoryCatalog();
@@ -102,6 +107,82 @@ class ReopenedBackupTest {
     nextEpoch.setPublishedVersion(copiedRoot.version());
     nextEpoch.seal().encodeObjects().forEach(backup::putIfAbsent);
     assertThat(restoreBackup().version()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAMoveToCopyOverABackupRestore(boolean hasClaim) {
+    forkBackup(hasClaim);
+    copyObjects();
+
+    assertThatThrownBy(() -> Warehouse.checkCurrentStore(catalog, backup))
+        .hasMessageContaining("two histories");
+  }
+
+  @Test
+  void refusesCopyOverABackupRestoreOfTheLatestVersion() {
+    forkBackup(/* hasClaim= */ true);
+    copyObjects();
+
+    assertThatThrownBy(this::restoreBackup).hasMessageContaining("two histories");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void refusesCopyOverABackupRestoreWithoutAClaim(int forkPackCount) {
+    RootPointer forkRoot = forkBackup(/* hasClaim= */ false);
+    writePacks(backup, forkRoot, forkRoot.head().pack().epoch() + 1, forkPackCount);
+    writePacks(original, copiedRoot, 2, 5);
+    copyObjects();
+
+    assertThatThrownBy(this::restoreBackup).hasMessageContaining("two histories");
+  }
+
+  @Test
+  void refusesCopyOverABackupRestoreThatKeptItsWarehouseId() {
+    RootPointer forkRoot = forkBackup(/* hasClaim= */ true);
+    writePacks(original, copiedRoot, 2, 5);
+    original.deleteObjects(List.of(Warehouse.MARKER_KEY));
+    copyObjects();
+
+    assertThatThrownBy(this::restoreBackup).hasMessageContaining("two histories");
+    assertThat(
+            CatalogRestore.restoreCatalog(new InMemoryCatalog(), backup, true, () -> {})
+                .root()
+                .version())
+        .isEqualTo(forkRoot.version());
+  }
+
+  @Test
+  void restoresABackupRestoreBesideALatePackOfItsOriginal() {
+    RootPointer forkRoot = forkBackup(/* hasClaim= */ true);
+    String key = writePacks(original, copiedRoot, 1, 5).head().pack().getObjectKey();
+    backup.putIfAbsent(key, original.getObject(key));
+
+    assertThat(restoreBackup().version()).isEqualTo(forkRoot.version());
+  }
+
+  @Test
+  void ignoresAnUnreadableClaim() {
+    backup.putIfAbsent(CLAIM_KEY, new byte[1]);
+
+    assertThat(restoreBackup().version()).isEqualTo(backupRoot.version());
+  }
+
+  /** Replaces the copy with a backup restore. Those of release 0.3.0 left no claim. */
+  private RootPointer forkBackup(boolean hasClaim) {
+    backup.deleteObjects(backup.streamObjects("").map(ObjectSummary::key).toList());
+    WarehouseFork fork =
+        WarehouseFork.claimStore(backup, "backup", copiedRoot, 1L << 32, Instant.EPOCH);
+    original
+        .streamObjects(PackId.ROOT)
+        .forEach(object -> backup.putIfAbsent(object.key(), original.getObject(object.key())));
+    InMemoryCatalog forkCatalog = new InMemoryCatalog();
+    fork.publishWarehouse(forkCatalog, copiedRoot);
+    if (!hasClaim) {
+      backup.deleteObjects(List.of(CLAIM_KEY));
+    }
+    return RootEntry.readLatest(forkCatalog).pointer();
   }
 
   private void copyObjects() {
