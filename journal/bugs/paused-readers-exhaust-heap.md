@@ -25,4 +25,4 @@ The other buffers only add speed. They have their full size while the budget has
 
 ## Cost
 
-A node has at most 100 large forwarded results open per GiB of heap, and refuses further ones. Streams are slower while the budget is full; not measured.
+A node has [at most 89](paused-readers-refuse-commits.md) large forwarded results open per GiB of heap, and refuses further ones. Streams are slower while the budget is full; not measured.

@@ -156,8 +156,7 @@ public final class MemoryBudget {
   private boolean canGrow(
       Kind kind, Thread owner, long newBytes, long increase, long largeIncrease) {
     if (largeIncrease == 0) {
-      return newBytes <= MAX_FREE_BYTES
-          || getSmallBytes() + increase <= heapBytes / (kind == Kind.BUFFER ? 8 : 4);
+      return newBytes <= MAX_FREE_BYTES || getSmallBytes() + increase <= getMaxSmallBytes(kind);
     }
     if (kind == Kind.SESSION) {
       return true; // See isWithinSessionShare.
@@ -168,6 +167,15 @@ public final class MemoryBudget {
     return (loadBytes == 0 || newLargeBytes + loadBytes <= heapBytes / 2)
         && (newLargeBytes <= heapBytes / 4
             || largeBytesByOwner.getOrDefault(owner, 0L) + sessionBytes == largeBytes);
+  }
+
+  /** A paused client keeps its window for minutes, so windows leave room for other requests. */
+  private long getMaxSmallBytes(Kind kind) {
+    return switch (kind) {
+      case BUFFER -> heapBytes / 8;
+      case WINDOW -> heapBytes / 32 * 7;
+      case REQUEST, SESSION -> heapBytes / 4;
+    };
   }
 
   /**
@@ -256,6 +264,7 @@ public final class MemoryBudget {
 
   private enum Kind {
     REQUEST,
+    WINDOW,
     SESSION,
     BUFFER
   }
@@ -263,7 +272,7 @@ public final class MemoryBudget {
   /** A share of one request. Closing it returns all of its bytes. Thread-safe. */
   public final class Lease implements AutoCloseable {
     private final Thread owner = Thread.currentThread();
-    private final Kind kind;
+    private Kind kind;
     private final long maxBytes;
     private TenantShare tenant = TenantShare.UNATTRIBUTED;
     private long reservedBytes;
@@ -290,6 +299,15 @@ public final class MemoryBudget {
       }
     }
 
+    /**
+     * Like {@link #reserveBytes}, for an empty request lease that lasts until a client has read a
+     * result.
+     */
+    public synchronized void reserveWindow(long byteCount) {
+      kind = Kind.WINDOW;
+      reserveBytes(byteCount);
+    }
+
     /** Like {@link #reserveBytes}, for memory that stays in use after a refusal. */
     public synchronized void retainBytes(long byteCount) {
       if (!tryRetainBytes(byteCount)) {
@@ -313,7 +331,7 @@ public final class MemoryBudget {
           ? new LockstepException(
               ErrorCode.OVERLOADED,
               "concurrent requests need more than %d bytes of heap on this node; retry later"
-                  .formatted(heapBytes / 4))
+                  .formatted(kind == Kind.WINDOW ? getMaxSmallBytes(kind) : heapBytes / 4))
           : new LockstepException(
               ErrorCode.LIMIT_EXCEEDED,
               (kind == Kind.SESSION

@@ -33,6 +33,17 @@ class MemoryBudgetTest {
     assertThat(countLeases(tenant, 20 * MIB)).isEqualTo(15);
   }
 
+  @Test
+  void windowsLeaveRoomForOtherRequests() {
+    for (int index = 0; index < 87; index++) {
+      budget.openLease().reserveWindow(3 * MIB);
+    }
+
+    assertThatThrownBy(() -> budget.openLease().reserveWindow(3 * MIB))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    assertThat(countLeases(TenantShare.UNATTRIBUTED, 3 * MIB)).isEqualTo(13);
+  }
+
   private long countLeases(TenantShare tenant, long byteCount) {
     return Stream.generate(this::openLeaseOfNewRequest)
         .takeWhile(

@@ -176,6 +176,30 @@ class AbandonedRequestTest {
     }
   }
 
+  @Test
+  void refusesLargeForwardedResultsBeforeTheBudgetIsFull() {
+    MemoryBudget budget = getServices(entryNode).admission().getMemoryBudget();
+    List<MemoryBudget.Lease> leases = new ArrayList<>();
+    try {
+      while (budget.getUsedBytes() < Runtime.getRuntime().maxMemory() / 32 * 7) {
+        leases.add(budget.openLease());
+        leases.getLast().reserveBytes(1 << 20);
+      }
+
+      entryNode
+          .send(
+              "POST",
+              "/v1/query",
+              "{\"sql\": \"%s\"}".formatted(LARGE_SQL),
+              "Accept",
+              "application/vnd.apache.arrow.stream")
+          .expectError(ErrorCode.OVERLOADED);
+      entryNode.query("SELECT repeat('x', 100000) FROM d.t").expectOk();
+    } finally {
+      leases.forEach(MemoryBudget.Lease::close);
+    }
+  }
+
   private static NodeServices getServices(TestClient client) {
     return cluster.getNode(client.equals(replica) ? 0 : 1).getServices();
   }

@@ -101,7 +101,7 @@ final class RemotePage implements PageSource {
   /** The batches stay on this node while its client pauses. Call it before any output. */
   private void reserveBatches() {
     if (!batch.getIsLast()) {
-      memory.reserveBytes(ForwardedQueryHandler.MAX_BATCH_BYTES + MAX_QUEUED_BYTES);
+      memory.reserveWindow(ForwardedQueryHandler.MAX_BATCH_BYTES + MAX_QUEUED_BYTES);
       stream.addEndListener(
           queuedBytes -> memory.releaseBytes(Math.max(0, MAX_QUEUED_BYTES - queuedBytes)));
     } else if (batch.getContent().size() > ForwardedQueryHandler.UNRESERVED_BATCH_BYTES) {
