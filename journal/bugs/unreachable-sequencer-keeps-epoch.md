@@ -16,8 +16,8 @@ Only standbys voted, and the sequencer counted for itself. A single standby neve
 ## Fix
 
 - A lone standby asks up to five other members, which probe the sequencer while they are asked (`SequencerObserver`). Each votes against it after 2 s without an answer. The standby needs a majority of all of them, itself and the sequencer.
-  Both nodes choose the same voters, so they cannot alternate. Members do not vote beside two or more standbys, because two different majorities could.
-- A node that neither itself nor its peers can reach fails `/ready`, and resigns if there is a standby (`ReachabilityCheck`). Its own failed ping is not enough, because NAT can cause that.
+  Both nodes choose the same voters, who [must reach the standby](unreachable-sequencers-alternate.md), so they cannot alternate. Members do not vote beside two or more standbys, because two different majorities could.
+- A node that neither itself nor its peers can reach resigns if it reaches a standby, and fails `/ready` unless it is the sequencer (`ReachabilityCheck`). Its own failed ping is not enough, because NAT can cause that.
 
 Safety does not depend on either rule: the epoch fences the previous sequencer.
 

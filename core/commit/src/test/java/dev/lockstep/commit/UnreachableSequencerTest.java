@@ -47,6 +47,7 @@ class UnreachableSequencerTest {
   private final Multiset<String> requestCountsByTarget = ConcurrentHashMultiset.create();
   private final AtomicInteger failedPutCount = new AtomicInteger();
   private volatile boolean isFirstSelfUnreachable;
+  private volatile boolean isStandbyCutOff;
   private volatile int maxPutBytesOfFirst = Integer.MAX_VALUE;
 
   @AfterEach
@@ -81,6 +82,33 @@ class UnreachableSequencerTest {
     requireNonNull(nodes.remove(STANDBY)).close();
     // An unreachable sequencer still serves its own clients, so it is better than none.
     waitUntil(getNode(FIRST)::isSequencer);
+  }
+
+  @Test
+  void doesNotResignToUnreachableStandby() {
+    isStandbyCutOff = true;
+    startNodes(Set.of(STANDBY));
+
+    isFirstSelfUnreachable = true;
+
+    checkStandbyTakesOverOnlyOnceReachable();
+  }
+
+  @Test
+  void membersDoNotVoteForUnreachableStandby() {
+    isStandbyCutOff = true;
+    startNodes(Set.of(STANDBY, "a"), "a");
+
+    checkStandbyTakesOverOnlyOnceReachable();
+  }
+
+  private void checkStandbyTakesOverOnlyOnceReachable() {
+    waitUntil(() -> requestCountsByTarget.count(STANDBY) >= 10 || getNode(STANDBY).isSequencer());
+    assertThat(Lease.readLatest(catalog).holder().name()).isEqualTo(FIRST);
+
+    isStandbyCutOff = false;
+
+    waitUntil(getNode(STANDBY)::isSequencer);
   }
 
   @Test
@@ -130,11 +158,12 @@ class UnreachableSequencerTest {
         CommitConfig.of(
                 new NodeIdentity(name, name),
                 (address, request) -> {
-                  if (address.equals(FIRST) && cutOffNames.contains(name)) {
+                  requestCountsByTarget.add(address);
+                  if ((address.equals(FIRST) && cutOffNames.contains(name))
+                      || (address.equals(STANDBY) && isStandbyCutOff)) {
                     throw new LockstepException(
                         ErrorCode.UNAVAILABLE, "the connection was refused");
                   }
-                  requestCountsByTarget.add(address);
                   return getNode(address).getSequencerService().handleRequest(request);
                 })
             .withPeers(peers)

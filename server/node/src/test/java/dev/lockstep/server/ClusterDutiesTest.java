@@ -110,6 +110,23 @@ class ClusterDutiesTest {
     }
   }
 
+  @Test
+  void unreachableNodeIsReadyOnlyWhileItIsTheSequencer(@TempDir Path directory) {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      TestClient sequencer = cluster.startUnreachableNode();
+      TestCluster.waitUntil(cluster.getNode(0).getServices().commits()::isSequencer);
+      cluster.startNode(Duty.INGEST);
+      TestCluster.waitUntil(cluster.getNode(0).getServices().peers()::isSelfUnreachable);
+
+      TestCluster.waitUntil(() -> sequencer.get("/ready").getStatus() == 200);
+      sequencer.commitSql("CREATE SCHEMA d").expectOk();
+
+      cluster.startNode(Duty.SEQUENCER);
+      TestCluster.waitUntil(cluster.getNode(2).getServices().commits()::isSequencer);
+      TestCluster.waitUntil(() -> sequencer.get("/ready").getStatus() == 503);
+    }
+  }
+
   private static RpcServer startServer() {
     return RpcServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), SECURITY);
   }

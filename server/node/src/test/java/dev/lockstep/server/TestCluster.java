@@ -19,6 +19,7 @@ import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import java.net.InetAddress;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Nodes in this process, with real sockets, over an in-memory catalog and object store. */
 public final class TestCluster implements AutoCloseable {
+  private static final String LOOPBACK_HOST = "127.0.0.1";
   static final String ADMIN_TOKEN = "admin-token-for-tests";
 
   static final String CLUSTER_SECRET = "cluster-secret-for-tests";
@@ -68,6 +70,7 @@ public final class TestCluster implements AutoCloseable {
   private final Path directory;
   private NodeConfig.Tuning tuning = NodeConfig.Tuning.EMBEDDED;
   private boolean joinsOnStandby;
+  private String advertisedHost = LOOPBACK_HOST;
 
   TestCluster(Path directory) {
     this.directory = directory;
@@ -85,10 +88,20 @@ public final class TestCluster implements AutoCloseable {
       Set<Duty> duties,
       RpcSecurity security,
       NodeConfig.Tuning tuning) {
+    return createConfig(name, directory, duties, security, tuning, LOOPBACK_HOST);
+  }
+
+  private static NodeConfig createConfig(
+      String name,
+      Path directory,
+      Set<Duty> duties,
+      RpcSecurity security,
+      NodeConfig.Tuning tuning,
+      String advertisedHost) {
     return new NodeConfig(
         name,
         directory.resolve(name),
-        new NodeConfig.Network(InetAddress.getLoopbackAddress(), "127.0.0.1", 0, 0, 0, security),
+        new NodeConfig.Network(InetAddress.getLoopbackAddress(), advertisedHost, 0, 0, 0, security),
         duties,
         ADMIN_TOKEN,
         Duration.ofHours(1),
@@ -131,7 +144,8 @@ public final class TestCluster implements AutoCloseable {
             directory,
             dutySet,
             new RpcSecurity(CLUSTER_SECRET, tls),
-            tuning);
+            tuning,
+            advertisedHost);
     Node node =
         Node.start(
             config,
@@ -153,6 +167,15 @@ public final class TestCluster implements AutoCloseable {
     nodes.add(node);
     storeCounters.add(counter);
     return new TestClient(client, node.getUrl(), ADMIN_TOKEN);
+  }
+
+  /** Starts a node that advertises a loopback address on which it does not listen. */
+  TestClient startUnreachableNode(Duty... duties) {
+    advertisedHost = "127.0.0.2";
+    int port = startNode(duties).url().getPort();
+    advertisedHost = LOOPBACK_HOST;
+    return new TestClient(
+        httpClient, URI.create("http://%s:%d".formatted(LOOPBACK_HOST, port)), ADMIN_TOKEN);
   }
 
   /** Makes each PUT of a data pack wait until {@code condition} holds. */

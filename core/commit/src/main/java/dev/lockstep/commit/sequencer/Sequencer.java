@@ -125,7 +125,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     if (request.hasVoteOnEpoch()) {
       StandbyFeed feed = standbyFeed;
       boolean hasOtherHotStandby = feed != null && !feed.recordProbe(request.getStandbyAddress());
-      boolean isFailing = isEpochFailing(request.getVoteOnEpoch());
+      boolean isFailing = isEpochFailing(request.getVoteOnEpoch(), request.getStandbyAddress());
       if (!isFailing && request.getIsLongPoll()) {
         scheduler.sleep(SequencerMonitor.PROBE_INTERVAL);
       }
@@ -211,12 +211,15 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     }
   }
 
-  private boolean isEpochFailing(long epoch) {
+  private boolean isEpochFailing(long epoch, String standbyAddress) {
     TermStore store = termStore;
     if (store == null || store.getEpoch() != epoch) {
-      return candidate.isStandby()
-          ? monitor.getSuspectedEpoch() == epoch
-          : observer.isEpochSuspected(epoch);
+      boolean isSuspected =
+          candidate.isStandby()
+              ? monitor.getSuspectedEpoch() == epoch
+              : observer.isEpochSuspected(epoch);
+      // Two unreachable nodes would otherwise depose each other in turn.
+      return isSuspected && observer.isReachable(standbyAddress);
     }
     // A write probe leaves an object to delete, so a call that is merely slow gets a read probe.
     boolean hasFailedProbe =
@@ -274,11 +277,17 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     return false;
   }
 
-  /** A standby without a third node has no majority against this one, however faulty it is. */
+  /**
+   * A standby without a third node has no majority against this one, however faulty it is. One that
+   * is unreachable too would only hand the epoch back.
+   */
   private boolean shouldResign() {
     try {
       return peers.isSelfUnreachable()
-          && candidate.listStandbys().stream().anyMatch(standby -> !standby.equals(identity));
+          && observer.isAnyReachable(
+              candidate.listStandbys().stream()
+                  .filter(standby -> !standby.equals(identity))
+                  .toList());
     } catch (RuntimeException e) {
       LOG.debug("cannot list the standbys", e);
       return false;

@@ -8,6 +8,8 @@ import dev.lockstep.commit.request.SequencerTransport;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +23,8 @@ final class SequencerObserver {
 
   /** A standby asks once per probe of its own, which can take 4 s. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(8);
+
+  private static final Duration CANDIDATE_TIMEOUT = Duration.ofSeconds(1);
 
   private static final byte[] PROBE =
       SequencerRequest.newBuilder().setExchangeClocks(true).build().toByteArray();
@@ -61,7 +65,7 @@ final class SequencerObserver {
           && !lease.holder().equals(identity)
           && !scheduler.hasElapsed(requestNanos, IDLE_TIMEOUT)
           && locator.getLease(SequencerMonitor.PROBE_INTERVAL).epoch() == lease.epoch()) {
-        if (isReachable(lease.holder())) {
+        if (isReachable(lease.holder().address())) {
           timeout = null;
         } else if (timeout == null) {
           timeout = Deadline.createAfter(scheduler, SequencerMonitor.UNREACHABLE_TIMEOUT);
@@ -77,12 +81,23 @@ final class SequencerObserver {
     }
   }
 
-  private boolean isReachable(NodeIdentity holder) {
+  /** Returns whether one of {@code nodes} answers a probe within {@link #CANDIDATE_TIMEOUT}. */
+  boolean isAnyReachable(List<NodeIdentity> nodes) {
+    List<CompletableFuture<Boolean>> probes =
+        nodes.stream().map(node -> scheduler.startTask(() -> isReachable(node.address()))).toList();
+    Deadline deadline = Deadline.createAfter(scheduler, CANDIDATE_TIMEOUT);
+    return probes.stream()
+        .anyMatch(
+            probe ->
+                scheduler.waitFor(probe, deadline.getRemaining()) && scheduler.getResult(probe));
+  }
+
+  boolean isReachable(String address) {
     try {
-      var _ = transport.sendProbe(holder.address(), PROBE);
+      var _ = transport.sendProbe(address, PROBE);
       return true;
     } catch (RuntimeException e) {
-      LOG.debug("node={} did not answer a probe: {}", holder.name(), e.getMessage());
+      LOG.debug("address={} did not answer a probe: {}", address, e.getMessage());
       return false;
     }
   }

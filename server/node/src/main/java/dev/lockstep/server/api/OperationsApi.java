@@ -83,7 +83,8 @@ final class OperationsApi {
     if (!membership.getView().getMembers().contains(membership.getSelf())) {
       throw new LockstepException(ErrorCode.UNAVAILABLE, "the node has not joined the cluster yet");
     }
-    if (services.peers().isSelfUnreachable()) {
+    // An unreachable node stays the sequencer only for lack of another, so only it can commit.
+    if (services.peers().isSelfUnreachable() && !services.commits().isSequencer()) {
       throw new LockstepException(
           ErrorCode.UNAVAILABLE,
           "no node can reach this one; check its advertised-host, rpc-port and certificate");
