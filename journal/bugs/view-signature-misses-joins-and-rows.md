@@ -9,7 +9,7 @@
 
 **Cause.** In [the comparison of plans](view-changes-meaning-after-ddl.md), the masked columns of two sources had one name. A shortcut skipped the comparison unless the signature had the colliding name, and took `ORDER BY name` for `UNION BY NAME`. `StarPositions` lacked four forms.
 
-**Fix.** Each source has its own mask. Every new or lost column is compared if the view has a join or `unnest`, and one under a natural join of a source with itself fails the view. A star in `IN`, unpacked `COLUMNS` and a sort by a whole row count as positional, and `PIVOT` without `GROUP BY` needs the same columns.
+**Fix.** Each source has its own mask. Every new or lost column is compared if the view has a join or `unnest`, and one fails a view that can join its source naturally with itself, by two scans or a CTE. A star in `IN`, unpacked `COLUMNS` and a sort by a whole row count as positional, and `PIVOT` without `GROUP BY` needs the same columns.
 
 **Tests.** `ViewSignatureTest.failsIfANewColumnCollidesWithOneThatItDoesNotRecord`, `failsIfColumnsMoveInARowOfValues` and `failsIfANewColumnTakesAnotherOnesNameOrPosition`.
 

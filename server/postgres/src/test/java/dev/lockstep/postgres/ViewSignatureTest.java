@@ -188,6 +188,7 @@ class ViewSignatureTest extends EndpointTestBase {
         "SELECT * EXCLUDE (k), -n FROM t ORDER BY 4 LIMIT 1",
         "SELECT * FROM t, u ORDER BY ALL",
         "SELECT * FROM t, (SELECT 1 AS name, * FROM u) s ORDER BY name",
+        "WITH c AS (FROM t) SELECT sum(n) FROM c a NATURAL JOIN c b",
         "SELECT count(*) FROM t a NATURAL JOIN t b",
         "PIVOT t ON note IN ('a') USING sum(n)",
         "SELECT #5 FROM t, u"

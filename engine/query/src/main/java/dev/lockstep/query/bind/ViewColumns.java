@@ -196,14 +196,14 @@ final class ViewColumns {
     return identifiers.contains(name) || identifiers.contains("unnest") || hasJoin.get();
   }
 
-  /** Both operands then have the same masked columns, which NATURAL JOIN matches. */
+  /** Both operands then have the same masked columns. A CTE can repeat a single scan. */
   private boolean mayJoinItselfNaturally(Difference difference) {
     TableName name = difference.source().name();
-    return identifiers.contains("natural")
-        && parsed.template().scans().stream()
-                .filter(scan -> RelationResolver.qualifyName(scan, view.dataset()).equals(name))
-                .count()
-            > 1;
+    long scanCount =
+        parsed.template().scans().stream()
+            .filter(scan -> RelationResolver.qualifyName(scan, view.dataset()).equals(name))
+            .count();
+    return identifiers.contains("natural") && (scanCount > 1 || identifiers.contains("with"));
   }
 
   /** A column takes precedence over a session keyword, which the template has already replaced. */
