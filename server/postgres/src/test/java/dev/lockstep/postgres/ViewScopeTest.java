@@ -1,6 +1,7 @@
 package dev.lockstep.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -106,6 +107,20 @@ class ViewScopeTest extends EndpointTestBase {
                   "DELETE FROM target USING %s WHERE target.k = s.k".formatted(source)))
           .isEmpty();
     }
+  }
+
+  @Test
+  void refusesAPositionBesideTheSourceOfAChange() {
+    executeInEngine("CREATE TABLE target AS SELECT 1 AS k, 2 AS n");
+    executeInEngine("CREATE TABLE other AS SELECT 30 AS a");
+
+    for (String sql :
+        List.of(
+            "UPDATE target SET n=#1 FROM other", "DELETE FROM target USING other WHERE 30=#1")) {
+      assertThatThrownBy(() -> executeInEngine(sql)).hasMessageContaining("name the column");
+    }
+    executeInEngine("UPDATE target SET n = a + length('#') FROM other");
+    assertThat(queryInEngine("FROM target")).containsExactly("1|31");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.lockstep.transaction.dml;
 
 import com.google.common.base.Ascii;
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.filter.RowPredicate.TransientSql;
@@ -230,6 +231,13 @@ public final class DmlExecutor {
       String change,
       @Nullable SqlFragment otherTables,
       @Nullable SqlFragment where) {
+    if (otherTables != null
+        && (SqlFragment.parse(change).hasPositionalReference()
+            || (where != null && where.hasPositionalReference()))) {
+      throw new LockstepException(
+          ErrorCode.INVALID_SQL,
+          "a positional reference such as #1 is not supported in UPDATE ... FROM or DELETE ... USING; name the column");
+    }
     return query.addWithClause(
         ("SELECT " + change)
             + (" FROM " + (otherTables == null ? "" : otherTables + ", ") + query.renderTarget())

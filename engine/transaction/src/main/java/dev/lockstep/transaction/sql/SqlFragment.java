@@ -85,6 +85,11 @@ public record SqlFragment(List<Token> tokens) {
     return false;
   }
 
+  /** Returns whether it names a column by its position, as {@code #1} does. */
+  public boolean hasPositionalReference() {
+    return tokens.stream().anyMatch(token -> token.text().equals("#"));
+  }
+
   private static boolean isQuery(List<Token> tokens) {
     return isAt(tokens, 0, "SELECT", "FROM", "WITH", "VALUES", "PIVOT", "UNPIVOT")
         || (isAt(tokens, 0, "(")
