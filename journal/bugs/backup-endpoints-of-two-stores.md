@@ -27,4 +27,4 @@ None.
 
 ## Cost
 
-With several endpoints, each backup command writes a probe, so it needs write access. It waits up to 5 s for an endpoint that is frozen, and leaves its empty probe behind if one is down. Not measured.
+With several endpoints, each backup command writes a probe, [unless it only reads and the store refuses that](read-only-backup-location.md). It waits up to 5 s for an endpoint that is frozen, and leaves its empty probe behind if one is down. Not measured.

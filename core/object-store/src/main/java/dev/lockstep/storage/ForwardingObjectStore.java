@@ -109,6 +109,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public void verifyEndpointsForReading(String prefix) {
+    delegate.verifyEndpointsForReading(prefix);
+  }
+
+  @Override
   public List<URI> listUnverifiedEndpoints() {
     return delegate.listUnverifiedEndpoints();
   }

@@ -137,6 +137,14 @@ public interface ObjectStore extends AutoCloseable {
    */
   default void verifyEndpoints() {}
 
+  /**
+   * Like {@link #verifyEndpoints}, for a caller that can work without writes. If the store refuses
+   * them, every endpoint must have the last object under {@code prefix}.
+   */
+  default void verifyEndpointsForReading(String prefix) {
+    verifyEndpoints();
+  }
+
   /** Returns the endpoints that {@link #verifyEndpoints} has not yet shown to be this store's. */
   default List<URI> listUnverifiedEndpoints() {
     return List.of();

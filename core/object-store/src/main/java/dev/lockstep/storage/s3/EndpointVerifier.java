@@ -22,8 +22,11 @@ import software.amazon.awssdk.services.s3.S3Client;
 final class EndpointVerifier {
   private static final Logger LOG = LoggerFactory.getLogger(EndpointVerifier.class);
 
-  /** An object that was sent to the endpoint of {@code writer} alone. */
-  record Probe(Address address, S3Client writer) {}
+  /**
+   * An object that was sent to the endpoint of {@code writer} alone. Without a writer, it is an
+   * existing object, which is never deleted.
+   */
+  record Probe(Address address, @Nullable S3Client writer) {}
 
   private final Map<S3Client, Probe> pendingProbes = new ConcurrentHashMap<>();
   private volatile @Nullable String mismatchMessage;
@@ -47,14 +50,21 @@ final class EndpointVerifier {
             overrides ->
                 overrides.putExecutionAttribute(WritePositionInterceptor.IS_UNVERIFIED, true));
     if (size.isPresent()) {
-      if (pendingProbes.remove(client, probe) && pendingProbes.isEmpty()) {
+      if (pendingProbes.remove(client, probe)
+          && pendingProbes.isEmpty()
+          && probe.writer() != null) {
         deleteProbe(client, probe.address());
       }
     } else if (probe.equals(pendingProbes.get(client))) {
       // The second lookup excludes a concurrent verification that has deleted the probe.
       String message =
-          "endpoint %s lacks object %s, which endpoint %s has stored; list the endpoints of one store only"
-              .formatted(getUrl(client), probe.address().key(), getUrl(probe.writer()));
+          "endpoint %s lacks object %s, which %s has stored; list the endpoints of one store only"
+              .formatted(
+                  getUrl(client),
+                  probe.address().key(),
+                  probe.writer() == null
+                      ? "another endpoint"
+                      : "endpoint " + getUrl(probe.writer()));
       LOG.error("{}", message);
       mismatchMessage = message;
       throw new IOException(message);
@@ -91,7 +101,12 @@ final class EndpointVerifier {
   private void deletePendingProbe() {
     pendingProbes.values().stream()
         .findAny()
-        .ifPresent(probe -> deleteProbe(probe.writer(), probe.address()));
+        .ifPresent(
+            probe -> {
+              if (probe.writer() != null) {
+                deleteProbe(probe.writer(), probe.address());
+              }
+            });
   }
 
   private static void deleteProbe(S3Client client, Address address) {

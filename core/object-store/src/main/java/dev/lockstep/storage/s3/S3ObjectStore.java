@@ -1,6 +1,8 @@
 package dev.lockstep.storage.s3;
 
+import com.google.common.collect.Streams;
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.common.WritePosition;
 import dev.lockstep.storage.ConditionalPutProbe;
@@ -26,6 +28,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.EncodingType;
@@ -227,9 +230,28 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void verifyEndpoints() {
+    verifyEndpoints(writer::putProbe);
+  }
+
+  @Override
+  public void verifyEndpointsForReading(String prefix) {
+    verifyEndpoints(() -> putOrFindProbe(prefix));
+  }
+
+  /** A new object is preferred, because a copy of the store can have any existing one. */
+  private EndpointVerifier.Probe putOrFindProbe(String prefix) {
+    try {
+      return writer.putProbe();
+    } catch (LockstepException e) {
+      ObjectSummary last = Streams.findLast(streamObjects(prefix)).orElseThrow(() -> e);
+      return new EndpointVerifier.Probe(location.resolveKey(last.key()), /* writer= */ null);
+    }
+  }
+
+  private void verifyEndpoints(Supplier<EndpointVerifier.Probe> probeSupplier) {
     // A member that is down or frozen must not delay a node's start.
     Futures.await(
-        startVerification(Duration.ZERO)
+        startVerification(probeSupplier, Duration.ZERO)
             .completeOnTimeout(null, VERIFICATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
     endpointVerifier.checkNoMismatch();
   }
@@ -240,7 +262,7 @@ public final class S3ObjectStore implements ObjectStore {
    * with.
    */
   public void verifyAllEndpoints() {
-    Futures.await(startVerification(retryTimeout));
+    Futures.await(startVerification(writer::putProbe, retryTimeout));
     endpointVerifier.checkNoMismatch();
     endpointVerifier.checkNonePending();
   }
@@ -252,9 +274,10 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   /** Completes when each endpoint has responded, or has failed for {@code endpointTimeout}. */
-  private CompletableFuture<@Nullable Void> startVerification(Duration endpointTimeout) {
+  private CompletableFuture<@Nullable Void> startVerification(
+      Supplier<EndpointVerifier.Probe> probeSupplier, Duration endpointTimeout) {
     if (clients.size() > 1) {
-      endpointVerifier.requireProbe(writer.putProbe(), clients);
+      endpointVerifier.requireProbe(probeSupplier.get(), clients);
     }
     return CompletableFuture.allOf(
         clients.stream()

@@ -74,6 +74,45 @@ class EndpointVerificationTest {
     assertThat(second.getMethods()).containsExactly("PUT", "DELETE");
   }
 
+  @Test
+  void verifiesReadOnlyEndpointsWithoutDeletingTheComparedObject() throws IOException {
+    openStore(createReadOnlyServer(HAS_PROBE), createReadOnlyServer(HAS_PROBE));
+
+    store.verifyEndpointsForReading("index/");
+
+    assertThat(first.getMethods()).doesNotContain("DELETE");
+    assertThat(second.getMethods()).doesNotContain("DELETE");
+    assertThat(store.listUnverifiedEndpoints()).isEmpty();
+  }
+
+  @Test
+  void refusesReadOnlyEndpointThatLacksTheLastObject() throws IOException {
+    openStore(createReadOnlyServer(HAS_PROBE), createReadOnlyServer(LACKS_PROBE));
+
+    assertThatThrownBy(() -> store.verifyEndpointsForReading("index/"))
+        .hasMessageContaining("one store only");
+    assertThat(first.getMethods()).doesNotContain("DELETE");
+  }
+
+  private static ScriptedServer createReadOnlyServer(HttpHandler headResponse) throws IOException {
+    HttpHandler listing =
+        respondWith(
+            200,
+            """
+            <ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>index/1</Key>\
+            <Size>1</Size><LastModified>2026-01-01T00:00:00Z</LastModified></Contents>\
+            </ListBucketResult>\
+            """);
+    return new ScriptedServer(
+        exchange -> {
+          switch (exchange.getRequestMethod()) {
+            case "HEAD" -> headResponse.handle(exchange);
+            case "GET" -> listing.handle(exchange);
+            default -> ScriptedServer.failWith(403, "AccessDenied").handle(exchange);
+          }
+        });
+  }
+
   private void openStore(ScriptedServer firstServer, ScriptedServer secondServer) {
     first = firstServer;
     second = secondServer;

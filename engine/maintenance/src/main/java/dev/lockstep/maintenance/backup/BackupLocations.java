@@ -26,7 +26,7 @@ public record BackupLocations(
     prefixes = List.copyOf(prefixes);
   }
 
-  BackupRepository openRepository(String uri, StoreLocation warehouse) {
+  StoreLocation parseAllowedLocation(String uri, StoreLocation warehouse) {
     StoreLocation location = StoreLocation.parse(uri);
     if (prefixes.stream().noneMatch(prefix -> prefix.containsKey(location.toString()))) {
       throw new LockstepException(
@@ -38,6 +38,6 @@ public record BackupLocations(
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST, "'%s' overlaps the warehouse %s".formatted(uri, warehouse));
     }
-    return BackupRepository.open(location, storeFactory);
+    return location;
   }
 }

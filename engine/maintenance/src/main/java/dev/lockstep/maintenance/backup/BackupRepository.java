@@ -15,6 +15,7 @@ import dev.lockstep.storage.StoreLocation;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -55,9 +56,21 @@ public final class BackupRepository implements AutoCloseable {
   /** All requests share one client, which uses only the endpoints of one store. */
   public static BackupRepository open(
       StoreLocation location, Function<StoreLocation, ObjectStore> storeFactory) {
-    ObjectStore store = storeFactory.apply(location);
+    return openVerified(storeFactory.apply(location), ObjectStore::verifyEndpoints);
+  }
+
+  /** Like {@link #open}, but also opens a location that is read-only or full. */
+  public static BackupRepository openForReading(
+      StoreLocation location, Function<StoreLocation, ObjectStore> storeFactory) {
+    // Each revision of the index deletes its predecessor, so an outdated copy has another key.
+    return openVerified(
+        storeFactory.apply(location),
+        store -> store.verifyEndpointsForReading(Warehouse.BACKUP_INDEX_PREFIX));
+  }
+
+  private static BackupRepository openVerified(ObjectStore store, Consumer<ObjectStore> verifier) {
     try {
-      store.verifyEndpoints();
+      verifier.accept(store);
     } catch (RuntimeException e) {
       store.close();
       throw e;

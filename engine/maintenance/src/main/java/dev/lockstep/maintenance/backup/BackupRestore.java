@@ -72,8 +72,8 @@ public final class BackupRestore {
   /**
    * Fills the empty catalog and the empty target.
    *
-   * @param selector of the backups that it matches, the one that an earlier run has begun to
-   *     restore is used, or else the newest
+   * @param selector of the backups that it matches, the one that an earlier run has left incomplete
+   *     is used, or else the newest
    * @param accessWriter stores the backup's snapshot of the access log in the target
    */
   public Result restoreBackup(
@@ -89,7 +89,9 @@ public final class BackupRestore {
     WarehouseFork fork =
         earlierFork.isPresent() ? earlierFork.get() : claimTarget(preferred, backups);
     fork.checkUnused();
-    IndexedBackup selected = requireClaimedBackup(fork, backups, selector);
+    IndexedBackup selected =
+        requireClaimedBackup(
+            fork, backups, fork.isComplete() ? new Selector(preferred.getId(), null) : selector);
     Backup backup = readSupportedBackup(selected);
 
     ObjectCopier copier =
@@ -185,7 +187,7 @@ public final class BackupRestore {
     if (!selector.matches(claimed)) {
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST,
-          "%s holds the restore of the backup with %s; select that one, or choose an empty prefix"
+          "%s holds the restore of the backup with %s; select that one with --backup-id, or choose an empty prefix"
               .formatted(target.getLocation(), formatBackup(claimed)));
     }
     return claimed;

@@ -11,6 +11,7 @@ import dev.lockstep.maintenance.proto.BackupIndex;
 import dev.lockstep.maintenance.proto.BackupSchedule;
 import dev.lockstep.maintenance.proto.IndexedBackup;
 import dev.lockstep.maintenance.verification.VerificationReport;
+import dev.lockstep.storage.StoreLocation;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -71,22 +72,34 @@ public final class BackupService {
 
   /** Returns the backups, oldest first. */
   public List<IndexedBackup> listBackups(String uri) {
-    try (BackupRepository repository = openRepository(uri)) {
+    try (BackupRepository repository = openForReading(uri)) {
       return repository.readIndex().getBackupsList();
     }
   }
 
   public VerificationReport verifyBackups(
       String uri, Consumer<VerificationReport> progressListener) {
-    try (BackupRepository repository = openRepository(uri)) {
+    try (BackupRepository repository = openForReading(uri)) {
       return new BackupVerifier(repository, context.scheduler(), progressListener).verifyBackups();
     }
   }
 
   public PruneReport pruneBackups(String uri, Duration keepDuration) {
+    return pruneBackups(uri, keepDuration, Long.MAX_VALUE);
+  }
+
+  /**
+   * Prunes as if no backup followed {@code maxBackupId}, so that a delayed request keeps the
+   * backups that were created after it was sent.
+   */
+  public PruneReport pruneBackups(String uri, Duration keepDuration, long maxBackupId) {
     try (BackupRepository repository = openRepository(uri)) {
+      List<IndexedBackup> backups =
+          bindRepository(repository).stream()
+              .filter(backup -> backup.getId() <= maxBackupId)
+              .toList();
       return new BackupPruner(context, repository, BackupPruner.DEFAULT_KEYS_PER_RANGE)
-          .pruneBackups(bindRepository(repository), keepDuration);
+          .pruneBackups(backups, keepDuration);
     }
   }
 
@@ -192,6 +205,14 @@ public final class BackupService {
   }
 
   private BackupRepository openRepository(String uri) {
-    return locations.openRepository(uri, context.store().getLocation());
+    return BackupRepository.open(parseLocation(uri), locations.storeFactory());
+  }
+
+  private BackupRepository openForReading(String uri) {
+    return BackupRepository.openForReading(parseLocation(uri), locations.storeFactory());
+  }
+
+  private StoreLocation parseLocation(String uri) {
+    return locations.parseAllowedLocation(uri, context.store().getLocation());
   }
 }

@@ -29,6 +29,9 @@ final class ImportCopier {
   private final Set<String> missingKeys;
   private final Set<String> damagedKeys;
 
+  /** Two contents with one footer must not both be written to the key of one lost copy. */
+  private final Set<String> rewrittenKeys = ConcurrentHashMap.newKeySet();
+
   ImportCopier(
       ObjectStore source,
       ObjectStore target,
@@ -77,9 +80,17 @@ final class ImportCopier {
     }
     // A record without a hash does not say which content its copy has.
     for (ImportedFile candidate : candidates) {
-      if (candidate.getContentHash().isEmpty()
-          && findDamage(file, candidate.getCopyKey()).isEmpty()) {
-        return candidate.getCopyKey();
+      String key = candidate.getCopyKey();
+      if (!candidate.getContentHash().isEmpty()) {
+        continue;
+      }
+      // The verification compares the new copy with the entries of the earlier backups.
+      if (missingKeys.contains(key) && rewrittenKeys.add(key)) {
+        ensureIntactCopy(file, key);
+        return key;
+      }
+      if (findDamage(file, key).isEmpty()) {
+        return key;
       }
     }
     String key =

@@ -16,11 +16,13 @@ import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.storage.RestoredImports;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backups to a location whose copies are missing, damaged or outdated. */
 class BackupDamageTest extends BackupFixture {
@@ -130,6 +132,32 @@ class BackupDamageTest extends BackupFixture {
     assertThat(listProblems()).isEmpty();
   }
 
+  @Test
+  void copiesALostFileAgainWhoseRecordHasNoHash() {
+    removeContentHashes();
+    var _ = location.deleteObjects(List.of(readNewestImport().getCopyKey()));
+    moveImportCopyKey();
+
+    createBackup();
+
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/verify-blames-old-import-copy.md",
+      withExceptions = AssertionError.class)
+  void reportsNoProblemForAnIntactCopyWithoutAHashAfterACorrection() throws Exception {
+    copiesACorrectedFileWithTheSameFooter(/* lacksHashes= */ true);
+
+    assertThat(listProblems()).isEmpty();
+  }
+
+  /** Release 0.3.0 derived the key from the footer alone, so a new copy has another key. */
+  private void moveImportCopyKey() {
+    editNewestImports(file -> file.setCopyKey(file.getCopyKey() + ".parquet"));
+  }
+
   private void assertRestoredImport() {
     InMemoryObjectStore target = new InMemoryObjectStore();
     restoreBackup(null, target).close();
@@ -139,9 +167,13 @@ class BackupDamageTest extends BackupFixture {
 
   /** Makes the newest manifest one of release 0.3.0. */
   private void removeContentHashes() {
+    editNewestImports(ImportedFile.Builder::clearContentHash);
+  }
+
+  private void editNewestImports(Consumer<ImportedFile.Builder> edit) {
     IndexedBackup newest = backups.listBackups(LOCATION).getLast();
     BackupManifest.Builder manifest = openRepository().readBackup(newest).manifest().toBuilder();
-    manifest.getImportsBuilderList().forEach(ImportedFile.Builder::clearContentHash);
+    manifest.getImportsBuilderList().forEach(edit);
     overwriteObject(newest.getManifestKey(), PackTrailer.encode(manifest.build().toByteString()));
   }
 

@@ -103,6 +103,20 @@ class BackupFaultTest extends BackupFixture {
   }
 
   @Test
+  void repeatsACompleteRestoreOfAnEarlierBackupOnlyIfItIsSelected() {
+    assertThat(restoreIntoEmptyTarget(RequestFault.createKill(Integer.MAX_VALUE))).isNull();
+    catalog = new InMemoryCatalog();
+    writeRow(2);
+    createBackup();
+
+    assertThatThrownBy(() -> runRestore(NEWEST, catalog, target, identity()))
+        .hasMessageContaining("holds the restore of the backup with id=1");
+    runRestore(new BackupRestore.Selector(1L, null), catalog, target, identity());
+
+    assertTargetRows(catalog, 2);
+  }
+
+  @Test
   void restoresIntoAPrefixWithTheProbeOfAKilledRun() {
     target = new InMemoryObjectStore();
     catalog = new InMemoryCatalog();

@@ -89,6 +89,18 @@ class BackupPruningTest extends BackupFixture {
   }
 
   @Test
+  void keepsTheBackupsThatFollowADelayedRequest() {
+    for (int day : new int[] {0, 20, 40, 60}) {
+      createBackupAfter(Duration.ofDays(day));
+    }
+
+    var _ = backups.pruneBackups(LOCATION, KEEP_DURATION, /* maxBackupId= */ 2);
+
+    assertThat(listIds()).containsExactly(2L, 3L, 4L);
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @Test
   void keepsTheBackupsBeforeOneThatASlowClockDated() {
     for (int day : new int[] {0, -365, 1}) {
       createBackupAfter(Duration.ofDays(day));

@@ -1,5 +1,6 @@
 package dev.lockstep.cli.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.cli.role.BackupRestoreCommand;
 import java.io.IOException;
@@ -40,6 +41,10 @@ public final class BackupCommand {
     final ObjectNode createRequest() {
       return ApiClient.JSON.createObjectNode().put("uri", uri);
     }
+
+    final JsonNode fetchBackups(ApiClient client) {
+      return client.get(ApiClient.appendQuery(PATH, createRequest())).path("backups");
+    }
   }
 
   @Command(
@@ -56,7 +61,7 @@ public final class BackupCommand {
   static final class ListAll extends LocationCommand {
     @Override
     void runCommand(ApiClient client) {
-      printObjects(client.get(ApiClient.appendQuery(PATH, createRequest())).path("backups"));
+      printObjects(fetchBackups(client));
     }
   }
 
@@ -79,11 +84,20 @@ public final class BackupCommand {
 
     @Override
     void runCommand(ApiClient client) throws IOException {
+      // A paused node can run the request long after another node has answered it.
+      long maxBackupId =
+          fetchBackups(client)
+              .valueStream()
+              .mapToLong(backup -> backup.path("id").asLong())
+              .max()
+              .orElse(0);
       printObject(
           runTask(
               client,
               PATH + "/prune",
-              createRequest().put("keep_ms", TimeUnit.MILLISECONDS.convert(keepDuration))));
+              createRequest()
+                  .put("keep_ms", TimeUnit.MILLISECONDS.convert(keepDuration))
+                  .put("max_backup_id", maxBackupId)));
     }
   }
 

@@ -63,7 +63,8 @@ public final class BackupRestoreCommand implements Callable<Integer> {
     try (Catalog catalog = ZooKeeperCatalog.connect(config.createCatalogConfig());
         S3ObjectStore store = S3ObjectStore.open(config.createStoreConfig());
         BackupRepository repository =
-            BackupRepository.open(location, config.createBackupLocations().storeFactory())) {
+            BackupRepository.openForReading(
+                location, config.createBackupLocations().storeFactory())) {
       store.verifyAllEndpoints();
       BackupRestore.Result result =
           new BackupRestore(repository, catalog, store, SystemScheduler.INSTANCE)

@@ -20,12 +20,18 @@ import java.util.Map;
 final class BackupApi {
   private static final String SCHEDULE_PATH = "/v1/backups/schedule";
 
-  /** A request body: {@code uri}, and the required {@code durationNames}. */
+  /** A request body: {@code uri}, the required {@code durationNames}, and optional numbers. */
   private static final class Fields {
     private String uri = "";
     private final Map<String, Long> durations = new HashMap<>();
+    private final Map<String, Long> optionalValues = new HashMap<>();
 
     static Fields parseBody(Exchange exchange, String... durationNames) {
+      return parseBody(exchange, List.of(), durationNames);
+    }
+
+    static Fields parseBody(
+        Exchange exchange, List<String> optionalNames, String... durationNames) {
       exchange.getPrincipal().grants().checkAdmin();
       return exchange.parseBody(
           reader -> {
@@ -36,6 +42,8 @@ final class BackupApi {
                     fields.uri = reader.readString();
                   } else if (List.of(durationNames).contains(name)) {
                     fields.durations.put(name, reader.readNonNegativeLong());
+                  } else if (optionalNames.contains(name)) {
+                    fields.optionalValues.put(name, reader.readNonNegativeLong());
                   } else {
                     throw reader.createUnknownFieldError();
                   }
@@ -93,10 +101,13 @@ final class BackupApi {
   }
 
   private void pruneBackups(Exchange exchange) throws IOException {
-    Fields fields = Fields.parseBody(exchange, "keep_ms");
+    Fields fields = Fields.parseBody(exchange, List.of("max_backup_id"), "keep_ms");
+    long maxBackupId = fields.optionalValues.getOrDefault("max_backup_id", Long.MAX_VALUE);
     TaskResponses.runTask(
         exchange,
-        _ -> backups.pruneBackups(fields.uri, Duration.ofMillis(fields.getMillis("keep_ms"))));
+        _ ->
+            backups.pruneBackups(
+                fields.uri, Duration.ofMillis(fields.getMillis("keep_ms")), maxBackupId));
   }
 
   private void getSchedule(Exchange exchange) throws IOException {

@@ -723,6 +723,10 @@ paths:
               properties:
                 uri: {type: string}
                 keep_ms: {type: integer, minimum: 0}
+                max_backup_id:
+                  type: integer
+                  minimum: 0
+                  description: The highest id that the client has listed. That backup and all later ones stay, even if the request is delayed.
       responses:
         "200": {$ref: "#/components/responses/Progress"}
         default: {$ref: "#/components/responses/Error"}
