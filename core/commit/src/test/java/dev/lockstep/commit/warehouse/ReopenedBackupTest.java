@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup that a restore has opened, and that is then updated from its original. */
 class ReopenedBackupTest {
@@ -133,6 +134,18 @@ class ReopenedBackupTest {
     RootPointer forkRoot = forkBackup(/* hasClaim= */ false);
     writePacks(backup, forkRoot, forkRoot.head().pack().epoch() + 1, forkPackCount);
     writePacks(original, copiedRoot, 2, 5);
+    copyObjects();
+
+    assertThatThrownBy(this::restoreBackup).hasMessageContaining("two histories");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/copy-over-old-drill-is-opened.md",
+      withExceptions = AssertionError.class)
+  void refusesCopyOfAnIdleWarehouseOverABackupRestoreWithoutAClaim() {
+    RootPointer forkRoot = forkBackup(/* hasClaim= */ false);
+    writePacks(backup, forkRoot, forkRoot.head().pack().epoch() + 1, 3);
     copyObjects();
 
     assertThatThrownBy(this::restoreBackup).hasMessageContaining("two histories");
