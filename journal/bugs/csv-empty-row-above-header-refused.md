@@ -11,7 +11,7 @@
 
 **Fix.** A record without any value is skipped above the header.
 
-**Failed attempts.** None.
+**Failed attempts.** The first fix also skipped `"",""`, a row of empty strings. A second tester found that, and it is refused again.
 
 **Cost.** A row of NULLs that a file without a header contributes before a concatenated header is skipped. `CsvReaderTest` required the refusal for `,`, and no longer does.
 

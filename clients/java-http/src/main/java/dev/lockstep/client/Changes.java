@@ -102,7 +102,7 @@ public final class Changes {
             .set("rows", encoder.encodeRows(operation.required("table").asText(), rows.getPojo()));
       }
     }
-    return encoded;
+    return encoder.finishRequest(encoded);
   }
 
   private ObjectNode addOperation(String name) {

@@ -3,6 +3,7 @@ package dev.lockstep.client;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.client.http.ClusterHttpClient;
 
@@ -13,8 +14,12 @@ final class Json {
   private Json() {}
 
   static byte[] encodeJson(JsonNode value) {
+    return encodeJson(MAPPER.writer(), value);
+  }
+
+  static byte[] encodeJson(ObjectWriter writer, JsonNode value) {
     try {
-      return MAPPER.writeValueAsBytes(value);
+      return writer.writeValueAsBytes(value);
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("the request has no JSON form: " + e.getMessage(), e);
     }

@@ -32,7 +32,7 @@ public final class LockstepHttpClient implements AutoCloseable {
   @CanIgnoreReturnValue
   public long commitChanges(String key, Changes changes) {
     return transport
-        .sendCommit(key, () -> changes.encodeBody(new RowEncoder(this)))
+        .sendCommit(key, () -> changes.encodeBody(new RowEncoder(this, key)))
         .required("version")
         .asLong();
   }

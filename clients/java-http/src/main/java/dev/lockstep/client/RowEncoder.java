@@ -7,18 +7,24 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import com.google.common.hash.Hashing;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.temporal.Temporal;
+import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.Date;
 import java.util.HashMap;
@@ -27,13 +33,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the rows of one commit. JSON hides from the node that a string is bytes or NaN, and that
- * a number is a float. For such a value the encoder asks for the table's column types.
+ * a number is a float. For such a value the encoder asks for the table's column types. Those can
+ * change before a retry, so the request then has a digest that does not depend on them.
  */
 final class RowEncoder {
   private static final float MAX_EXACT_FLOAT = 0x1p24f;
+  private static final int MIN_LARGE_DIGIT_COUNT = 16;
+  private static final int MAX_DECIMAL_DIGIT_COUNT = 38;
   private static final String NAME_PART = "(\"(?:[^\"]|\"\")++\"|[^\".]++)";
   private static final Pattern TABLE_NAME = Pattern.compile(NAME_PART + "\\." + NAME_PART);
   private static final Map<Temporal, String> INFINITIES =
@@ -53,26 +63,60 @@ final class RowEncoder {
                   .addSerializer(Temporal.class, new TemporalSerializer())
                   .addSerializer(Date.class, new LegacyDateSerializer())
                   .addSerializer(Calendar.class, new LegacyDateSerializer()));
+  private static final ObjectWriter SORTING_WRITER =
+      Json.MAPPER.writer().with(JsonNodeFeature.WRITE_PROPERTIES_SORTED);
 
   private final LockstepHttpClient client;
   private final Map<String, List<TableDescription.Column>> columnsByTable = new HashMap<>();
+  private final String key;
+  private final List<Map.Entry<String, JsonNode>> fieldsToWiden = new ArrayList<>();
+  private @Nullable String typeError;
 
-  RowEncoder(LockstepHttpClient client) {
+  RowEncoder(LockstepHttpClient client, String key) {
     this.client = client;
+    this.key = key;
   }
 
-  /** Throws {@link IllegalArgumentException} for a value that would be stored as another one. */
+  /** Returns rows that do not depend on the column types, until {@link #finishRequest} runs. */
   JsonNode encodeRows(String table, Object rows) {
     JsonNode encoded = MAPPER.valueToTree(rows);
     for (JsonNode row : encoded) {
       for (Map.Entry<String, JsonNode> field : row.properties()) {
-        field.setValue(encodeValue(table, field.getKey(), field.getValue()));
+        encodeField(table, field);
       }
     }
     return encoded;
   }
 
-  private JsonNode encodeValue(String table, String column, JsonNode value) {
+  /**
+   * Applies the column types to {@code body}, which holds the results of {@link #encodeRows}.
+   *
+   * @throws IllegalArgumentException for a value that would be stored as another one
+   */
+  ObjectNode finishRequest(ObjectNode body) {
+    if (!columnsByTable.isEmpty()) {
+      body.put("content_digest", computeDigest(body));
+    }
+    if (typeError != null) {
+      if (client.findOutcome(key).state() == KeyStatus.State.ABSENT) {
+        throw new IllegalArgumentException(typeError);
+      }
+      // The first call may have seen other types. Without operations the request can only replay.
+      body.putArray("operations");
+    }
+    fieldsToWiden.forEach(
+        field -> field.setValue(DoubleNode.valueOf(field.getValue().doubleValue())));
+    return body;
+  }
+
+  /** The properties are sorted, because the order of a map can differ after a restart. */
+  private static String computeDigest(JsonNode body) {
+    return Hashing.sha256().hashBytes(Json.encodeJson(SORTING_WRITER, body)).toString();
+  }
+
+  private void encodeField(String table, Map.Entry<String, JsonNode> field) {
+    String column = field.getKey();
+    JsonNode value = field.getValue();
     if (value.isContainerNode()) {
       checkFiniteElements(column, value);
     } else if (value.isBinary()) {
@@ -80,9 +124,18 @@ final class RowEncoder {
     } else if (isNonFinite(value)) {
       checkType(table, column, value.asText(), List.of("FLOAT", "DOUBLE"));
     } else if (value.isFloat() && needsWidening(table, column, value.floatValue())) {
-      return DoubleNode.valueOf(value.doubleValue());
+      fieldsToWiden.add(field);
+    } else if (value.isBigDecimal() && resemblesLargeDouble(value.decimalValue())) {
+      field.setValue(DecimalNode.valueOf(value.decimalValue().setScale(0)));
     }
-    return value;
+  }
+
+  /** The node refuses a large number with an exponent as a rounded double. */
+  private static boolean resemblesLargeDouble(BigDecimal value) {
+    long digitCount = (long) value.precision() - value.scale();
+    return digitCount >= MIN_LARGE_DIGIT_COUNT
+        && digitCount <= MAX_DECIMAL_DIGIT_COUNT
+        && value.scale() < 0;
   }
 
   /** A float's shortest text suits DECIMAL and JSON, but is another number than its value. */
@@ -107,10 +160,10 @@ final class RowEncoder {
 
   private void checkType(String table, String column, String valueName, List<String> validTypes) {
     Optional<String> type = findType(table, column);
-    if (type.isPresent() && !validTypes.contains(type.get())) {
-      throw new IllegalArgumentException(
+    if (typeError == null && type.isPresent() && !validTypes.contains(type.get())) {
+      typeError =
           "column '%s' of %s has type=%s, and only %s can take %s"
-              .formatted(column, table, type.get(), String.join(" or ", validTypes), valueName));
+              .formatted(column, table, type.get(), String.join(" or ", validTypes), valueName);
     }
   }
 

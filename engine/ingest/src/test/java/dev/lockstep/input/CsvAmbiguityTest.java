@@ -12,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Text columns accept any field, so only the reader can notice a wrong header or delimiter. */
 class CsvAmbiguityTest {
@@ -75,6 +76,7 @@ class CsvAmbiguityTest {
       strings = {
         "sender,subject,recipient\nann,hello,bob\nsender,recipient,size\nann,bob,3\n",
         "sender,subject\nann,hello\nsender,size\nann,3\n",
+        "sender,subject\nann,hello\nsubject,sender\nhello,bob\n",
         "Folder,North\nsender,recipient\nann,bob\n",
         "Folder,North\nsender,subject\nann,hello\n",
         "Folder,North\nMonth,May\nsender,recipient\nann,bob\n"
@@ -82,6 +84,43 @@ class CsvAmbiguityTest {
   void refusesLaterHeaderAmongIgnoredColumns(String text) {
     assertThatThrownBy(() -> readRows(text, IGNORE))
         .hasMessageContainingAll("concatenated", "skip_lines");
+  }
+
+  @Test
+  void refusesHeaderThatRepeatsTheOnlyLoadedName() {
+    assertThatThrownBy(() -> readRows("sender,subject\nann,hello\nSender,size\nbob,3\n", IGNORE))
+        .hasMessageContainingAll("line 3", "the header occurs again");
+    Map<String, String> options = Map.of("unknown_columns", "ignore", "columns", "sender,unused");
+    assertThatThrownBy(() -> readRows("sender,size\nann,3\n", options))
+        .hasMessageContainingAll("line 1", "the header occurs again");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"size|folder|date", "size;folder;date"})
+  void readsListOfNamesInAField(String list) {
+    assertThat(readRows("id,sender,order\n1,ann,%s\n".formatted(list), IGNORE))
+        .containsExactly(Arrays.asList("ann", null, null, 1L));
+  }
+
+  @Test
+  void readsRowThatNamesOnlyOmittedColumns() {
+    assertThat(readRows("sender,recipient,group,order\nann,bob,folder,id\n", IGNORE))
+        .containsExactly(Arrays.asList("ann", "bob", null, null));
+  }
+
+  @Test
+  void refusesRowOfEmptyStringsAboveTheHeader() {
+    assertThatThrownBy(() -> readRows("\"\",\"\"\nsender,recipient\nann,bob\n", Map.of()))
+        .hasMessageContainingAll("line 1", "skip_lines");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/csv-value-is-taken-for-a-header.md",
+      withExceptions = InvalidInputException.class)
+  void readsFirstRowWithAColumnNameInAnIgnoredField() {
+    assertThat(readRows("sender,group\nann,folder\n", IGNORE))
+        .containsExactly(Arrays.asList("ann", null, null, null));
   }
 
   @Test

@@ -33,6 +33,11 @@ class LargeFloatTest {
         createRows(-0x1p60),
         createRows(0x1p27f),
         createRows("1.152921504606847e+18"),
+        createRows("1.2345678901234568e+16"),
+        createRows("9007199254740992.0"),
+        JsonRows.parse("[{\"a\": 1.152921505e+18}]"),
+        JsonRows.parse("[{\"a\": 1.23457E+17}]"),
+        JsonRows.parse("[{\"a\": 1e20}]"),
         JsonRows.parse("[{\"a\": 1.152921504606847e+18}]"));
   }
 
@@ -45,7 +50,14 @@ class LargeFloatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1152921504606847000", "1152921504606847001.0", "1e20", "1.5e3"})
+  @ValueSource(
+      strings = {
+        "1152921504606847000",
+        "1152921504606847001.0",
+        "1.000000000000000000000E+23",
+        "9e15",
+        "1.5e3"
+      })
   void loadsNumberThatHasOneReading(String text) {
     assertThat(TestInput.readRows(JsonRows.parse("[{\"a\": %s}]".formatted(text)), SCHEMA))
         .containsExactly(List.of(new BigDecimal(text).setScale(0)));

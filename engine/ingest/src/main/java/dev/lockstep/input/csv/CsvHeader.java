@@ -53,8 +53,17 @@ record CsvHeader(
     List<CsvHeader> candidates = listCandidates(file, options, matcher);
     CsvHeader best =
         Collections.max(candidates, Comparator.comparingLong(item -> item.countMatches(matcher)));
+    // A line with several columns is no title, so a candidate below it is one of its rows.
+    long maxLineNumber =
+        candidates.stream()
+            .filter(item -> item.isLoadable(options, matcher) && item.countMatches(matcher) > 1)
+            .mapToLong(CsvHeader::lineNumber)
+            .min()
+            .orElse(Long.MAX_VALUE);
     List<CsvHeader> loadable =
-        candidates.stream().filter(item -> item.isLoadable(options, matcher)).toList();
+        candidates.stream()
+            .filter(item -> item.isLoadable(options, matcher) && item.lineNumber() <= maxLineNumber)
+            .toList();
     if (loadable.isEmpty()) {
       return best;
     }

@@ -23,6 +23,7 @@ final class CsvTitle {
   private final CsvHeader header;
   private final ColumnMatcher matcher;
   private final Predicate<List<String>> canHoldRow;
+  private boolean hasText;
 
   CsvTitle(CsvHeader header, ColumnMatcher matcher, Predicate<List<String>> canHoldRow) {
     this.header = header;
@@ -34,9 +35,12 @@ final class CsvTitle {
   void checkRecord(@Nullable String[] record) {
     List<String> fields = Arrays.stream(record).map(Strings::nullToEmpty).toList();
     String text = String.join("", fields);
-    if (text.isBlank() || text.equals(DELIMITER_DIRECTIVE)) {
+    // Quoted empty fields are text values, unless they are between a title and the header.
+    boolean mayHoldValues = !hasText && fields.size() > 1 && Arrays.asList(record).contains("");
+    if ((text.isBlank() && !mayHoldValues) || text.equals(DELIMITER_DIRECTIVE)) {
       return;
     }
+    hasText = !text.isBlank();
     Stream<List<String>> otherDialects =
         CsvHeader.DELIMITERS.stream()
             .filter(delimiter -> delimiter != header.delimiter())

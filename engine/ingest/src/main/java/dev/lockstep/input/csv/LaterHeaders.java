@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LaterHeaders {
   private static final CharMatcher BYTE_ORDER_MARK = CharMatcher.is('\uFEFF');
+  private static final Pattern NUMBER = Pattern.compile("-?\\d+([.,]\\d+)?");
 
   private final List<String> names;
   private final int[] namedIndexes;
@@ -55,14 +57,28 @@ final class LaterHeaders {
   /** Takes the rows in file order. Each has a field for every name of the header. */
   void checkRow(@Nullable String[] fields) {
     if (repeatsNames(fields, loadedIndexes.length > 1 ? loadedIndexes : namedIndexes)) {
-      throw new InvalidInputException(
-          "the header occurs again; load concatenated files one by one");
+      throw createRepeatedHeaderError();
     }
     if (checksOtherHeaders && mayBeOtherHeader(fields)) {
       throw new InvalidInputException(
           "the line has names of columns, and may be a header; load concatenated files one by one, or set the option skip_lines if a title is above it; if it is a row, set skip_lines and columns in place of the header");
     }
+    if (repeatsOnlyLoadedName(fields)) {
+      throw createRepeatedHeaderError();
+    }
     isFirstRow = false;
+  }
+
+  private static InvalidInputException createRepeatedHeaderError() {
+    return new InvalidInputException("the header occurs again; load concatenated files one by one");
+  }
+
+  /** The ignored names of a second header can be any, so only a number marks the line as a row. */
+  private boolean repeatsOnlyLoadedName(@Nullable String[] fields) {
+    return loadedIndexes.length == 1
+        && namedIndexes.length > 1
+        && trimField(fields[loadedIndexes[0]]).equalsIgnoreCase(names.get(loadedIndexes[0]).strip())
+        && Arrays.stream(fields).noneMatch(field -> NUMBER.matcher(trimField(field)).matches());
   }
 
   private boolean repeatsNames(@Nullable String[] fields, int[] indexes) {
@@ -82,16 +98,29 @@ final class LaterHeaders {
         foundNames.add(name);
       }
     }
-    if (foundNames.size() > Math.max(1, loadedIndexes.length / 2)) {
-      return true;
-    }
     if (loadedIndexes.length != 1) {
-      return false;
+      // Names of omitted columns beside other text are ordinary values.
+      return foundNames.size() > Math.max(1, loadedIndexes.length / 2)
+          && (foundNames.stream().anyMatch(headerNames::contains) || hasOnlyColumnNames(fields));
+    }
+    if (foundNames.size() > 1 || (!foundNames.isEmpty() && reordersHeader(fields))) {
+      return true;
     }
     // With one known name, the header itself is no better evidence than one name in a row.
     int index = loadedIndexes[0];
     return trimField(fields[index]).equals(names.get(index))
         || (isFirstRow && !headerNames.containsAll(foundNames));
+  }
+
+  private boolean reordersHeader(@Nullable String[] fields) {
+    return createNameSet(Arrays.stream(fields).map(LaterHeaders::trimField).toList())
+        .equals(headerNames);
+  }
+
+  private boolean hasOnlyColumnNames(@Nullable String[] fields) {
+    return Arrays.stream(fields)
+        .map(LaterHeaders::trimField)
+        .allMatch(field -> field.isEmpty() || columnNames.contains(field));
   }
 
   private static Set<String> createNameSet(List<String> names) {

@@ -53,7 +53,8 @@ final class NumberParser {
   }
 
   BigDecimal parseDecimal(String text, ColumnType type) {
-    return Numbers.toDecimalFromText(parseExactNumber(normalize(text, mayUseDecimalComma)), type);
+    String plain = normalize(text, mayUseDecimalComma);
+    return Numbers.toDecimalFromText(plain, parseExactNumber(plain), type);
   }
 
   private static BigDecimal parseExactNumber(String plain) {

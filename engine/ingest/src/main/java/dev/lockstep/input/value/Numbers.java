@@ -13,6 +13,7 @@ final class Numbers {
   static final double MAX_EXACT_DOUBLE = 0x1p53;
 
   private static final int MAX_LONG_DIGITS = 19;
+  private static final int MAX_DOUBLE_DIGITS = 17;
 
   private Numbers() {}
 
@@ -41,11 +42,15 @@ final class Numbers {
   static Object parseInteger(String text, TypeKind kind) {
     BigDecimal number = parseBigDecimal(text);
     Object integer = toInteger(number, kind);
-    boolean isDouble = text.contains("e") || text.contains("E") || text.endsWith(".0");
+    boolean isDouble = hasExponent(text) || text.endsWith(".0");
     if (isDouble && Math.abs(number.doubleValue()) >= MAX_EXACT_DOUBLE) {
       throw createInexactError();
     }
     return integer;
+  }
+
+  private static boolean hasExponent(String text) {
+    return text.contains("e") || text.contains("E");
   }
 
   static InvalidInputException createInexactError() {
@@ -57,12 +62,14 @@ final class Numbers {
   }
 
   /**
-   * Like {@link #toDecimal}, for a parsed number. If its exponent stands for omitted digits, the
-   * text may be the shortest form of a double with other digits.
+   * Like {@link #toDecimal}, for {@code parsed}, the value of {@code text}. Refuses the text of a
+   * large double. A final ".0" marks a double only if {@code type} has no decimal places.
    */
-  static BigDecimal toDecimalFromText(BigDecimal parsed, ColumnType type) {
+  static BigDecimal toDecimalFromText(String text, BigDecimal parsed, ColumnType type) {
     BigDecimal decimal = toDecimal(parsed, type);
-    if (parsed.scale() < 0 && new BigDecimal(decimal.doubleValue()).compareTo(decimal) != 0) {
+    if ((hasExponent(text) || (type.scale() == 0 && text.endsWith(".0")))
+        && parsed.precision() <= MAX_DOUBLE_DIGITS
+        && Math.abs(decimal.doubleValue()) >= MAX_EXACT_DOUBLE) {
       throw createInexactError();
     }
     return decimal;

@@ -166,8 +166,8 @@ public final class ValueConverter {
     if (number == null) {
       return null;
     }
-    return value instanceof JsonText
-        ? Numbers.toDecimalFromText(number, type)
+    return value instanceof JsonText json
+        ? Numbers.toDecimalFromText(json.text(), number, type)
         : Numbers.toDecimal(number, type);
   }
 

@@ -16,8 +16,10 @@ import java.sql.Timestamp;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -94,6 +96,53 @@ class HttpOnlyClientTest extends JavaClientTestBase {
               LocalDate.MAX,
               "[0.1,1.50]"
             });
+  }
+
+  @Test
+  void storesDecimalWithNegativeScale() {
+    String table = createTable("amount DECIMAL(38,0)");
+    BigDecimal amount = new BigDecimal("1.234567891E+21");
+
+    http.commitChanges(table, new Changes().appendRows(table, List.of(Map.of("amount", amount))));
+
+    assertThat(http.query(Query.of("FROM " + table)).getRows())
+        .containsExactly(List.of(amount.setScale(0)));
+  }
+
+  @Test
+  void replaysFloatsAfterColumnTypesChange() {
+    String table = createTable("a DOUBLE");
+    Map<String, Object> row = new LinkedHashMap<>(Map.of("a", 0.1f));
+    row.put("b", 12.3f);
+    Function<Map<String, Object>, Changes> createChanges =
+        values ->
+            new Changes()
+                .executeSql("ALTER TABLE %s ADD COLUMN b DOUBLE".formatted(table))
+                .appendRows(table, List.of(values));
+    long version = http.commitChanges(table, createChanges.apply(row));
+    Map<String, Object> reordered = new LinkedHashMap<>(Map.of("b", 12.3f));
+    reordered.put("a", 0.1f);
+
+    assertThat(http.commitChanges(table, createChanges.apply(reordered))).isEqualTo(version);
+    assertThatThrownBy(
+            () -> http.commitChanges(table, createChanges.apply(Map.of("a", 0.1f, "b", 12.4f))))
+        .satisfies(hasCode(ErrorCode.IDEMPOTENCY_KEY_REUSED));
+    assertThat(http.query(Query.of("SELECT a FROM " + table)).getRows())
+        .containsExactly(List.of((double) 0.1f));
+  }
+
+  @Test
+  void replaysBytesAfterColumnBecomesText() {
+    String table = createTable("id BIGINT, a BLOB");
+    Changes changes = new Changes().appendRows(table, List.of(Map.of("a", new byte[] {'N'})));
+    long version = http.commitChanges(table, changes);
+    http.commitChanges(
+        table + "-alter",
+        new Changes()
+            .executeSql("ALTER TABLE %s DROP COLUMN a".formatted(table))
+            .executeSql("ALTER TABLE %s ADD COLUMN a VARCHAR".formatted(table)));
+
+    assertThat(http.commitChanges(table, changes)).isEqualTo(version);
   }
 
   @Test
