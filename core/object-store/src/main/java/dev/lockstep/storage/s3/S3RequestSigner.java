@@ -80,15 +80,12 @@ public final class S3RequestSigner implements RequestSigner {
             .build();
     SdkHttpRequest guardedHead =
         head.method() == SdkHttpMethod.PUT && !isAmazon ? addGuardHeaders(head) : head;
-    Clock clock =
-        storeTime.get().map(time -> Clock.fixed(time, ZoneOffset.UTC)).orElseGet(Clock::systemUTC);
     SignedRequest signed =
         signer.sign(
             builder ->
                 builder
                     .identity(credentials.resolveCredentials())
                     .request(guardedHead)
-                    .putProperty(HttpSigner.SIGNING_CLOCK, clock)
                     .putProperty(HttpSigner.SIGNING_CLOCK, createSigningClock(request.expiryTime()))
                     .putProperty(AwsV4HttpSigner.REGION_NAME, request.region())
                     .putProperty(AwsV4FamilyHttpSigner.SERVICE_SIGNING_NAME, "s3")
@@ -111,9 +108,11 @@ public final class S3RequestSigner implements RequestSigner {
   }
 
   /** A signature in headers has no expiry, so an earlier date shortens its life instead. */
-  private static Clock createSigningClock(@Nullable Instant expiryTime) {
-    return expiryTime == null
-        ? Clock.systemUTC()
-        : Clock.fixed(expiryTime.minus(MAX_CLOCK_SKEW), ZoneOffset.UTC);
+  private Clock createSigningClock(@Nullable Instant expiryTime) {
+    Instant signingTime =
+        expiryTime == null
+            ? storeTime.get().orElse(Instant.now())
+            : expiryTime.minus(MAX_CLOCK_SKEW);
+    return Clock.fixed(signingTime, ZoneOffset.UTC);
   }
 }
