@@ -72,13 +72,17 @@ final class RawClient implements AutoCloseable {
   }
 
   RawClient logIn(String dataset) throws IOException, ScramException {
+    return logIn(dataset, TestNodes.ADMIN_TOKEN);
+  }
+
+  RawClient logIn(String dataset, String token) throws IOException, ScramException {
     send(encodePacket(PROTOCOL_3_0, "user", "lockstep", "search_path", dataset, ""));
     readResponse();
     ScramClient scram =
         ScramClient.builder()
             .advertisedMechanisms(List.of("SCRAM-SHA-256"))
             .username("*")
-            .password(TestNodes.ADMIN_TOKEN.toCharArray())
+            .password(token.toCharArray())
             .build();
     byte[] first = scram.clientFirstMessage().toString().getBytes(UTF_8);
     send(encodeMessage('p', "SCRAM-SHA-256", first.length, first));

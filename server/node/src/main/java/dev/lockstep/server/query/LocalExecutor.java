@@ -116,7 +116,11 @@ public final class LocalExecutor {
     return lease;
   }
 
-  SessionQuery admitSessionQuery(Principal principal, String sql, @Nullable String defaultDataset) {
+  SessionQuery admitSessionQuery(
+      Principal principal,
+      String sql,
+      @Nullable String defaultDataset,
+      QuotaLimiter.Enforcement enforcement) {
     SessionQuery query =
         new SessionQuery(
             principal,
@@ -124,7 +128,7 @@ public final class LocalExecutor {
             sql,
             defaultDataset,
             recorder.queryLog());
-    query.acquireQuota(quotas);
+    query.acquireQuota(quotas, enforcement);
     return query;
   }
 

@@ -152,8 +152,11 @@ public final class QueryService {
 
   /** Admits a query that its caller runs in an engine session, or throws its quota's refusal. */
   public SessionQuery admitSessionQuery(
-      Principal principal, String sql, @Nullable String defaultDataset) {
-    return executor.admitSessionQuery(principal, sql, defaultDataset);
+      Principal principal,
+      String sql,
+      @Nullable String defaultDataset,
+      QuotaLimiter.Enforcement enforcement) {
+    return executor.admitSessionQuery(principal, sql, defaultDataset, enforcement);
   }
 
   private PageSource dispatchPage(

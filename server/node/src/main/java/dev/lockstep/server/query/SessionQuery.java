@@ -38,9 +38,9 @@ public final class SessionQuery implements AutoCloseable {
     this.queryLog = queryLog;
   }
 
-  void acquireQuota(QuotaLimiter quotas) {
+  void acquireQuota(QuotaLimiter quotas, QuotaLimiter.Enforcement enforcement) {
     try {
-      quotaTicket = quotas.admitPage(tenant);
+      quotaTicket = quotas.admitPage(tenant, enforcement);
     } catch (LockstepException e) {
       recordFailure(e);
       throw e;

@@ -20,6 +20,14 @@ public final class QuotaLimiter {
 
   private static final String REFUSAL_PREFIX = "quota exceeded: ";
 
+  /** Which limits of a quota can refuse a query. Every admitted query counts toward all limits. */
+  public enum Enforcement {
+    STRICT,
+    /** Admits one query above {@code concurrent_statements}. */
+    ONE_EXTRA_STATEMENT,
+    NONE
+  }
+
   private final Function<String, @Nullable Quota> quotaFinder;
   private final MonotonicClock clock;
   private final Cache<TenantShare, Account> accounts =
@@ -46,12 +54,16 @@ public final class QuotaLimiter {
 
   /** Admits a page of {@code tenant}, or throws {@code OVERLOADED}. Only the first close counts. */
   public Admission.Ticket admitPage(TenantShare tenant) {
+    return admitPage(tenant, Enforcement.STRICT);
+  }
+
+  public Admission.Ticket admitPage(TenantShare tenant, Enforcement enforcement) {
     Quota quota = quotaFinder.apply(tenant.getTenantId());
     if (quota == null) {
       return () -> {};
     }
     Account account = accounts.get(tenant, _ -> new Account());
-    account.startPage(quota, tenant);
+    account.startPage(quota, tenant, enforcement);
     AtomicBoolean isClosed = new AtomicBoolean();
     return () -> {
       if (!isClosed.getAndSet(true)) {
@@ -71,16 +83,19 @@ public final class QuotaLimiter {
 
     // A quota that was deleted and set again is equal, but must not charge the time in between.
     @SuppressWarnings("ReferenceEquality")
-    void startPage(Quota quota, TenantShare tenant) {
+    void startPage(Quota quota, TenantShare tenant, Enforcement enforcement) {
       try (var _ = lock.acquireLock()) {
         if (quota.cores() != null) {
           updateBalance(quota.cores(), tenant.getUsedNanos(), /* isNewQuota= */ quota != lastQuota);
           lastQuota = quota;
-          if (balanceNanos <= 0) {
+          if (enforcement != Enforcement.NONE && balanceNanos <= 0) {
             throw createRefusal("cores=" + quota.cores());
           }
         }
-        if (quota.concurrentStatements() != null && runningCount >= quota.concurrentStatements()) {
+        int extraCount = enforcement == Enforcement.ONE_EXTRA_STATEMENT ? 1 : 0;
+        if (enforcement != Enforcement.NONE
+            && quota.concurrentStatements() != null
+            && runningCount - extraCount >= quota.concurrentStatements()) {
           throw createRefusal("concurrent_statements=" + quota.concurrentStatements());
         }
         runningCount++;

@@ -36,6 +36,15 @@ public record CatalogQuery(
                         .anyMatch(token::matches));
   }
 
+  /** Returns whether the query lists or cancels running statements. */
+  public boolean accessesActivity() {
+    return Stream.of(
+            "pg_stat_activity",
+            Definitions.MACRO_PREFIX + "pg_cancel_backend",
+            Definitions.MACRO_PREFIX + "pg_terminate_backend")
+        .anyMatch(objectNames::contains);
+  }
+
   /** Creates the objects that the query needs in {@code session}, and exposes their names. */
   public void createObjects(InternalSession session, CatalogEnvironment environment) {
     CatalogTables tables = new CatalogTables(environment);

@@ -17,6 +17,7 @@ import dev.lockstep.query.TableScan;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.query.SessionQuery;
+import dev.lockstep.server.service.QuotaLimiter.Enforcement;
 import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.Translation;
@@ -83,12 +84,17 @@ record SystemQueryRunner(
               recorder.isComplete()
                   && recorder.matchesRows(
                       openCachedRows(
-                          query, statement, context, result -> scans.addAll(result.getScans())))
+                          query,
+                          statement,
+                          context,
+                          Enforcement.NONE,
+                          result -> scans.addAll(result.getScans())))
                   && scans.isEmpty());
     }
     return recorder.getRows();
   }
 
+  /** {@code hasSameResult} uses {@link Enforcement#NONE}, since a refusal would be a conflict. */
   private void setResultCheck(CatalogRead read, Predicate<QueryContext> hasSameResult) {
     Map<String, String> originalSettings = Map.copyOf(settings.getAllValues());
     read.setResultCheck(
@@ -115,17 +121,34 @@ record SystemQueryRunner(
     }
   }
 
-  /** With a cache key, the commit depends on that key's definitions, and not on all others. */
   Rows openCachedRows(
       CatalogQuery query,
       Dialect.Statement statement,
       QueryContext context,
       Consumer<QueryResult> scanRecorder) {
+    // A tenant must be able to cancel the statements that fill its quota.
+    Enforcement enforcement =
+        query.accessesActivity() ? Enforcement.ONE_EXTRA_STATEMENT : Enforcement.STRICT;
+    return openCachedRows(query, statement, context, enforcement, scanRecorder);
+  }
+
+  /** With a cache key, the commit depends on that key's definitions, and not on all others. */
+  private Rows openCachedRows(
+      CatalogQuery query,
+      Dialect.Statement statement,
+      QueryContext context,
+      Enforcement enforcement,
+      Consumer<QueryResult> scanRecorder) {
     Snapshot snapshot = context.snapshot();
     Optional<CatalogCache.Key> key = CatalogCache.findKey(query, statement, snapshot);
     if (key.isEmpty()) {
       return openSystemRows(
-          query, statement, context, snapshot, (_, result) -> scanRecorder.accept(result));
+          query,
+          statement,
+          context,
+          snapshot,
+          enforcement,
+          (_, result) -> scanRecorder.accept(result));
     }
     Optional<Rows> cachedRows = catalogCache.findRows(key.get(), snapshot);
     if (cachedRows.isPresent()) {
@@ -139,6 +162,7 @@ record SystemQueryRunner(
             statement,
             context.withSnapshot(snapshot.withAddedObserver(lookups::add)),
             snapshot.withObserver(_ -> {}),
+            enforcement,
             (session, result) -> {
               readsNow.set(session.readsNow());
               scanRecorder.accept(result);
@@ -152,9 +176,16 @@ record SystemQueryRunner(
       Dialect.Statement statement,
       QueryContext context,
       Snapshot catalogSnapshot,
+      Enforcement enforcement,
       BiConsumer<InternalSession, QueryResult> readRecorder) {
-    SessionQuery admitted = admitQuery(statement.sql());
-    InternalSession session = services.engine().openReadSession(admitted.attributeContext(context));
+    SessionQuery admitted = admitQuery(statement.sql(), enforcement);
+    InternalSession session;
+    try {
+      session = services.engine().openReadSession(admitted.attributeContext(context));
+    } catch (RuntimeException e) {
+      admitted.recordFailure(e);
+      throw e;
+    }
     try {
       query.createObjects(session, createEnvironment(context.withSnapshot(catalogSnapshot)));
       return calls.executeCalls(
@@ -168,14 +199,16 @@ record SystemQueryRunner(
               admitted,
               result -> readRecorder.accept(session, result)));
     } catch (RuntimeException e) {
-      session.close();
       admitted.recordFailure(e);
+      session.close();
       throw e;
     }
   }
 
-  private SessionQuery admitQuery(String sql) {
-    return services.queries().admitSessionQuery(principal, sql, settings.getDefaultDataset());
+  private SessionQuery admitQuery(String sql, Enforcement enforcement) {
+    return services
+        .queries()
+        .admitSessionQuery(principal, sql, settings.getDefaultDataset(), enforcement);
   }
 
   /** The query is as untrusted as any other, and reaches only the objects that it exposes. */
@@ -224,10 +257,11 @@ record SystemQueryRunner(
                 }
               },
               () -> {
-                unregister.run();
-                result.close();
-                session.close();
-                admitted.close();
+                try (admitted;
+                    session;
+                    result) {
+                  unregister.run();
+                }
               })
           .restoreResult(translation);
     } catch (RuntimeException e) {
@@ -245,16 +279,28 @@ record SystemQueryRunner(
     setResultCheck(
         read,
         context ->
-            description.columns().equals(describeSystemQuery(statement, query, context).columns()));
+            description
+                .columns()
+                .equals(
+                    describeSystemQuery(statement, query, context, Enforcement.NONE).columns()));
     return description;
   }
 
   StatementDescription describeSystemQuery(
       ParsedStatement statement, CatalogQuery query, QueryContext context) {
+    // The session's suspended portal counts toward the quota until the next Bind replaces it.
+    return describeSystemQuery(statement, query, context, Enforcement.ONE_EXTRA_STATEMENT);
+  }
+
+  private StatementDescription describeSystemQuery(
+      ParsedStatement statement,
+      CatalogQuery query,
+      QueryContext context,
+      Enforcement enforcement) {
     List<Expression> nulls =
         statement.bindParameters(
             Collections.nCopies(statement.getParameterCount(), Parameter.NULL));
-    SessionQuery admitted = admitQuery(statement.getSql());
+    SessionQuery admitted = admitQuery(statement.getSql(), enforcement);
     try (InternalSession session =
         services.engine().openReadSession(admitted.attributeContext(context))) {
       query.createObjects(session, createEnvironment(context));
