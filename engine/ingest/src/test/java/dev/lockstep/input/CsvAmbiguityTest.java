@@ -124,6 +124,15 @@ class CsvAmbiguityTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/text-with-two-readings-loads.md",
+      withExceptions = AssertionError.class)
+  void refusesSecondHeaderWithAnotherCaseAndANumericName() {
+    assertThatThrownBy(() -> readRows("sender,total\nann,6\nSender,2024\nbob,7\n", IGNORE))
+        .isInstanceOf(InvalidInputException.class);
+  }
+
+  @Test
   void readsRowsWhoseValuesAreColumnNames() {
     assertThat(readRows("id,sender,folder\n1,recipient,sender\n", Map.of()))
         .containsExactly(Arrays.asList("recipient", null, "sender", 1L));

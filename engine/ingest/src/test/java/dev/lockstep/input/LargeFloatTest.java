@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shortest text of a large floating-point number is another number than its value. */
 class LargeFloatTest {
@@ -61,6 +62,19 @@ class LargeFloatTest {
   void loadsNumberThatHasOneReading(String text) {
     assertThat(TestInput.readRows(JsonRows.parse("[{\"a\": %s}]".formatted(text)), SCHEMA))
         .containsExactly(List.of(new BigDecimal(text).setScale(0)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/text-with-two-readings-loads.md",
+      withExceptions = AssertionError.class)
+  void refusesTextOfALargeDoubleForDecimalWithAScale() {
+    TableSchema schema =
+        TableSchema.create(
+            List.of(new Column(1, "a", ColumnType.ofDecimal(38, 2), true)), List.of(), List.of());
+
+    assertThatThrownBy(() -> TestInput.readRows(createRows("9007199254740992.0"), schema))
+        .isInstanceOf(InvalidInputException.class);
   }
 
   @Test
