@@ -133,6 +133,19 @@ class CsvAmbiguityTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/second-header-with-ignored-column-loads.md",
+      withExceptions = AssertionError.class)
+  void refusesSecondHeaderWithOtherColumnsAndAnIgnoredOne() {
+    assertThatThrownBy(
+            () ->
+                readRows(
+                    "sender,recipient,source\nann,bob,web\nfolder,id,source\ninbox,7,web\n",
+                    IGNORE))
+        .isInstanceOf(InvalidInputException.class);
+  }
+
+  @Test
   void readsRowsWhoseValuesAreColumnNames() {
     assertThat(readRows("id,sender,folder\n1,recipient,sender\n", Map.of()))
         .containsExactly(Arrays.asList("recipient", null, "sender", 1L));

@@ -78,6 +78,15 @@ class LargeFloatTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/long-text-of-double-loads-in-decimal.md",
+      withExceptions = AssertionError.class)
+  void refusesTextOfALargeDoubleWithNineteenDigits() {
+    assertThatThrownBy(() -> TestInput.readRows(createRows("1.180591620717411303e+21"), SCHEMA))
+        .isInstanceOf(InvalidInputException.class);
+  }
+
+  @Test
   void loadsFloatsBelowTheLimits() {
     assertThat(TestInput.readRows(createRows(0x1p53 - 1), SCHEMA))
         .containsExactly(List.of(BigDecimal.valueOf((1L << 53) - 1)));

@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
@@ -56,6 +57,21 @@ class ConcurrentCopyTest extends EndpointTestBase {
     execute("CREATE TABLE t (amount float8)");
     describeTable();
     assertThat(query("SELECT amount FROM t")).isEmpty();
+    execute("CREATE OR REPLACE TABLE t (amount bigint)");
+
+    copyValue("1500::bigint");
+
+    assertThat(query("TABLE t")).containsExactly("1500");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/binary-copy-stays-refused.md",
+      withExceptions = SQLException.class)
+  void ignoresADescriptionFromBeforeTheSessionsOwnDdl() throws Exception {
+    execute("CREATE TABLE t (amount float8)");
+    describeTable();
+    copyValue("1500::float8");
     execute("CREATE OR REPLACE TABLE t (amount bigint)");
 
     copyValue("1500::bigint");
