@@ -43,13 +43,16 @@ final class RequestFault {
           if (method.isDefault()) {
             return InvocationHandler.invokeDefault(proxy, method, arguments);
           }
-          if (!LOCAL_METHODS.contains(method.getName())) {
-            countRequest();
-          }
-          try {
-            return method.invoke(store, arguments);
-          } catch (InvocationTargetException e) {
-            throw e.getCause();
+          // A request that has been counted must finish before a pause starts.
+          synchronized (this) {
+            if (!LOCAL_METHODS.contains(method.getName())) {
+              countRequest();
+            }
+            try {
+              return method.invoke(store, arguments);
+            } catch (InvocationTargetException e) {
+              throw e.getCause();
+            }
           }
         });
   }
