@@ -42,9 +42,27 @@ committed under one key, and a retry replayed its own version. But a lookup name
 
 So the lookup would have to name a dataset, which changes the API. Intents were not reached: a key has one catalog path, which a sequencer of the previous release relies on.
 
-No fix exists for tokens without a principal. Suppose token A has committed under a key, and token B sends the same key with another request. B is either an unrelated writer, which should commit,
-or A's successor, whose job has computed other rows on its retry and must not commit twice. Nothing stored links or separates the two tokens: names are free text, and rights change at a rotation.
-A refusal that applies nothing is the only answer that is safe in both cases.
+## Why tokens without a principal have no fix
+
+A fix must let the writers of `billing` and of `other` both commit under one key, and a retry after any rotation must replay. Take any design that does the first:
+
+1. Both jobs commit under `batch-7`, as versions 3 and 4, and both lose the answer.
+2. One of them restarts with a token for both datasets, or with the admin token. Nothing stored links a token to its predecessor: names are free text.
+3. It sends `GET /v1/commits/batch-7`, or `POST /v1/intents`, with which a client's transaction starts. Neither request names a dataset.
+
+The server sees the same history and the same request whichever job has restarted, and must answer 3 to one and 4 to the other.
+Either version is wrong for one job, `absent` makes it commit twice, and a refusal is a retry that does not replay.
+Today the second writer is refused in step 1, at once and with nothing applied, so that state cannot arise.
+
+Choosing the namespace when a token is created does not avoid this:
+
+| Default principal | Result |
+|---|---|
+| The token's name | `ingest-2` replaces `ingest`, and its retry commits again. |
+| That of the earlier tokens with a common dataset | The admin token has every dataset, so all tokens share its keys, as today. Without that exception, a job that moves from the admin token to its own commits again. |
+| None: require `--principal` for a writer | Every script that creates a token fails, and existing tokens still share their keys. |
+
+The missing fact is which tokens belong to one application. Only an admin has it, and a principal is how it is given.
 
 ## Cost
 

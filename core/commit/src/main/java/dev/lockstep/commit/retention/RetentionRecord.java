@@ -120,8 +120,28 @@ record RetentionRecord(
         retained, generations, rotationCount, settings, restoredVersion, uses.recordUse(versions));
   }
 
-  boolean isRecentlyUsedOrTagged(long version) {
-    return uses.containsVersion(version) || settings.tags().containsValue(version);
+  /**
+   * Pins {@code versions} only if they have a tag, or a use within {@code periodCount} periods. A
+   * tag counts as a use, because the pin must outlast its deletion.
+   */
+  RetentionRecord pinIfRecentlyUsed(VersionSet versions, int periodCount) {
+    checkRetained(versions);
+    if (isTagged(versions)) {
+      return pin(versions).recordUse(versions);
+    }
+    return uses.containsAll(versions, periodCount) ? pin(versions) : this;
+  }
+
+  /** Returns whether {@link #pinIfRecentlyUsed} would succeed without a change. */
+  boolean isPinnedAndRecentlyUsed(VersionSet versions, int periodCount) {
+    return isPinned(versions)
+        && (uses.isRecorded(versions)
+            || (!isTagged(versions) && uses.containsAll(versions, periodCount)));
+  }
+
+  private boolean isTagged(VersionSet versions) {
+    long version = versions.getFirst();
+    return versions.equals(VersionSet.of(version)) && settings.tags().containsValue(version);
   }
 
   RetentionRecord pin(VersionSet versions) {
@@ -226,6 +246,7 @@ record RetentionRecord(
     }
     uses.periods()
         .forEach(versions -> proto.addUsedVersionsBuilder().addAllVersions(versions.toEndpoints()));
+    proto.getExpiringVersionsBuilder().addAllVersions(uses.expiring().toEndpoints());
     return proto.build().toByteString();
   }
 
@@ -246,6 +267,9 @@ record RetentionRecord(
         proto.getUsedVersionsCount() == 0
             ? RecentUses.of(retained)
             : new RecentUses(
+                proto.hasExpiringVersions()
+                    ? VersionSet.fromEndpoints(proto.getExpiringVersions().getVersionsList())
+                    : retained,
                 Lists.transform(
                     proto.getUsedVersionsList(),
                     used -> VersionSet.fromEndpoints(used.getVersionsList()))));

@@ -10,6 +10,7 @@ import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.retention.Pin;
+import dev.lockstep.commit.retention.ReadRights;
 import dev.lockstep.commit.retention.RetentionPolicy;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -104,10 +105,17 @@ class CleanupTest {
 
   @Test
   void renewedPinHoldsItsVersionAndNoOther() {
-    Pin pin = warehouse.context.snapshots().createPin(new VersionSelector.Exact(oldVersion));
+    Pin pin =
+        warehouse
+            .context
+            .snapshots()
+            .createPin(new VersionSelector.Exact(oldVersion), ReadRights.ALL);
     for (int renewal = 0; renewal < 3; renewal++) {
       warehouse.passTime(RETENTION);
-      warehouse.context.snapshots().createPin(new VersionSelector.Pinned(pin.getId()));
+      warehouse
+          .context
+          .snapshots()
+          .createPin(new VersionSelector.Pinned(pin.getId()), ReadRights.ALL);
     }
 
     assertThat(warehouse.readRowsCold(new VersionSelector.Pinned(pin.getId()), table))
@@ -115,14 +123,18 @@ class CleanupTest {
     assertExpired(oldVersion + 1);
     warehouse.passTime(RETENTION.multipliedBy(2));
     assertThatThrownBy(
-            () -> warehouse.context.snapshots().createPin(new VersionSelector.Pinned(pin.getId())))
+            () ->
+                warehouse
+                    .context
+                    .snapshots()
+                    .createPin(new VersionSelector.Pinned(pin.getId()), ReadRights.ALL))
         .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_EXPIRED);
   }
 
   @Test
   void pinJustBeforeWatermarkAdvancesWins() {
     warehouse.passTime(RETENTION.plus(RetentionPolicy.DEFAULT.getSlack()));
-    warehouse.context.snapshots().createPin(new VersionSelector.Exact(oldVersion));
+    warehouse.context.snapshots().createPin(new VersionSelector.Exact(oldVersion), ReadRights.ALL);
 
     warehouse.passTime(RetentionPolicy.DEFAULT.getRotationInterval());
 
@@ -418,7 +430,11 @@ class CleanupTest {
 
   private void assertExpired(long version) {
     assertThatThrownBy(
-            () -> warehouse.context.snapshots().createPin(new VersionSelector.Exact(version)))
+            () ->
+                warehouse
+                    .context
+                    .snapshots()
+                    .createPin(new VersionSelector.Exact(version), ReadRights.ALL))
         .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_EXPIRED);
   }
 

@@ -14,6 +14,7 @@ import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.commit.proto.RetentionProtos;
+import dev.lockstep.commit.retention.ReadRights;
 import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.RetentionPolicy;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -409,7 +410,7 @@ class RetentionTest {
   void keepsAPinThatAnOldCatalogLacks() {
     warehouse.passTime(RETENTION.dividedBy(2));
     ByteString oldRecord = context.catalog().read(Retention.PATH).orElseThrow().value();
-    var _ = context.snapshots().createPin(new VersionSelector.Exact(oldVersion));
+    var _ = context.snapshots().createPin(new VersionSelector.Exact(oldVersion), ReadRights.ALL);
 
     deleteRecord();
     context.catalog().transact(new Operation.Create(Retention.PATH, oldRecord));

@@ -43,7 +43,12 @@ final class CommitFields {
   CommitRequest toRequest(
       String key, Principal principal, UploadedParts parts, SnapshotSource snapshots) {
     List<Operation> boundOperations =
-        operations.stream().map(fields -> fields.toOperation(parts, snapshots)).toList();
+        operations.stream()
+            .map(
+                fields ->
+                    fields.toOperation(
+                        parts, selector -> snapshots.resolveVersion(selector, principal)))
+            .toList();
     parts.checkAllOpened();
     CommitRequest request =
         new CommitRequest(

@@ -18,7 +18,6 @@ import dev.lockstep.input.JsonRows;
 import dev.lockstep.server.json.JsonReader;
 import dev.lockstep.server.json.JsonValues;
 import dev.lockstep.server.query.SelectorComments;
-import dev.lockstep.server.query.SnapshotSource;
 import dev.lockstep.server.service.Limits;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.StagedFile;
@@ -32,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +106,7 @@ final class OperationFields {
   }
 
   /** Builds the operation, once all parts of the request have arrived. */
-  Operation toOperation(UploadedParts parts, SnapshotSource snapshots) {
+  Operation toOperation(UploadedParts parts, ToLongFunction<VersionSelector> versionResolver) {
     return switch (requireNonNull(op)) {
       case "append" -> new Operation.Append(getTable(), getRows(parts));
       case "upsert" -> new Operation.Upsert(getTable(), getRows(parts));
@@ -119,7 +119,7 @@ final class OperationFields {
               getTable(), requireField(tableId, "table_id"), requireField(schemaId, "schema_id"));
       case "advance" -> createMove(requireField(nextPosition, "next"));
       case "delete_position" -> createMove(null);
-      case "restore" -> createRestore(snapshots);
+      case "restore" -> createRestore(versionResolver);
       case "sql" -> Operation.Sql.of(requireField(sql, "sql"), parameters);
       default -> throw new IllegalStateException("unchecked op=" + op);
     };
@@ -211,14 +211,14 @@ final class OperationFields {
             next));
   }
 
-  private Operation createRestore(SnapshotSource snapshots) {
+  private Operation createRestore(ToLongFunction<VersionSelector> versionResolver) {
     if (!selector.isPresent()) {
       throw createError("needs \"version\", \"tag\", \"pin\" or \"timestamp\"");
     }
     // Resolved on execution, so that a retry replays after the version, tag or pin is gone.
     VersionSelector source = selector.getSelector();
     List<TableName> tables = List.of(getTable());
-    LongSupplier resolver = () -> snapshots.resolveVersion(source);
+    LongSupplier resolver = () -> versionResolver.applyAsLong(source);
     return switch (source) {
       case VersionSelector.Exact(long version) -> new Operation.Restore(tables, version);
       case VersionSelector.Tagged(String tag) ->

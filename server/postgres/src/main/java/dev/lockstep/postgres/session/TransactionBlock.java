@@ -20,6 +20,7 @@ import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.query.Page;
 import dev.lockstep.server.query.ReadSource;
 import dev.lockstep.transaction.Transaction;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -188,6 +189,11 @@ final class TransactionBlock {
       throw SqlState.READ_ONLY_SQL_TRANSACTION.createError(
           "cannot write in a read-only transaction");
     }
+  }
+
+  /** See {@link TransactionVersion#getHoldTime}. */
+  Duration getHoldTime() {
+    return version.getHoldTime();
   }
 
   boolean hasVersion() {
@@ -371,8 +377,7 @@ final class TransactionBlock {
     }
     if (!hasWritten) {
       bindRoutedReads();
-      services.resolver().pinHistory(current.getBaseVersion());
-      version.holdHistory(current.getBaseVersion());
+      version.pinHistory(current.getBaseVersion());
       KeyedWrites keyed = key.map(name -> new KeyedWrites(name, current, settings)).orElse(null);
       if (keyed != null) {
         startTime = keyed.chooseStartTime(requireNonNull(startTime), hasReadStartTime);

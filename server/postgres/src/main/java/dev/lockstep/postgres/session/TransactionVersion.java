@@ -6,6 +6,7 @@ import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.postgres.wire.MessageWriter;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
@@ -13,10 +14,12 @@ import dev.lockstep.server.query.Page;
 import dev.lockstep.server.query.ReadSource;
 import dev.lockstep.server.query.SelectorComments;
 import dev.lockstep.server.query.SnapshotSource;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,8 @@ final class TransactionVersion {
 
   private @Nullable String replayedKey;
   private boolean hasLookedUpKey;
+  private boolean holdsHistory;
+  private volatile OptionalLong firstLeaseNanos = OptionalLong.empty();
 
   TransactionVersion(
       NodeServices services, Principal principal, Settings settings, MessageWriter writer) {
@@ -96,7 +101,10 @@ final class TransactionVersion {
       return Optional.empty();
     }
     try {
-      services.resolver().pinHistory(services.snapshots().resolveVersion(previous));
+      services
+          .resolver()
+          .pinHistory(
+              services.snapshots().resolveVersion(previous, principal), principal.getReadRights());
       return Optional.of(previous);
     } catch (LockstepException e) {
       if (e.getCode().isRetryable()) {
@@ -123,10 +131,15 @@ final class TransactionVersion {
   }
 
   private ReadSource.Leased openVersion(VersionSelector selector, List<String> datasets) {
-    SnapshotSource.OpenSnapshot opened = services.snapshots().openSnapshot(selector, datasets);
-    cleanups.push(opened::close);
+    SnapshotSource.OpenSnapshot opened =
+        services.snapshots().openSnapshot(selector, principal, datasets);
+    addLease(opened::close);
     // Readers of one tag could otherwise keep all later versions from expiring, for ever.
-    if (!settings.isReadOnly() && !(selector instanceof VersionSelector.Tagged)) {
+    if (!settings.isReadOnly()
+        && !(selector instanceof VersionSelector.Tagged)
+        && services
+            .resolver()
+            .canHoldHistory(opened.snapshot().getVersion(), principal.getReadRights())) {
       holdHistory(opened.snapshot().getVersion());
     }
     base =
@@ -139,15 +152,16 @@ final class TransactionVersion {
   void adoptVersion(Page page) {
     if (base == null) {
       base = page.getReadSource();
+      holdsHistory = !settings.isReadOnly();
       VersionSet versions =
-          settings.isReadOnly() ? VersionSet.of(base.version()) : VersionSet.from(base.version());
-      cleanups.push(services.resolver().holdVersions(versions, page.getElapsedTime())::close);
+          holdsHistory ? VersionSet.from(base.version()) : VersionSet.of(base.version());
+      addLease(services.resolver().holdVersions(versions, page.getElapsedTime())::close);
     }
   }
 
   private void checkSelectsVersion(VersionSelector selector, long version) {
     if (!SelectorComments.isImpliedBy(selector, new VersionSelector.Exact(version))
-        && services.snapshots().resolveVersion(selector) != version) {
+        && services.snapshots().resolveVersion(selector, principal) != version) {
       throw new LockstepException(
           ErrorCode.INVALID_SQL,
           "the version selector %s disagrees with version=%d, which the transaction reads"
@@ -155,8 +169,34 @@ final class TransactionVersion {
     }
   }
 
-  void holdHistory(long baseVersion) {
-    cleanups.push(services.resolver().holdHistory(baseVersion)::close);
+  /** Keeps {@code baseVersion} and all later versions, or throws if the transaction cannot. */
+  void pinHistory(long baseVersion) {
+    if (holdsHistory) {
+      services.resolver().pinHistory(baseVersion);
+    } else {
+      services.resolver().pinHistory(baseVersion, principal.getReadRights());
+      holdHistory(baseVersion);
+    }
+  }
+
+  private void holdHistory(long baseVersion) {
+    addLease(services.resolver().holdHistory(baseVersion)::close);
+    holdsHistory = true;
+  }
+
+  private void addLease(Runnable release) {
+    if (cleanups.isEmpty()) {
+      firstLeaseNanos = OptionalLong.of(MonotonicClock.SYSTEM.getNanos());
+    }
+    cleanups.push(release);
+  }
+
+  /** Returns for how long the transaction has held a version. May be called from any thread. */
+  Duration getHoldTime() {
+    OptionalLong startNanos = firstLeaseNanos;
+    return startNanos.isEmpty()
+        ? Duration.ZERO
+        : MonotonicClock.SYSTEM.getElapsedSince(startNanos.getAsLong());
   }
 
   /** Prepares for the next transaction. */
@@ -165,6 +205,8 @@ final class TransactionVersion {
     pendingSelector = new VersionSelector.Latest();
     replayedKey = null;
     hasLookedUpKey = false;
+    holdsHistory = false;
+    firstLeaseNanos = OptionalLong.empty();
     while (!cleanups.isEmpty()) {
       cleanups.pop().run();
     }

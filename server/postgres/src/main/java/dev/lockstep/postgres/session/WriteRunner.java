@@ -213,9 +213,9 @@ record WriteRunner(
     List<Operation> operations = List.of(write.operation());
     try {
       if (selector instanceof VersionSelector.AtLeast) {
-        var _ = services.snapshots().resolveVersion(selector);
+        var _ = services.snapshots().resolveVersion(selector, principal);
       } else if (!(selector instanceof VersionSelector.Latest)) {
-        base = BaseVersion.of(services.snapshots().resolveVersion(selector));
+        base = BaseVersion.of(services.snapshots().resolveVersion(selector, principal));
       }
     } catch (LockstepException e) {
       if (e.getCode().isRetryable()

@@ -1,6 +1,7 @@
 package dev.lockstep.simulation.workload;
 
 import dev.lockstep.commit.UnconfirmedSnapshot;
+import dev.lockstep.commit.retention.ReadRights;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.witness.PendingRead;
@@ -69,8 +70,12 @@ public final class Reader {
 
   /** Reads all tables at the version that {@code selector} names. */
   public long readVersion(VersionSelector selector, long minVersion) {
+    return readVersion(selector, minVersion, ReadRights.ALL);
+  }
+
+  public long readVersion(VersionSelector selector, long minVersion, ReadRights rights) {
     return cluster.sendRequest(
-        process, cluster.chooseNode(), node -> readTables(node, selector, minVersion));
+        process, cluster.chooseNode(), node -> readTables(node, selector, minVersion, rights));
   }
 
   /** Confirms the latest version as a replica does, and checks the datasets that come with it. */
@@ -161,15 +166,20 @@ public final class Reader {
             oldestVersion + loop.getRandom().nextInt(3),
             Cluster.SCHEMA_VERSION,
             history.getFreshness().getRevealedVersion());
+    return pinVersion(node, version, ReadRights.ALL);
+  }
+
+  /** Pins {@code version} on {@code node}, and has the store check that it is kept. */
+  public long pinVersion(Node node, long version, ReadRights rights) {
     long startNanos = loop.getNanos();
-    node.snapshots().createPin(new VersionSelector.Exact(version));
+    node.snapshots().createPin(new VersionSelector.Exact(version), rights);
     store.protectVersion(version, startNanos);
     return version;
   }
 
-  private long readTables(Node node, VersionSelector selector, long minVersion) {
+  private long readTables(Node node, VersionSelector selector, long minVersion, ReadRights rights) {
     long startNanos = loop.getNanos();
-    try (SnapshotLease lease = node.snapshots().openSnapshot(selector)) {
+    try (SnapshotLease lease = node.snapshots().openSnapshot(selector, rights)) {
       Snapshot snapshot = node.feed().addHints(lease.getSnapshot());
       long version = snapshot.getVersion();
       Promise.FRESHNESS.checkKept(version >= minVersion, "read %s after %s", version, minVersion);
