@@ -10,12 +10,12 @@
 **Cause.** The delimiter with the most matches won, and the first after a tie. Only unknown names refused a wrong choice, and `ignore` turns that off. A row was compared with the header only field by field.
 
 **Fix.** The number of matches now only selects an error message. A file is refused if two delimiters give headers that could load, or if an ignored name contains a semicolon, tab or bar. A line below one with several known names is no candidate.
-If all loaded columns hold text, `LaterHeaders` also refuses a row that names two or more columns, and more than half as many as the header does, if it names a loaded column or has only names. Below a header with one known name, it refuses that name again, the header in another order, and another column's name in the first row. In another letter case or with `columns`, that name counts only in a row without a number. A column of any other type refuses a name by itself.
+If all loaded columns hold text, `LaterHeaders` also refuses [every row that would load as a header](second-header-with-ignored-column-loads.md). A column of any other type refuses a name by itself.
 
 **Failed attempts.** Refusing every row with two column names was rejected without a run: `email` and `active` are ordinary values.
 A second tester found two regressions in the first fix. With one loaded column, it stored `Email,phone` below `email,unused`, and a header under the option `columns`. It also refused the values `sms|email|push` and `u2,active,email`.
 
-**Cost.** Such data rows need the options `skip_lines` and `columns`. A file of one column is parsed once for each delimiter, up to 51 records, and a file of only text columns costs a lookup for each field; neither was measured.
-With `ignore`, a line that names only one known column still cannot be told from a row, or a row from such a header ([the refusals](csv-value-is-taken-for-a-header.md)). A second header `Email,2024` has the form of a row, and loads.
+**Cost.** Such data rows need the option `header_like_rows`. A file of one column is parsed once for each delimiter, up to 51 records, and a file of only text columns costs a lookup for each field; neither was measured.
+With `ignore`, a line that names only one known column still cannot be told from a row, or a row from such a header ([the refusals](csv-value-is-taken-for-a-header.md)).
 
 **Test.** `CsvAmbiguityTest`.

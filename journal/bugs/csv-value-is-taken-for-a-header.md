@@ -1,14 +1,14 @@
-# A CSV file with one known column is refused if a value is a column's name
+# A CSV file of text columns is refused if a value is a column's name
 
 - Status: open
-- Ids: retest-ingest-5
+- Ids: retest-ingest-5, part of sinks-9
 - Rank: 3
 - Found by: an independent tester (a model), testing [the fix of guessed headers](csv-header-is-guessed.md)
 
-**Symptom.** With `unknown_columns=ignore`, `id,contact` above `u1,email` is refused if the table has the columns `id` and `email`. So is the one-column file `channel` above `active|email`, if those are columns. 0.3.0 loads both. The error names options that load the file.
+**Symptom.** With `unknown_columns=ignore`, `u1,email` below `id,contact` is refused if the table has the text columns `id` and `email`. So is `Status,7` below `status,trace_id`, and the one-column file `channel` above `active|email`, if those are columns. 0.3.0 loads the first and the last. The error names the option that loads the file: `header_like_rows` or `delimiter`.
 
-**Cause.** These lines have the form of a title above a header, which 0.3.0 stored as wrong rows.
+**Cause.** Each of these files is also a title above a header, or two concatenated files.
 
-**Possible fix.** None is known that still refuses such a title. The files with several known columns in the same report load again.
+**Why it has no fix.** The bytes, the table and the options are the same under both readings. Each rule that let some of these files load also [loaded a header as a row](text-with-two-readings-loads.md), and [its rows into wrong columns](second-header-with-ignored-column-loads.md).
 
 **Test.** `CsvAmbiguityTest.readsFirstRowWithAColumnNameInAnIgnoredField`, an expected failure.

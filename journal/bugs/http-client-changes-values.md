@@ -13,6 +13,6 @@
 
 **Failed attempts.** None. Widening every float would have made DECIMAL refuse `19.99f`.
 
-**Cost.** One more request for each table of a commit with such values; not measured. A column that the same commit creates cannot be looked up, so it still takes the JSON form. A retry of a commit with floats across the client's upgrade may have other content.
+**Cost.** One more request for each table of a commit with such values; not measured. A column that the same commit creates cannot be looked up, so [the node checks it](http-client-values-for-new-columns.md). A retry of a commit with floats across the client's upgrade may have other content.
 
 **Tests.** `HttpOnlyClientTest.storesFloatsBytesAndInfiniteDatesExactly` and `refusesValuesWhoseJsonFormWouldLoadAsAnotherValue`.

@@ -1,14 +1,18 @@
-# `LockstepHttpClient` cannot check values for a column that their commit creates
+# `LockstepHttpClient` could not check values for a column that their commit creates
 
-- Status: open
+- Status: fixed
 - Ids: connectors-8
 - Rank: 2
 - Found by: the author (a model), fixing [the other cases](http-client-changes-values.md)
 
-**Symptom.** One commit creates a table or column, and loads rows into it. Bytes for a VARCHAR are stored as their base64 text, NaN as the text `NaN`, and `0.1f` in a DOUBLE as 0.1.
+**Symptom.** One commit created a table or column, and loaded rows into it. Bytes for a VARCHAR were stored as their base64 text, NaN as the text `NaN`, and `0.1f` in a DOUBLE as 0.1. A column that the commit replaced was checked against its old type.
 
-**Cause.** The client asks for the column's type before the commit, when the column does not exist yet.
+**Cause.** The client asked for the column's type before the commit.
 
-**Possible fix.** Typed values in JSON rows, which older nodes would refuse. A refusal by the client would also refuse bytes for a new BLOB column. Not tried.
+**Fix.** Rows that follow a SQL operation declare their bytes, floats and non-finite numbers in the new field `value_types`. The node reads such a field as the declared type, and converts it when it knows the column (`TypedRows`).
 
-**Test.** `HttpOnlyClientTest.refusesBytesForATextColumnThatTheCommitCreates`, an expected failure.
+**Failed attempts.** None. A refusal by the client was rejected without a run, because it would refuse bytes for a new BLOB column.
+
+**Cost.** A node of 0.3.0 refuses the field, so nodes are upgraded before clients that send such commits. A retry of such a commit across the client's upgrade has other content. These rows are staged one by one; not measured.
+
+**Tests.** `HttpOnlyClientTest.refusesBytesForATextColumnThatTheCommitCreates` and `storesFloatsAndBytesInColumnsThatTheCommitReplaces`.

@@ -13,6 +13,6 @@
 
 **Failed attempts.** The first fix accepted any text that a double equals. A second tester showed that pandas' `1.152921505e+18` for 2^60 passed, and that the exact `BigDecimal` `1.234567891E+21` of `LockstepHttpClient` was refused.
 
-**Cost.** `1e20` must be written with all its digits, also by other writers of exact decimals, such as Jackson and the HTTP client of 0.3.0. Their text cannot be told from that of a double. Nor can `9007199254740992.0` from an exact decimal, so it loads into a column with decimal places.
+**Cost.** `1e20` must be written with all its digits, also by other writers of exact decimals, such as Jackson and the HTTP client of 0.3.0. Their text cannot be told from that of a double. Nor can `9007199254740992.0` from an exact decimal, which [is refused too](text-with-two-readings-loads.md).
 
 **Test.** `LargeFloatTest`, `HttpOnlyClientTest.storesDecimalWithNegativeScale`.

@@ -96,10 +96,11 @@ public final class Changes {
   /** Returns the request, in which {@code encoder} has replaced the caller's rows. */
   ObjectNode encodeBody(RowEncoder encoder) {
     ObjectNode encoded = body.deepCopy();
+    boolean followsSql = false;
     for (JsonNode operation : encoded.required("operations")) {
+      followsSql |= operation.has("sql");
       if (operation.get("rows") instanceof POJONode rows) {
-        ((ObjectNode) operation)
-            .set("rows", encoder.encodeRows(operation.required("table").asText(), rows.getPojo()));
+        encoder.encodeRows((ObjectNode) operation, rows.getPojo(), followsSql);
       }
     }
     return encoder.finishRequest(encoded);

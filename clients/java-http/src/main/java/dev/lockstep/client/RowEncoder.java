@@ -31,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Encodes the rows of one commit. JSON hides from the node that a string is bytes or NaN, and that
  * a number is a float. For such a value the encoder asks for the table's column types. Those can
- * change before a retry, so the request then has a digest that does not depend on them.
+ * change before a retry, so the request then has a digest that does not depend on them. An earlier
+ * SQL operation of the commit can change them too, so after one the rows declare their types.
  */
 final class RowEncoder {
   private static final float MAX_EXACT_FLOAT = 0x1p24f;
@@ -77,15 +79,56 @@ final class RowEncoder {
     this.key = key;
   }
 
-  /** Returns rows that do not depend on the column types, until {@link #finishRequest} runs. */
-  JsonNode encodeRows(String table, Object rows) {
+  /** Sets rows that do not depend on the column types, until {@link #finishRequest} runs. */
+  void encodeRows(ObjectNode operation, Object rows, boolean followsSql) {
+    String table = operation.required("table").asText();
     JsonNode encoded = MAPPER.valueToTree(rows);
+    operation.set("rows", encoded);
     for (JsonNode row : encoded) {
       for (Map.Entry<String, JsonNode> field : row.properties()) {
-        encodeField(table, field);
+        encodeField(field);
+        if (!followsSql) {
+          applyColumnType(table, field);
+        }
       }
     }
-    return encoded;
+    if (followsSql) {
+      declareTypes(operation, encoded);
+    }
+  }
+
+  /** Adds {@code value_types} for the fields whose JSON form could load as another value. */
+  private static void declareTypes(ObjectNode operation, JsonNode rows) {
+    Map<String, List<Map.Entry<String, JsonNode>>> fieldsByName = new TreeMap<>();
+    for (JsonNode row : rows) {
+      for (Map.Entry<String, JsonNode> field : row.properties()) {
+        if (!field.getValue().isNull()) {
+          fieldsByName
+              .computeIfAbsent(Ascii.toLowerCase(field.getKey()), absentKey -> new ArrayList<>())
+              .add(field);
+        }
+      }
+    }
+    for (List<Map.Entry<String, JsonNode>> fields : fieldsByName.values()) {
+      List<JsonNode> values = fields.stream().map(Map.Entry::getValue).toList();
+      String type;
+      if (values.stream().anyMatch(JsonNode::isBinary)) {
+        type = "BLOB";
+      } else if (values.stream().allMatch(JsonNode::isFloat)) {
+        type = "FLOAT";
+      } else {
+        // Among other numbers a float has no type of its own, so it is sent with all its digits.
+        fields.stream().filter(field -> field.getValue().isFloat()).forEach(RowEncoder::widenFloat);
+        type = values.stream().anyMatch(RowEncoder::isNonFinite) ? "DOUBLE" : null;
+      }
+      if (type != null) {
+        operation.withObjectProperty("value_types").put(fields.get(0).getKey(), type);
+      }
+    }
+  }
+
+  private static void widenFloat(Map.Entry<String, JsonNode> field) {
+    field.setValue(DoubleNode.valueOf(field.getValue().doubleValue()));
   }
 
   /**
@@ -104,8 +147,7 @@ final class RowEncoder {
       // The first call may have seen other types. Without operations the request can only replay.
       body.putArray("operations");
     }
-    fieldsToWiden.forEach(
-        field -> field.setValue(DoubleNode.valueOf(field.getValue().doubleValue())));
+    fieldsToWiden.forEach(RowEncoder::widenFloat);
     return body;
   }
 
@@ -114,28 +156,33 @@ final class RowEncoder {
     return Hashing.sha256().hashBytes(Json.encodeJson(SORTING_WRITER, body)).toString();
   }
 
-  private void encodeField(String table, Map.Entry<String, JsonNode> field) {
-    String column = field.getKey();
+  private static void encodeField(Map.Entry<String, JsonNode> field) {
     JsonNode value = field.getValue();
     if (value.isContainerNode()) {
-      checkFiniteElements(column, value);
-    } else if (value.isBinary()) {
-      checkType(table, column, "bytes", List.of("BLOB"));
-    } else if (isNonFinite(value)) {
-      checkType(table, column, value.asText(), List.of("FLOAT", "DOUBLE"));
-    } else if (value.isFloat() && needsWidening(table, column, value.floatValue())) {
-      fieldsToWiden.add(field);
+      checkFiniteElements(field.getKey(), value);
     } else if (value.isBigDecimal() && resemblesLargeDouble(value.decimalValue())) {
       field.setValue(DecimalNode.valueOf(value.decimalValue().setScale(0)));
     }
   }
 
-  /** The node refuses a large number with an exponent as a rounded double. */
+  private void applyColumnType(String table, Map.Entry<String, JsonNode> field) {
+    String column = field.getKey();
+    JsonNode value = field.getValue();
+    if (value.isBinary()) {
+      checkType(table, column, "bytes", List.of("BLOB"));
+    } else if (isNonFinite(value)) {
+      checkType(table, column, value.asText(), List.of("FLOAT", "DOUBLE"));
+    } else if (value.isFloat() && needsWidening(table, column, value.floatValue())) {
+      fieldsToWiden.add(field);
+    }
+  }
+
+  /** The node refuses a large number with an exponent or a final ".0" as a rounded double. */
   private static boolean resemblesLargeDouble(BigDecimal value) {
     long digitCount = (long) value.precision() - value.scale();
     return digitCount >= MIN_LARGE_DIGIT_COUNT
         && digitCount <= MAX_DECIMAL_DIGIT_COUNT
-        && value.scale() < 0;
+        && (value.scale() < 0 || (value.scale() == 1 && value.stripTrailingZeros().scale() <= 0));
   }
 
   /** A float's shortest text suits DECIMAL and JSON, but is another number than its value. */
@@ -167,7 +214,7 @@ final class RowEncoder {
     }
   }
 
-  /** Returns empty for a column that the commit itself adds, or that the node will refuse. */
+  /** Returns empty for a column that the node will refuse. */
   private Optional<String> findType(String table, String name) {
     List<TableDescription.Column> columns =
         columnsByTable.computeIfAbsent(table, this::fetchColumns);

@@ -14,6 +14,7 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ObjectStore;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -121,9 +122,20 @@ public final class Transaction implements BeginResult, AutoCloseable {
 
   /** Adds existing Parquet files, named {@code s3://bucket/key}, without copying or owning them. */
   public void importFiles(String table, List<String> uris) {
+    addOperation(createImport(table, uris));
+  }
+
+  /** Imports files whose partition directories have timestamps in {@code partitionTimeZone}. */
+  public void importFiles(String table, List<String> uris, ZoneId partitionTimeZone) {
+    ObjectNode operation = createImport(table, uris);
+    operation.putObject("options").put("partition_time_zone", partitionTimeZone.getId());
+    addOperation(operation);
+  }
+
+  private static ObjectNode createImport(String table, List<String> uris) {
     ObjectNode operation = Json.createObject().put("op", "import").put("table", table);
     uris.forEach(operation.putArray("uris")::add);
-    addOperation(operation);
+    return operation;
   }
 
   /**

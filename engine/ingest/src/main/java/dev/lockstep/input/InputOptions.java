@@ -8,6 +8,8 @@ import com.google.common.base.Splitter;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import java.nio.charset.Charset;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param emptyRows the meaning of a CSV row without any value
  * @param skipLines the number of lines at the start of a CSV file that are not read
  * @param unknownColumns what happens to columns and struct fields that the table lacks
+ * @param loadsHeaderLikeRows whether a CSV row that may be another header is a row
+ * @param partitionTimeZone the zone of timestamps without an offset in partition directories
  */
 public record InputOptions(
     @Nullable Character delimiter,
@@ -36,9 +40,12 @@ public record InputOptions(
     @Nullable List<String> columns,
     @Nullable EmptyRows emptyRows,
     int skipLines,
-    UnknownColumns unknownColumns) {
+    UnknownColumns unknownColumns,
+    boolean loadsHeaderLikeRows,
+    @Nullable ZoneId partitionTimeZone) {
   public static final InputOptions DEFAULT =
-      new InputOptions(null, null, null, null, UTF_8, null, null, null, 0, UnknownColumns.ERROR);
+      new InputOptions(
+          null, null, null, null, UTF_8, null, null, null, 0, UnknownColumns.ERROR, false, null);
 
   private static final List<String> NAMES =
       List.of(
@@ -51,7 +58,9 @@ public record InputOptions(
           "columns",
           "empty_rows",
           "skip_lines",
-          "unknown_columns");
+          "unknown_columns",
+          "header_like_rows",
+          "partition_time_zone");
 
   /** The order of day and month in a date that ends with the year. */
   public enum DateOrder {
@@ -98,8 +107,10 @@ public record InputOptions(
           parseNames(options.get("columns")),
           parseEmptyRows(options.get("empty_rows")),
           parseSkipLines(options.getOrDefault("skip_lines", "0")),
-          parseUnknownColumns(options.getOrDefault("unknown_columns", "error")));
-    } catch (IllegalArgumentException e) {
+          parseUnknownColumns(options.getOrDefault("unknown_columns", "error")),
+          parseHeaderLikeRows(options.getOrDefault("header_like_rows", "error")),
+          parseTimeZone(options.get("partition_time_zone")));
+    } catch (IllegalArgumentException | DateTimeException e) {
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST,
           "invalid input options %s: %s".formatted(options, e.getMessage()),
@@ -138,6 +149,15 @@ public record InputOptions(
     return UnknownColumns.valueOf(Ascii.toUpperCase(text));
   }
 
+  private static boolean parseHeaderLikeRows(String text) {
+    checkArgument(text.matches("(?i)error|load"), "header_like_rows must be error or load");
+    return text.equalsIgnoreCase("load");
+  }
+
+  private static @Nullable ZoneId parseTimeZone(@Nullable String text) {
+    return text == null ? null : ZoneId.of(text);
+  }
+
   private static int parseSkipLines(String text) {
     checkArgument(text.matches("[0-9]{1,9}"), "skip_lines must be a number of lines");
     return Integer.parseInt(text);
@@ -171,7 +191,9 @@ public record InputOptions(
         columns,
         emptyRows,
         skipLines,
-        unknownColumns);
+        unknownColumns,
+        loadsHeaderLikeRows,
+        partitionTimeZone);
   }
 
   /**
@@ -187,6 +209,8 @@ public record InputOptions(
         + (columns == null ? "" : "columns=" + columns)
         + (emptyRows == null ? "" : "emptyRows=" + emptyRows)
         + (skipLines == 0 ? "" : "skipLines=" + skipLines)
-        + (unknownColumns == UnknownColumns.ERROR ? "" : "unknownColumns=" + unknownColumns);
+        + (unknownColumns == UnknownColumns.ERROR ? "" : "unknownColumns=" + unknownColumns)
+        + (loadsHeaderLikeRows ? "loadsHeaderLikeRows" : "")
+        + (partitionTimeZone == null ? "" : "partitionTimeZone=" + partitionTimeZone);
   }
 }

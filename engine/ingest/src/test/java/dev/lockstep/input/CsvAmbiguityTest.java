@@ -19,6 +19,8 @@ class CsvAmbiguityTest {
   private static final TableSchema SCHEMA =
       TestInput.createSchema("sender VARCHAR", "recipient VARCHAR", "folder VARCHAR", "id BIGINT");
   private static final Map<String, String> IGNORE = Map.of("unknown_columns", "ignore");
+  private static final Map<String, String> IGNORE_AND_LOAD =
+      Map.of("unknown_columns", "ignore", "header_like_rows", "load");
 
   private static List<List<Object>> readRows(String text, Map<String, String> options) {
     return TestInput.readRows(
@@ -64,7 +66,10 @@ class CsvAmbiguityTest {
   @ValueSource(
       strings = {
         "sender,recipient\nann,bob\n\uFEFFRecipient,Sender\nbob,ann\n",
-        "sender,recipient\nann,bob\nfolder,sender\ninbox,ann\n"
+        "sender,recipient\nann,bob\nfolder,sender\ninbox,ann\n",
+        "sender,recipient\nann,bob\nsender,phone\nann,555\n",
+        "sender\nann\nsender\nbob\n",
+        "sender\nann\nrecipient\nbob\n"
       })
   void refusesSecondHeaderWithOtherColumns(String text) {
     assertThatThrownBy(() -> readRows(text, Map.of()))
@@ -75,7 +80,7 @@ class CsvAmbiguityTest {
   @ValueSource(
       strings = {
         "sender,subject,recipient\nann,hello,bob\nsender,recipient,size\nann,bob,3\n",
-        "sender,subject\nann,hello\nsender,size\nann,3\n",
+        "sender,recipient\nann,bob\nphone,sender\n555,ann\n",
         "sender,subject\nann,hello\nsubject,sender\nhello,bob\n",
         "Folder,North\nsender,recipient\nann,bob\n",
         "Folder,North\nsender,subject\nann,hello\n",
@@ -88,6 +93,8 @@ class CsvAmbiguityTest {
 
   @Test
   void refusesHeaderThatRepeatsTheOnlyLoadedName() {
+    assertThatThrownBy(() -> readRows("sender,subject\nann,hello\nsender,size\nann,3\n", IGNORE))
+        .hasMessageContainingAll("line 3", "concatenated");
     assertThatThrownBy(() -> readRows("sender,subject\nann,hello\nSender,size\nbob,3\n", IGNORE))
         .hasMessageContainingAll("line 3", "the header occurs again");
     Map<String, String> options = Map.of("unknown_columns", "ignore", "columns", "sender,unused");
@@ -103,8 +110,12 @@ class CsvAmbiguityTest {
   }
 
   @Test
-  void readsRowThatNamesOnlyOmittedColumns() {
-    assertThat(readRows("sender,recipient,group,order\nann,bob,folder,id\n", IGNORE))
+  void needsOptionForRowThatWouldLoadAsAHeader() {
+    String text = "sender,recipient,group,order\nann,bob,folder,id\n";
+
+    assertThatThrownBy(() -> readRows(text, IGNORE))
+        .hasMessageContainingAll("line 2", "header_like_rows");
+    assertThat(readRows(text, IGNORE_AND_LOAD))
         .containsExactly(Arrays.asList("ann", "bob", null, null));
   }
 
@@ -124,18 +135,12 @@ class CsvAmbiguityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/text-with-two-readings-loads.md",
-      withExceptions = AssertionError.class)
   void refusesSecondHeaderWithAnotherCaseAndANumericName() {
     assertThatThrownBy(() -> readRows("sender,total\nann,6\nSender,2024\nbob,7\n", IGNORE))
         .isInstanceOf(InvalidInputException.class);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/second-header-with-ignored-column-loads.md",
-      withExceptions = AssertionError.class)
   void refusesSecondHeaderWithOtherColumnsAndAnIgnoredOne() {
     assertThatThrownBy(
             () ->
@@ -147,9 +152,10 @@ class CsvAmbiguityTest {
 
   @Test
   void readsRowsWhoseValuesAreColumnNames() {
+    assertThat(readRows("sender,recipient\nann,folder\nrecipient,bob\n", Map.of())).hasSize(2);
     assertThat(readRows("id,sender,folder\n1,recipient,sender\n", Map.of()))
         .containsExactly(Arrays.asList("recipient", null, "sender", 1L));
-    assertThat(readRows("sender,trace_id\nann,6\nSender,7\n", IGNORE))
+    assertThat(readRows("sender,trace_id\nann,6\nSender,7\n", IGNORE_AND_LOAD))
         .map(List::getFirst)
         .containsExactly("ann", "Sender");
     assertThat(

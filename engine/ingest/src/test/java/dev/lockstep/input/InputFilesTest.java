@@ -12,6 +12,8 @@ import dev.lockstep.staging.RowSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDateTime;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -22,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class InputFilesTest {
   @TempDir Path directory;
@@ -70,21 +71,42 @@ class InputFilesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/timestamp-partition-has-no-offset.md",
-      withExceptions = AssertionError.class)
   void refusesPartitionValueOfUnknownTimeZone() {
+    assertThatThrownBy(() -> readPartitionValue("2027-01-07 12%3A00%3A00", "TIMESTAMPTZ", Map.of()))
+        .hasMessageContainingAll("hour", "partition_time_zone");
+    assertThatThrownBy(
+            () ->
+                readPartitionValue(
+                    "2027-10-31 02%3A30%3A00",
+                    "TIMESTAMPTZ", Map.of("partition_time_zone", "Europe/Berlin")))
+        .hasMessageContaining("skips or repeats");
+  }
+
+  @Test
+  void readsPartitionValueOfKnownTimeZone() {
+    Instant noon = Instant.parse("2027-01-07T12:00:00Z");
+    Map<String, String> berlin = Map.of("partition_time_zone", "Europe/Berlin");
+
+    assertThat(readPartitionValue("2027-01-07 13%3A00%3A00", "TIMESTAMPTZ", berlin))
+        .isEqualTo(noon);
+    assertThat(readPartitionValue("2027-01-07 12%3A00%3A00Z", "TIMESTAMPTZ", berlin))
+        .isEqualTo(noon);
+    assertThat(readPartitionValue("2027-01-07 14%3A00%3A00+02%3A00", "TIMESTAMPTZ", Map.of()))
+        .isEqualTo(noon);
+    assertThat(readPartitionValue("2027-01-07 12%3A00%3A00", "TIMESTAMP", Map.of()))
+        .isEqualTo(LocalDateTime.of(2027, 1, 7, 12, 0));
+  }
+
+  private static Object readPartitionValue(String text, String type, Map<String, String> options) {
     RowSource source =
         InputFiles.open(
             "id\n1\n".getBytes(UTF_8),
             InputFormat.CSV,
-            "hour=2027-01-07 12%3A00%3A00/part-0.csv",
-            InputOptions.DEFAULT);
-
-    assertThatThrownBy(
-            () ->
-                TestInput.readRows(source, TestInput.createSchema("id BIGINT", "hour TIMESTAMPTZ")))
-        .hasMessageContaining("hour");
+            "hour=" + text + "/part-0.csv",
+            InputOptions.parse(options));
+    return TestInput.readRows(source, TestInput.createSchema("id BIGINT", "hour " + type))
+        .getFirst()
+        .getLast();
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.staging.RowSource;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -16,13 +17,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shortest text of a large floating-point number is another number than its value. */
 class LargeFloatTest {
-  private static final TableSchema SCHEMA =
-      TableSchema.create(
-          List.of(new Column(1, "a", ColumnType.ofDecimal(38, 0), true)), List.of(), List.of());
+  private static final TableSchema SCHEMA = createSchema(38, 0);
 
   private static RowSource createRows(Object value) {
     return MemoryRows.of(List.of(Map.of("a", value)));
@@ -36,6 +34,8 @@ class LargeFloatTest {
         createRows("1.152921504606847e+18"),
         createRows("1.2345678901234568e+16"),
         createRows("9007199254740992.0"),
+        createRows("9.007199254740992000e+15"),
+        createRows("-1.1805916207174113034e+21"),
         JsonRows.parse("[{\"a\": 1.152921505e+18}]"),
         JsonRows.parse("[{\"a\": 1.23457E+17}]"),
         JsonRows.parse("[{\"a\": 1e20}]"),
@@ -55,6 +55,7 @@ class LargeFloatTest {
       strings = {
         "1152921504606847000",
         "1152921504606847001.0",
+        "1.180591620717411304e+21",
         "1.000000000000000000000E+23",
         "9e15",
         "1.5e3"
@@ -65,25 +66,34 @@ class LargeFloatTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/text-with-two-readings-loads.md",
-      withExceptions = AssertionError.class)
   void refusesTextOfALargeDoubleForDecimalWithAScale() {
-    TableSchema schema =
-        TableSchema.create(
-            List.of(new Column(1, "a", ColumnType.ofDecimal(38, 2), true)), List.of(), List.of());
-
-    assertThatThrownBy(() -> TestInput.readRows(createRows("9007199254740992.0"), schema))
+    assertThatThrownBy(
+            () -> TestInput.readRows(createRows("9007199254740992.0"), createSchema(38, 2)))
         .isInstanceOf(InvalidInputException.class);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/long-text-of-double-loads-in-decimal.md",
-      withExceptions = AssertionError.class)
   void refusesTextOfALargeDoubleWithNineteenDigits() {
     assertThatThrownBy(() -> TestInput.readRows(createRows("1.180591620717411303e+21"), SCHEMA))
         .isInstanceOf(InvalidInputException.class);
+  }
+
+  @Test
+  void treatsFinalZeroAlikeInColumnsOfEighteenDigits() throws IOException {
+    RowSource rows = JsonRows.parse("[{\"a\": 9007199254740992.0}]");
+
+    assertThatThrownBy(() -> rows.readBatch(createSchema(18, 2)))
+        .hasMessageContaining("may have lost digits");
+    assertThat(rows.readBatch(createSchema(18, 1))).isPresent();
+    assertThat(TestInput.readRows(rows, createSchema(18, 1)))
+        .containsExactly(List.of(new BigDecimal("9007199254740992.0")));
+  }
+
+  private static TableSchema createSchema(int precision, int scale) {
+    return TableSchema.create(
+        List.of(new Column(1, "a", ColumnType.ofDecimal(precision, scale), true)),
+        List.of(),
+        List.of());
   }
 
   @Test

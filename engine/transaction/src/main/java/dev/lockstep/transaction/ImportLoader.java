@@ -12,6 +12,7 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.input.InputFiles;
+import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.TransactionLogs;
 import dev.lockstep.input.parquet.ParquetImporter;
 import dev.lockstep.query.InternalSession;
@@ -43,7 +44,7 @@ final class ImportLoader {
     this.workspace = workspace;
   }
 
-  List<StagedFile> loadFiles(BoundTable table, List<String> uris) {
+  List<StagedFile> loadFiles(BoundTable table, List<String> uris, InputOptions options) {
     Map<String, String> urisByKey = resolveKeys(table, uris);
     Set<String> keys = urisByKey.keySet();
     checkNotImported(table, keys);
@@ -61,7 +62,7 @@ final class ImportLoader {
               batch,
               key ->
                   importer.importFile(
-                      key, requireNonNull(urisByKey.get(key)).length(), table.schema()))
+                      key, requireNonNull(urisByKey.get(key)).length(), table.schema(), options))
           .stream()
           .flatMap(List::stream)
           .forEach(file -> files.add(new StagedFile(file, Optional.empty())));

@@ -2,6 +2,7 @@ package dev.lockstep.transaction;
 
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.input.InputOptions;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.transaction.dml.RowOutcome;
 import java.util.ArrayList;
@@ -43,7 +44,11 @@ public sealed interface Operation {
   record MovePosition(Change.MovePosition change) implements Operation {}
 
   /** Adds existing Parquet files, given as {@code s3://} URIs, without copying them. */
-  record Import(TableName table, List<String> uris) implements OnTable {
+  record Import(TableName table, List<String> uris, InputOptions options) implements OnTable {
+    public Import(TableName table, List<String> uris) {
+      this(table, uris, InputOptions.DEFAULT);
+    }
+
     public Import {
       uris = List.copyOf(uris);
     }

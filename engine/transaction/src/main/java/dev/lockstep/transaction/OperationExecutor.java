@@ -84,9 +84,10 @@ final class OperationExecutor {
         yield writeRows(workspace.resolveWritableTable(name), rows);
       }
       case Operation.Delete(var name, String where) -> deleteWhere(name, where);
-      case Operation.Import(var name, var uris) -> {
+      case Operation.Import(var name, var uris, var options) -> {
         BoundTable table = workspace.resolveWritableTable(name);
-        yield evaluateOnce(() -> addFiles(table.toTarget(), importLoader.loadFiles(table, uris)));
+        yield evaluateOnce(
+            () -> addFiles(table.toTarget(), importLoader.loadFiles(table, uris, options)));
       }
       case Operation.Restore(var names, _, var version) ->
           evaluateOnce(

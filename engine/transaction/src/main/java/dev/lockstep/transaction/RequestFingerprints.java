@@ -94,7 +94,8 @@ public final class RequestFingerprints {
           putFields("check_schema", table, tableId, schemaId);
       case Operation.MovePosition(var move) ->
           putFields("position", move.dataset(), move.stream(), move.expected(), move.next());
-      case Operation.Import(var table, var uris) -> putFields("import", table).putList(uris);
+      case Operation.Import(var table, var uris, var options) ->
+          putFields("import" + options.toFingerprintText(), table).putList(uris);
       case Operation.Restore(var tables, String selector, _) ->
           putFields("restore", selector).putList(tables);
       case Operation.Sql(String sql, var parameters, var options) ->

@@ -24,6 +24,7 @@ import java.sql.Connection;
 import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -170,6 +171,25 @@ class ForeignFilesTest extends WarehouseTestBase {
         .contains("no column 'region'");
     warehouse.commit(BaseVersion.OMITTED, createImport("run=5/region=EU/"));
     assertThat(readTable(IMPORTED.toString())).containsExactly("1|null");
+  }
+
+  @Test
+  void importsTimestampPartitionOnlyWithItsTimeZone() throws Exception {
+    createTables("id BIGINT, start_time TIMESTAMPTZ");
+    putObjects("run/start_time=2027-01-07 13%3A00%3A00/a.parquet");
+
+    warehouse
+        .assertRefused(
+            ErrorCode.INVALID_DATA,
+            () -> warehouse.commit(BaseVersion.OMITTED, createImport("run/")))
+        .contains("partition_time_zone");
+    warehouse.commit(
+        BaseVersion.OMITTED,
+        new Operation.Import(
+            IMPORTED,
+            List.of(TestWarehouse.IMPORT_PREFIX + "run/"),
+            InputOptions.parse(Map.of("partition_time_zone", "Europe/Berlin"))));
+    assertThat(readTable(IMPORTED + " WHERE start_time = '2027-01-07 12:00:00Z'")).hasSize(1);
   }
 
   private void putObjects(String... paths) throws Exception {

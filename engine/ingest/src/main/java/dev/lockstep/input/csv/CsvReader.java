@@ -97,7 +97,9 @@ final class CsvReader extends ConvertingReader {
       opened.readRecord();
     }
     marksNullRows = header.marksNullRows(opened);
-    laterHeaders = new LaterHeaders(header, getMatcher());
+    if (!options.loadsHeaderLikeRows()) {
+      laterHeaders = new LaterHeaders(header, options, getMatcher());
+    }
     if (options.nullValue() != null) {
       nullValues = register(new NullValues(file, options, header));
     }
@@ -242,7 +244,9 @@ final class CsvReader extends ConvertingReader {
       throw new InvalidInputException(
           "the row has %d fields, but the header has %d".formatted(fields.length, names.size()));
     }
-    requireNonNull(laterHeaders).checkRow(fields);
+    if (laterHeaders != null) {
+      laterHeaders.checkRow(fields);
+    }
     return values;
   }
 

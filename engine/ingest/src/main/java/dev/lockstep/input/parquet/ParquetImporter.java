@@ -56,11 +56,12 @@ public final class ParquetImporter {
    * @throws InvalidInputException if an upload of the file would be refused
    */
   public List<DataFile> importFile(String uri, TableSchema schema) {
-    return importFile(uri, /* directoryLength= */ uri.length(), schema);
+    return importFile(uri, /* directoryLength= */ uri.length(), schema, InputOptions.DEFAULT);
   }
 
   /** Imports a file of the directory that the first {@code directoryLength} characters name. */
-  public List<DataFile> importFile(String uri, int directoryLength, TableSchema schema) {
+  public List<DataFile> importFile(
+      String uri, int directoryLength, TableSchema schema, InputOptions options) {
     checkImportable(store.getLocation(), uri, schema);
     String key = store.getLocation().toAbsoluteKey(uri);
     try {
@@ -69,7 +70,8 @@ public final class ParquetImporter {
         store.downloadRange(
             key, 0, store.findSize(key).orElseThrow(() -> new ObjectNotFoundException(key)), copy);
         String displayName = PartitionPaths.markLoadedDirectory(uri, directoryLength);
-        return loadRunner.apply(() -> importCopy(new InputFile(copy, displayName), key, schema));
+        return loadRunner.apply(
+            () -> importCopy(new InputFile(copy, displayName), key, schema, options));
       } finally {
         Files.deleteIfExists(copy);
       }
@@ -81,8 +83,9 @@ public final class ParquetImporter {
     }
   }
 
-  private List<DataFile> importCopy(InputFile copy, String key, TableSchema schema) {
-    ParquetRows rows = new ParquetRows(copy, InputOptions.DEFAULT);
+  private List<DataFile> importCopy(
+      InputFile copy, String key, TableSchema schema, InputOptions options) {
+    ParquetRows rows = new ParquetRows(copy, options);
     Optional<LocalParquet> inspected = rows.inspectFile(schema, /* minRowCount= */ 1);
     if (inspected.isEmpty()) {
       return stager.stageRows(schema, rows).stream()

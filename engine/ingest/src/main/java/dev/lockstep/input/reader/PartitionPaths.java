@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
+import dev.lockstep.input.value.PartitionText;
 import dev.lockstep.parquet.InvalidInputException;
 import java.net.URLDecoder;
 import java.nio.file.Path;
@@ -68,7 +69,7 @@ public final class PartitionPaths {
       int separatorIndex = directory.indexOf('=');
       if (separatorIndex > 0) {
         String text = unescapeText(directory.substring(separatorIndex + 1));
-        String value = text.equals(NULL_VALUE) ? null : text;
+        PartitionText value = text.equals(NULL_VALUE) ? null : new PartitionText(text);
         columns.addFirst(
             new ImpliedColumn(
                 unescapeText(directory.substring(0, separatorIndex)), _ -> value, isOptional));

@@ -58,6 +58,8 @@ public final class AsciiValues {
     }
     if (type.kind() == TypeKind.DECIMAL
         && scale <= type.scale()
+        // Numbers decides whether such text is a large double.
+        && (scale != 1 || integerDigitCount <= MAX_DOUBLE_DIGITS)
         && integerDigitCount <= type.precision() - type.scale()) {
       target.addLong((isNegative ? -digits : digits) * POWERS_OF_TEN[type.scale() - scale]);
       return true;

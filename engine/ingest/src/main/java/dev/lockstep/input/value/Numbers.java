@@ -6,6 +6,8 @@ import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.parquet.InvalidInputException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
+import java.math.RoundingMode;
 
 /** Exact conversions between numeric types. */
 final class Numbers {
@@ -62,17 +64,26 @@ final class Numbers {
   }
 
   /**
-   * Like {@link #toDecimal}, for {@code parsed}, the value of {@code text}. Refuses the text of a
-   * large double. A final ".0" marks a double only if {@code type} has no decimal places.
+   * Like {@link #toDecimal}, but refuses {@code text}, whose value is {@code parsed}, if it may be
+   * a large double.
    */
   static BigDecimal toDecimalFromText(String text, BigDecimal parsed, ColumnType type) {
     BigDecimal decimal = toDecimal(parsed, type);
-    if ((hasExponent(text) || (type.scale() == 0 && text.endsWith(".0")))
-        && parsed.precision() <= MAX_DOUBLE_DIGITS
-        && Math.abs(decimal.doubleValue()) >= MAX_EXACT_DOUBLE) {
+    // With one decimal place, ".0" is also how a query writes the column's own values.
+    boolean hasDoubleSyntax = hasExponent(text) || (type.scale() != 1 && text.endsWith(".0"));
+    if (hasDoubleSyntax
+        && Math.abs(decimal.doubleValue()) >= MAX_EXACT_DOUBLE
+        && (parsed.precision() <= MAX_DOUBLE_DIGITS
+            || (hasExponent(text) && isRoundedDouble(parsed)))) {
       throw createInexactError();
     }
     return decimal;
+  }
+
+  /** Returns whether a format such as numpy's {@code %.18e} writes a double as {@code number}. */
+  private static boolean isRoundedDouble(BigDecimal number) {
+    MathContext digits = new MathContext(number.precision(), RoundingMode.HALF_EVEN);
+    return new BigDecimal(number.doubleValue(), digits).compareTo(number) == 0;
   }
 
   /** Checks digits before rescaling, which for an exponent such as 1e999999999 would not end. */

@@ -11,8 +11,10 @@ import dev.lockstep.input.InputOptions.DateOrder;
 import dev.lockstep.parquet.InvalidInputException;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.Month;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
@@ -33,7 +35,7 @@ final class TemporalParser {
       Pattern.compile(
           "(?<date>.+?)(?:(?:T|,? +)(?<hour>\\d\\d?):(?<minute>\\d\\d)"
               + "(?::(?<second>\\d\\d)(?:[.,](?<fraction>\\d+))?)? ?(?<half>[AP]M)?"
-              + " ?(?:Z|UTC|GMT)?(?<offset>[+-]\\d\\d(?::?\\d\\d){0,2})?)?",
+              + " ?(?<utc>Z|UTC|GMT)?(?<offset>[+-]\\d\\d(?::?\\d\\d){0,2})?)?",
           Pattern.CASE_INSENSITIVE);
   private static final List<Pattern> UNAMBIGUOUS_DATES =
       Stream.of(
@@ -58,14 +60,25 @@ final class TemporalParser {
               text.getBytes(ISO_8859_1), 0, text.codePointCount(0, text.length()));
       // A date must refuse even a nanosecond, which micros lacks.
       return micros == AsciiValues.NOT_ISO || (kind == TypeKind.DATE && text.contains("."))
-          ? parseAnyForm(text, kind)
+          ? parseAnyForm(text, kind, ZoneOffset.UTC)
           : Temporals.convertDateTime(Timestamps.toLocalDateTime(micros), ZoneOffset.UTC, kind);
     } catch (DateTimeException e) {
       throw new InvalidInputException(String.valueOf(e.getMessage()), e);
     }
   }
 
-  private Object parseAnyForm(String text, TypeKind kind) {
+  /**
+   * {@code zone} applies to text without an offset. If it is null, a time of day needs an offset.
+   */
+  Object parseInZone(String text, TypeKind kind, @Nullable ZoneId zone) {
+    try {
+      return parseAnyForm(text, kind, zone);
+    } catch (DateTimeException e) {
+      throw new InvalidInputException(String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  private Object parseAnyForm(String text, TypeKind kind, @Nullable ZoneId zone) {
     if (text.equalsIgnoreCase("infinity") || text.equalsIgnoreCase("-infinity")) {
       return Temporals.getInfinity(text.startsWith("-"), kind);
     }
@@ -74,11 +87,34 @@ final class TemporalParser {
       throw createFormatError();
     }
     LocalDate date = parseDate(requireNonNull(matcher.group("date")));
+    LocalDateTime time =
+        date.atTime(matcher.group("hour") == null ? LocalTime.MIDNIGHT : parseTime(matcher));
+    return Temporals.convertDateTime(time, resolveOffset(matcher, time, zone), kind);
+  }
+
+  private static ZoneOffset resolveOffset(
+      Matcher matcher, LocalDateTime time, @Nullable ZoneId zone) {
     String offset = matcher.group("offset");
-    return Temporals.convertDateTime(
-        date.atTime(matcher.group("hour") == null ? LocalTime.MIDNIGHT : parseTime(matcher)),
-        offset == null ? ZoneOffset.UTC : ZoneOffset.of(offset),
-        kind);
+    if (offset != null) {
+      return ZoneOffset.of(offset);
+    }
+    if (matcher.group("utc") != null || (zone == null && matcher.group("hour") == null)) {
+      return ZoneOffset.UTC;
+    }
+    if (zone == null) {
+      throw new InvalidInputException(
+          "the partition directory records no offset; set the option partition_time_zone to the writer's zone, such as UTC or Europe/Berlin");
+    }
+    if (zone instanceof ZoneOffset fixed) {
+      return fixed;
+    }
+    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(time);
+    if (offsets.size() != 1) {
+      throw new InvalidInputException(
+          "a change of the clocks in %s skips or repeats it; write the partitions in UTC"
+              .formatted(zone));
+    }
+    return offsets.getFirst();
   }
 
   private static LocalTime parseTime(Matcher matcher) {

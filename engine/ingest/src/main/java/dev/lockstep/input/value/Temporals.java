@@ -42,6 +42,7 @@ public final class Temporals {
   static boolean hasMicrosecondFraction(Object value) {
     return switch (value) {
       case String text -> MICROSECOND_FRACTION.matcher(text).find();
+      case PartitionText partition -> hasMicrosecondFraction(partition.text());
       case TemporalAccessor time when time.isSupported(ChronoField.NANO_OF_SECOND) ->
           time.get(ChronoField.NANO_OF_SECOND) % NANOS_PER_MICRO != 0 && !MAX_VALUES.contains(time);
       default -> false;

@@ -6,11 +6,13 @@ import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.parquet.InvalidInputException;
+import java.time.ZoneId;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the text form of values, for files, JSON strings, parameters and COPY. Thread-safe. */
 public final class TextValues {
@@ -27,10 +29,12 @@ public final class TextValues {
 
   private final NumberParser numbers;
   private final TemporalParser temporals;
+  private final @Nullable ZoneId partitionTimeZone;
 
   public TextValues(InputOptions options) {
     this.numbers = new NumberParser(options);
     this.temporals = new TemporalParser(options.dateOrder());
+    this.partitionTimeZone = options.partitionTimeZone();
   }
 
   /**
@@ -63,6 +67,14 @@ public final class TextValues {
       case UUID -> parseUuid(trim(text));
       case DATE, TIMESTAMP, TIMESTAMPTZ -> temporals.parseTemporal(trim(text), kind);
     };
+  }
+
+  /** Like {@link #parseText}, but a timestamp without an offset is in the writer's time zone. */
+  Object parsePartitionText(String text, ColumnType type) {
+    TypeKind kind = type.kind();
+    return kind == TypeKind.TIMESTAMPTZ || (kind == TypeKind.TIMESTAMP && partitionTimeZone != null)
+        ? temporals.parseInZone(trim(text), kind, partitionTimeZone)
+        : parseText(text, type);
   }
 
   private static String trim(String text) {

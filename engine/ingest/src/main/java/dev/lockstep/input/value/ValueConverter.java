@@ -48,6 +48,9 @@ public final class ValueConverter {
         throw new InvalidInputException(
             "a primary key cannot drop a fraction of a microsecond; truncate it to microseconds first");
       }
+      if (value instanceof PartitionText partition) {
+        return textValues.parsePartitionText(partition.text(), column.type());
+      }
       return value instanceof String text
           ? textValues.parseText(text, column.type())
           : convertTypedValue(value, column.type());

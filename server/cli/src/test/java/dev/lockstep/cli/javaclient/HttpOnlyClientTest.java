@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HttpOnlyClientTest extends JavaClientTestBase {
   @AutoClose
@@ -165,9 +164,6 @@ class HttpOnlyClientTest extends JavaClientTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/http-client-values-for-new-columns.md",
-      withExceptions = AssertionError.class)
   void refusesBytesForATextColumnThatTheCommitCreates() {
     Changes changes =
         new Changes()
@@ -175,7 +171,45 @@ class HttpOnlyClientTest extends JavaClientTestBase {
             .appendRows("fleet.names", List.of(Map.of("name", new byte[] {'N'})));
 
     assertThatThrownBy(() -> http.commitChanges("names", changes))
-        .isInstanceOf(RuntimeException.class);
+        .satisfies(hasCode(ErrorCode.INVALID_DATA));
+  }
+
+  @Test
+  void storesFloatsAndBytesInColumnsThatTheCommitReplaces() {
+    String table = createTable("a FLOAT");
+    Function<List<Map<String, ?>>, Changes> createChanges =
+        rows ->
+            new Changes()
+                .executeSql("DROP TABLE " + table)
+                .executeSql(
+                    "CREATE TABLE %s (id INT PRIMARY KEY, a DOUBLE, b DOUBLE, c DECIMAL(20,2), d BLOB, e TEXT)"
+                        .formatted(table))
+                .upsertRows(table, rows);
+    byte[] bytes = {0, -1};
+    BigDecimal amount = new BigDecimal("9007199254740992.0");
+
+    assertThatThrownBy(
+            () ->
+                http.commitChanges(
+                    table, createChanges.apply(List.of(Map.of("id", 1, "e", Double.NaN)))))
+        .satisfies(hasCode(ErrorCode.INVALID_DATA));
+    http.commitChanges(
+        table + "-floats",
+        createChanges.apply(
+            List.of(
+                Map.of("id", 1f, "a", 0.1f, "b", 0.1f, "c", 19.99f, "d", bytes),
+                Map.of("id", 2f, "A", Float.NaN, "b", Double.NaN))));
+    http.commitChanges(
+        table + "-amount", new Changes().upsertRows(table, List.of(Map.of("id", 3, "c", amount))));
+
+    assertThat(
+            http.query(Query.of("SELECT a, b, c, d FROM %s ORDER BY id".formatted(table)))
+                .getRows())
+        .map(List::toArray)
+        .containsExactly(
+            new Object[] {(double) 0.1f, (double) 0.1f, new BigDecimal("19.99"), bytes},
+            new Object[] {Double.NaN, Double.NaN, null, null},
+            new Object[] {null, null, amount.setScale(2), null});
   }
 
   @Test

@@ -15,6 +15,7 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.JsonRows;
+import dev.lockstep.input.TypedRows;
 import dev.lockstep.server.json.JsonReader;
 import dev.lockstep.server.json.JsonValues;
 import dev.lockstep.server.query.SelectorComments;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** One element of {@code operations}. Its fields may come in any order. */
 final class OperationFields {
   private static final Set<String> ROW_FIELDS =
-      Set.of("table", "rows", "part", "options", "table_id", "files", "key_hashes");
+      Set.of("table", "rows", "value_types", "part", "options", "table_id", "files", "key_hashes");
   private static final Map<String, Set<String>> FIELDS_BY_OPERATION =
       Map.of(
           "append",
@@ -58,7 +59,7 @@ final class OperationFields {
           "delete_position",
           Set.of("dataset", "stream", "expected"),
           "import",
-          Set.of("table", "uris"),
+          Set.of("table", "uris", "options"),
           "restore",
           Set.of("table", "version", "tag", "pin", "timestamp"));
 
@@ -77,6 +78,8 @@ final class OperationFields {
   private @Nullable List<String> uris;
   private @Nullable RowSource rows;
   private @Nullable String part;
+  private Map<String, String> valueTypes = Map.of();
+  private Map<String, String> optionTexts = Map.of();
   private InputOptions options = InputOptions.DEFAULT;
   private @Nullable Long tableId;
   private @Nullable Long schemaId;
@@ -113,7 +116,7 @@ final class OperationFields {
       case "overwrite" ->
           new Operation.Overwrite(getTable(), requireField(where, "where"), getRows(parts));
       case "delete" -> new Operation.Delete(getTable(), requireField(where, "where"));
-      case "import" -> new Operation.Import(getTable(), requireField(uris, "uris"));
+      case "import" -> createImport();
       case "check_schema" ->
           new Operation.CheckSchema(
               getTable(), requireField(tableId, "table_id"), requireField(schemaId, "schema_id"));
@@ -140,7 +143,11 @@ final class OperationFields {
       case "uris" -> uris = reader.readStrings();
       case "rows" -> rows = JsonRows.read(reader.getParser());
       case "part" -> part = reader.readString();
-      case "options" -> options = InputOptions.parse(reader.readStringMap());
+      case "value_types" -> valueTypes = reader.readStringMap();
+      case "options" -> {
+        optionTexts = reader.readStringMap();
+        options = InputOptions.parse(optionTexts);
+      }
       case "schema_id" -> schemaId = reader.readNonNegativeLong();
       case "table_id" -> tableId = reader.readNonNegativeLong();
       case "files" -> files = reader.readList(Limits.MAX_LIST_LENGTH, OperationFields::readFile);
@@ -178,13 +185,19 @@ final class OperationFields {
     if (Sets.intersection(names, Set.of("rows", "part", "files")).size() != 1) {
       throw createError("needs exactly one of \"rows\", \"part\" and \"files\"");
     }
+    if (!valueTypes.isEmpty() && rows == null) {
+      throw createError("has \"value_types\", which apply only to \"rows\"");
+    }
     if (part != null) {
       return RowInput.of(parts.openPart(part, options));
     }
     if (!options.equals(InputOptions.DEFAULT)) {
       throw createError("has \"options\", which apply only to a \"part\"");
     }
-    return rows != null ? RowInput.of(rows) : getStagedRows(requireNonNull(files));
+    if (rows == null) {
+      return getStagedRows(requireNonNull(files));
+    }
+    return RowInput.of(valueTypes.isEmpty() ? rows : new TypedRows(rows, valueTypes));
   }
 
   private RowInput getStagedRows(List<DataFile> dataFiles) {
@@ -200,6 +213,13 @@ final class OperationFields {
                         dataFiles.get(index),
                         keyHashes.isEmpty() ? Optional.empty() : keyHashes.get(index)))
             .toList());
+  }
+
+  private Operation createImport() {
+    if (!Set.of("partition_time_zone").containsAll(optionTexts.keySet())) {
+      throw createError("is import, whose only option is partition_time_zone");
+    }
+    return new Operation.Import(getTable(), requireField(uris, "uris"), options);
   }
 
   private Operation createMove(@Nullable Long next) {
