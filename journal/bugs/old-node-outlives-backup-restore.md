@@ -19,8 +19,7 @@ A node's writes and deletes pass through `IdentityCheckingStore`. It reads the p
 need a read from the last 10 s. `RestoreWatch` makes one every 5 s, and stops the node if the id is another. During a restore, the id is that of the claim.
 A missing or damaged id stops deletes, but not the node.
 
-[Two windows remain](old-node-acts-during-restore-in-place.md), because S3 has no request that is conditional on another object. For up to 5 s after the restore's start, an old node can acknowledge a commit, which is lost like all others since the backup.
-A process that is paused between its read and its delete, from before the prefix is lost until the restore has copied those objects, still sends that one batch.
+[A later fix](old-node-commits-during-restore-in-place.md) closed the 5 s in which it could still commit. [A delete that was paused](old-node-acts-during-restore-in-place.md) is still sent.
 
 ## Failed attempts
 

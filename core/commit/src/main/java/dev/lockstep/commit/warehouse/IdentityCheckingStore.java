@@ -2,8 +2,10 @@ package dev.lockstep.commit.warehouse;
 
 import com.google.common.collect.Iterables;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.pack.PackId;
 import dev.lockstep.storage.DeleteFailure;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.MultipartUpload;
@@ -14,13 +16,16 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /**
  * Keeps a node from changing a prefix that holds another warehouse by now. A warehouse that was
  * restored in place has the original's keys, including some that are garbage to the original.
  *
- * <p>Each delete, and each PUT of a setting, reads the prefix's id first. Other PUTs rely on a
- * recent {@link #isReplaced}, so that commits wait for no further request.
+ * <p>Each delete, and each PUT of a setting, reads the prefix's id first. The PUT of a pack reads
+ * it concurrently, so no commit that starts after a restore's claim succeeds. Other PUTs rely on a
+ * recent {@link #isReplaced}.
  */
 public final class IdentityCheckingStore extends ForwardingObjectStore {
   static final Duration MAX_CHECK_AGE = Duration.ofSeconds(10);
@@ -84,7 +89,14 @@ public final class IdentityCheckingStore extends ForwardingObjectStore {
 
   private void runPut(String key, Runnable put) {
     checkNotReplaced(SETTING_PREFIXES.stream().anyMatch(key::startsWith));
-    put.run();
+    if (key.startsWith(PackId.ROOT)) {
+      Future<Boolean> idRead =
+          CompletableFuture.supplyAsync(this::readIsOwned, Futures.VIRTUAL_THREADS);
+      put.run();
+      var _ = Futures.await(idRead);
+    } else {
+      put.run();
+    }
     // A process that was paused before its PUT must not acknowledge it.
     checkNotReplaced(/* forcesRead= */ false);
   }

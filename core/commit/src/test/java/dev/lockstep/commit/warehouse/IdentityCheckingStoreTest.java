@@ -91,9 +91,6 @@ class IdentityCheckingStoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/old-node-acts-during-restore-in-place.md",
-      withExceptions = AssertionError.class)
   void failsAPutRightAfterThePrefixGetsAnotherId() {
     writeId(UUID.randomUUID().toString());
 
