@@ -21,7 +21,7 @@ A `backup restore` leaves no `restores/` marker, and its versions are 2^32 highe
 - Release 0.3.0 left no claim, and a copy may keep the drill's id. So `catalog restore` also refuses a complete root of the original at or beyond the restored history's first stored sequence.
   A node that outlived a restore in place can leave the same packs, so `--accept-data-loss` overrides this check.
 
-[One case remains](copy-over-old-drill-is-opened.md).
+[A later fix](copy-over-old-drill-is-opened.md) covers an idle original.
 
 ## Failed attempts
 

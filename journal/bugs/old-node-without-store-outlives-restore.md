@@ -1,4 +1,4 @@
-# A node that was not stopped for a `catalog restore` answers from the old version
+# A node that was not stopped for a `catalog restore`, and cannot reach the store, answers from the old version
 
 - Status: open
 - Ids: K22
@@ -7,7 +7,7 @@
 
 ## Symptom
 
-If the old catalog still runs, such a node answers latest reads from its last version for up to 10 s, or for as long as it cannot reach the store. It commits nothing.
+If the old catalog still runs, such a node answers latest reads from its last version until its next check of the store succeeds. It commits nothing.
 
 ## Cause
 
@@ -15,18 +15,21 @@ The fence is in the store, and a warm read sends the store no request.
 
 ## Fix
 
-Partly done: a node that is more than 1,000 packs behind, and so cannot list the fence, now finds the restore's marker.
+Done for a node that reaches the store. The restore now waits for 7 s between its fence and its own pack, and a node checks every 5 s, so it has stopped before the new catalog can commit.
+A node that is more than 1,000 packs behind finds the restore's marker.
 
-The rest needs a lease: latest reads only within some seconds of a listing without a fence, and a restore that waits for as long. That was not built, because every outage of the store would then also stop the cached reads that continue today.
+A node that is cut off, and its catalog, receive exactly the messages that they receive in an outage of the store without any restore. In that outage, cached latest reads must continue. So a fix must either stop those reads
+in every such outage, by a lease that the design excludes because safety would depend on clocks, or contact the old catalog, whose loss is the reason for the restore.
 
 ## Failed attempts
 
-None.
+A wait after the restore's own pack was dropped in review: a second run that started during it would fence the epoch that the first then published.
 
 ## Tests
 
-`ReplacedCatalogTest.refusesLatestReadsAfterARestoreWhileItCannotReachTheStore` is expected to fail. `WarehouseTest.supersedesCatalogThatIsTooFarBehindToListTheFence` failed without the partial fix.
+`ReplacedCatalogTest.refusesLatestReadsAfterARestoreWhileItCannotReachTheStore` is expected to fail. `InterruptedRestoreTest.waitsForTheOldNodesToPollTheFenceBeforeItFillsTheCatalog` and
+`WarehouseTest.supersedesCatalogThatIsTooFarBehindToListTheFence` cover the fixed parts.
 
 ## Cost
 
-One more LIST on a node that is that far behind.
+`catalog restore` takes 7 s longer. One more LIST on a node that is far behind.

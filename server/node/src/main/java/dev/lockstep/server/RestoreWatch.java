@@ -1,10 +1,10 @@
 package dev.lockstep.server;
 
 import dev.lockstep.commit.HeadTracker;
+import dev.lockstep.commit.warehouse.CatalogRestore;
 import dev.lockstep.commit.warehouse.IdentityCheckingStore;
 import dev.lockstep.commit.warehouse.PackHistory;
 import dev.lockstep.format.root.RootPointer;
-import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +19,6 @@ import org.slf4j.LoggerFactory;
  */
 final class RestoreWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreWatch.class);
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
 
   private final HeadTracker heads;
   private final IdentityCheckingStore store;
@@ -36,7 +35,7 @@ final class RestoreWatch implements AutoCloseable {
   }
 
   void start() {
-    long intervalMillis = POLL_INTERVAL.toMillis();
+    long intervalMillis = CatalogRestore.FENCE_POLL_INTERVAL.toMillis();
     var _ =
         executor.scheduleWithFixedDelay(this::checkFence, 0, intervalMillis, TimeUnit.MILLISECONDS);
   }

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Rebuilds a lost catalog from the object store.
@@ -35,7 +36,13 @@ import java.util.Optional;
  * old epochs from the next restore, only once they can publish nothing more.
  */
 public final class CatalogRestore {
+  /** The time between two of a node's checks for the fence. */
+  public static final Duration FENCE_POLL_INTERVAL = Duration.ofSeconds(5);
+
   private static final Duration OBSERVATION_TIME = Duration.ofSeconds(5);
+
+  /** Includes the requests of one check. */
+  private static final Duration FENCE_PROPAGATION_TIME = FENCE_POLL_INTERVAL.plusSeconds(2);
 
   /** Beyond any epoch that the lost catalog handed out without leaving a pack. */
   static final long EPOCH_GAP = 1 << 20;
@@ -56,21 +63,21 @@ public final class CatalogRestore {
    */
   public static Result restoreCatalog(
       Catalog catalog, ObjectStore store, boolean acceptsDataLoss, Scheduler scheduler) {
-    return restoreCatalog(catalog, store, acceptsDataLoss, () -> scheduler.sleep(OBSERVATION_TIME));
+    return restoreCatalog(catalog, store, acceptsDataLoss, scheduler::sleep);
   }
 
-  /** Runs {@code observation} between two listings that must be equal. */
+  /** The first call of {@code sleeper} is between two listings that must be equal. */
   static Result restoreCatalog(
-      Catalog catalog, ObjectStore store, boolean acceptsDataLoss, Runnable observation) {
+      Catalog catalog, ObjectStore store, boolean acceptsDataLoss, Consumer<Duration> sleeper) {
     checkEmpty(catalog);
     String warehouseId = readId(store);
     StoredPacks packs = new StoredPacks(store);
     checkSingleHistory(store, packs);
     if (!acceptsDataLoss) {
-      checkNoCommitsBeyondFork(store, packs);
+      checkNoRootOfOriginal(store, packs);
     }
     List<PackId> candidates = packs.listCandidates();
-    observation.run();
+    sleeper.accept(OBSERVATION_TIME);
     checkUnchanged(store, candidates);
     RestorePlan plan =
         RestorePlan.create(store, packs, SettingsBackups.readHighestTaggedVersion(store));
@@ -92,6 +99,8 @@ public final class CatalogRestore {
     fenceOldCatalog(store, candidates, plan);
     var marker = new RestoreMarker(fencedEpoch, pack.getPackId().epoch(), plan.highestVersion());
     store.putIfAbsent(marker.getObjectKey(), new byte[0]);
+    // A node of the old catalog must stop its latest reads before the new one can commit.
+    sleeper.accept(FENCE_PROPAGATION_TIME);
     pack.encodeObjects().forEach(store::putIfAbsent);
 
     bindCatalog(catalog, store, warehouseId, pack.getPointer());
@@ -171,11 +180,11 @@ public final class CatalogRestore {
   }
 
   /** A copy and a node that outlived the backup restore can leave the same packs. */
-  private static void checkNoCommitsBeyondFork(ObjectStore store, StoredPacks packs) {
-    Optional<PackId> pack = packs.findPackBeyondFork();
+  private static void checkNoRootOfOriginal(ObjectStore store, StoredPacks packs) {
+    Optional<PackId> pack = packs.findRootOfOriginal();
     if (pack.isPresent()) {
       throw Warehouse.createRefusal(
-          "%s holds two histories: a backup was restored there, and %s continues its original; repeat the copy, and delete the objects that its source does not have, or give --accept-data-loss to discard the original's later commits"
+          "%s holds two histories: a backup was restored there, and %s came later from its original; repeat the copy, and delete the objects that its source does not have, or give --accept-data-loss to open the restored backup"
               .formatted(store.getLocation(), pack.get().getObjectKey()));
     }
   }

@@ -70,26 +70,51 @@ final class StoredPacks {
   }
 
   /**
-   * Returns a complete root that continues the original of a backup restore, whose own versions are
-   * too high for {@link #findDivergentPack()}. The late packs of a node that outlived the restore
-   * normally lack their predecessors.
+   * Returns a complete root of the original of a backup restore that the restore has not stored.
+   * The restored versions are too high for {@link #findDivergentPack()}. The late packs of a node
+   * that outlived the restore normally lack their predecessors.
    */
-  Optional<PackId> findPackBeyondFork() {
+  Optional<PackId> findRootOfOriginal() {
+    return findPackBeyondFork().or(this::findMarkedPackBeforeFork);
+  }
+
+  /** A backup has no version markers, and a copy has one even if its original is idle. */
+  private Optional<PackId> findMarkedPackBeforeFork() {
+    List<PackId> candidates = listCandidates();
+    if (candidates.isEmpty()) {
+      return Optional.empty();
+    }
+    PackId newest = candidates.getFirst();
+    return VersionMarker.streamMarkers(store)
+        .map(VersionMarker::pack)
+        .filter(pack -> CatalogRestore.isRestoredEpoch(newest.epoch(), pack.epoch()))
+        .filter(packs::contains)
+        .distinct()
+        .sorted(LaterPacks.PACK_ORDER.reversed())
+        .limit(PackHistory.MAX_UNPUBLISHED_PACKS + 1)
+        .filter(pack -> isCompleteRootOfOriginal(pack, newest))
+        .findFirst();
+  }
+
+  private Optional<PackId> findPackBeyondFork() {
     PackId earlier = null;
     for (PackId later : packs) {
       if (earlier != null
           && !later.checkpoint()
           && CatalogRestore.isRestoredEpoch(later.epoch(), earlier.epoch())
-          && earlier.sequence() >= later.sequence()) {
-        RootPointer root = readSummary(earlier).pointer();
-        if (readSummary(later).pointer().version() - root.version() > MIN_FORK_VERSION_GAP
-            && hasLedgerPacks(root)) {
-          return Optional.of(earlier);
-        }
+          && earlier.sequence() >= later.sequence()
+          && isCompleteRootOfOriginal(earlier, later)) {
+        return Optional.of(earlier);
       }
       earlier = later;
     }
     return Optional.empty();
+  }
+
+  private boolean isCompleteRootOfOriginal(PackId pack, PackId restoredPack) {
+    RootPointer root = readSummary(pack).pointer();
+    return readSummary(restoredPack).pointer().version() - root.version() > MIN_FORK_VERSION_GAP
+        && hasLedgerPacks(root);
   }
 
   private boolean hasLedgerPacks(RootPointer root) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * An empty object that is stored along with each metadata pack, before that is published. Without
@@ -34,12 +35,14 @@ public record VersionMarker(PackId pack, long version, long publishedVersion) {
 
   /** Returns the marker of the last pack that the highest epoch began to store. */
   static Optional<VersionMarker> findNewest(ObjectStore store) {
-    return store
-        .streamObjects(ROOT)
-        .flatMap(object -> parseKey(object.key()).stream())
+    return streamMarkers(store)
         .max(
             Comparator.comparing(VersionMarker::pack, LaterPacks.PACK_ORDER)
                 .thenComparingLong(VersionMarker::publishedVersion));
+  }
+
+  static Stream<VersionMarker> streamMarkers(ObjectStore store) {
+    return store.streamObjects(ROOT).flatMap(object -> parseKey(object.key()).stream());
   }
 
   /**

@@ -62,7 +62,7 @@ class FeatureUseTest {
     }
 
     InMemoryCatalog restored = new InMemoryCatalog();
-    CatalogRestore.restoreCatalog(restored, store, false, () -> {});
+    CatalogRestore.restoreCatalog(restored, store, false, _ -> {});
     assertThat(readFeatures(restored)).isEqualTo(INITIAL_FEATURES.plus(FEATURES));
   }
 

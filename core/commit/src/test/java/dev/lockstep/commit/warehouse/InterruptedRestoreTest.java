@@ -22,6 +22,8 @@ import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -123,8 +125,28 @@ class InterruptedRestoreTest {
     assertThat(RootEntry.readLatest(oldCatalog).pointer()).isEqualTo(oldRoot);
   }
 
+  @Test
+  void waitsForTheOldNodesToPollTheFenceBeforeItFillsTheCatalog() {
+    List<Duration> fencedSleeps = new ArrayList<>();
+
+    var _ =
+        CatalogRestore.restoreCatalog(
+            newCatalog,
+            store,
+            /* acceptsDataLoss= */ false,
+            duration -> {
+              if (PackHistory.isSuperseded(store, oldRoot)
+                  && newCatalog.read(Warehouse.PATH).isEmpty()) {
+                fencedSleeps.add(duration);
+              }
+            });
+
+    assertThat(fencedSleeps.stream().reduce(Duration.ZERO, Duration::plus))
+        .isGreaterThan(CatalogRestore.FENCE_POLL_INTERVAL);
+  }
+
   private void restoreCatalog(ObjectStore source) {
-    var _ = CatalogRestore.restoreCatalog(newCatalog, source, false, () -> {});
+    var _ = CatalogRestore.restoreCatalog(newCatalog, source, false, _ -> {});
   }
 
   private void writeNextPack(long epoch) {

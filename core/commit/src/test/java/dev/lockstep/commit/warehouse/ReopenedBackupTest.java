@@ -21,7 +21,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup that a restore has opened, and that is then updated from its original. */
 class ReopenedBackupTest {
@@ -140,12 +139,25 @@ class ReopenedBackupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/copy-over-old-drill-is-opened.md",
-      withExceptions = AssertionError.class)
   void refusesCopyOfAnIdleWarehouseOverABackupRestoreWithoutAClaim() {
     RootPointer forkRoot = forkBackup(/* hasClaim= */ false);
     writePacks(backup, forkRoot, forkRoot.head().pack().epoch() + 1, 3);
+    copyObjects();
+
+    assertThatThrownBy(this::restoreBackup).hasMessageContaining("two histories");
+  }
+
+  @Test
+  void refusesCopyOverABackupRestoreWhoseCleanupHasPassedTheOriginal() {
+    RootPointer forkRoot = forkBackup(/* hasClaim= */ false);
+    writePacks(backup, forkRoot, forkRoot.head().pack().epoch() + 1, 10);
+    long lastSequence = writePacks(original, copiedRoot, 2, 2).getSequence();
+    backup.deleteObjects(
+        backup
+            .streamObjects(PackId.ROOT)
+            .map(ObjectSummary::key)
+            .filter(key -> PackId.parse(key).orElseThrow().sequence() <= lastSequence)
+            .toList());
     copyObjects();
 
     assertThatThrownBy(this::restoreBackup).hasMessageContaining("two histories");
@@ -160,7 +172,7 @@ class ReopenedBackupTest {
 
     assertThatThrownBy(this::restoreBackup).hasMessageContaining("two histories");
     assertThat(
-            CatalogRestore.restoreCatalog(new InMemoryCatalog(), backup, true, () -> {})
+            CatalogRestore.restoreCatalog(new InMemoryCatalog(), backup, true, _ -> {})
                 .root()
                 .version())
         .isEqualTo(forkRoot.version());
@@ -169,8 +181,10 @@ class ReopenedBackupTest {
   @Test
   void restoresABackupRestoreBesideALatePackOfItsOriginal() {
     RootPointer forkRoot = forkBackup(/* hasClaim= */ true);
-    String key = writePacks(original, copiedRoot, 1, 5).head().pack().getObjectKey();
-    backup.putIfAbsent(key, original.getObject(key));
+    RootPointer lateRoot = writePacks(original, copiedRoot, 1, 5);
+    PackId pack = lateRoot.head().pack();
+    backup.putIfAbsent(pack.getObjectKey(), original.getObject(pack.getObjectKey()));
+    new VersionMarker(pack, lateRoot.version(), lateRoot.version() - 1).writeMarker(backup);
 
     assertThat(restoreBackup().version()).isEqualTo(forkRoot.version());
   }
@@ -209,7 +223,7 @@ class ReopenedBackupTest {
   }
 
   private RootPointer restoreBackup() {
-    return CatalogRestore.restoreCatalog(new InMemoryCatalog(), backup, false, () -> {}).root();
+    return CatalogRestore.restoreCatalog(new InMemoryCatalog(), backup, false, _ -> {}).root();
   }
 
   private static HeadEditor openEditor(ObjectStore store, RootPointer root, long epoch) {
@@ -226,6 +240,8 @@ class ReopenedBackupTest {
       editor.setPublishedVersion(root.version());
       SealedPack pack = editor.seal();
       pack.encodeObjects().forEach(store::putIfAbsent);
+      new VersionMarker(pack.getPackId(), pack.getPointer().version(), root.version())
+          .writeMarker(store);
       root = pack.getPointer();
     }
     return root;

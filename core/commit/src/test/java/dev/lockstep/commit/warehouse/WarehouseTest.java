@@ -240,12 +240,12 @@ class WarehouseTest {
   @Test
   void refusesRestoreOfLiveOrMissingWarehouse() {
     InMemoryCatalog empty = new InMemoryCatalog();
-    assertRefused(() -> restoreCatalog(empty, store, false, () -> {}), "holds no warehouse");
+    assertRefused(() -> restoreCatalog(empty, store, false, _ -> {}), "holds no warehouse");
     RootPointer start = openWarehouse(catalog, store);
 
-    assertRefused(() -> restoreCatalog(catalog, store, false, () -> {}), "only an empty catalog");
+    assertRefused(() -> restoreCatalog(catalog, store, false, _ -> {}), "only an empty catalog");
     assertRefused(
-        () -> restoreCatalog(empty, store, false, () -> writePack(start, 1, "live", true)),
+        () -> restoreCatalog(empty, store, false, _ -> writePack(start, 1, "live", true)),
         "is live");
     assertThat(empty.read(RootEntry.PATH)).isEmpty();
   }
@@ -405,7 +405,7 @@ class WarehouseTest {
   }
 
   private CatalogRestore.Result restore(InMemoryCatalog target, boolean acceptsDataLoss) {
-    return restoreCatalog(target, store, acceptsDataLoss, () -> {});
+    return restoreCatalog(target, store, acceptsDataLoss, _ -> {});
   }
 
   private Retention openRetention(InMemoryCatalog target, CommitService node) {
