@@ -1,5 +1,7 @@
 package dev.lockstep.maintenance.backup;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import com.google.common.reflect.Reflection;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -7,6 +9,7 @@ import dev.lockstep.storage.ObjectStore;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Kills or pauses all threads of one operation before one of its store requests. */
 final class RequestFault {
@@ -16,6 +19,7 @@ final class RequestFault {
   private final Runnable pauseAction;
   private final boolean isFatal;
   private int requestCount;
+  private @Nullable Throwable pauseFailure;
 
   private RequestFault(int requestIndex, Runnable pauseAction, boolean isFatal) {
     this.requestIndex = requestIndex;
@@ -32,7 +36,12 @@ final class RequestFault {
     return new RequestFault(requestIndex, pauseAction, /* isFatal= */ false);
   }
 
+  /** Rethrows a failure of the pause action, which the paused operation must not absorb. */
   synchronized boolean isTriggered() {
+    if (pauseFailure != null) {
+      throw new AssertionError(
+          "the pause action failed: requestIndex=" + requestIndex, pauseFailure);
+    }
     return requestCount > requestIndex;
   }
 
@@ -59,7 +68,7 @@ final class RequestFault {
 
   private synchronized void countRequest() {
     if (requestCount++ == requestIndex) {
-      pauseAction.run();
+      pauseFailure = catchThrowable(pauseAction::run);
     }
     if (isFatal && isTriggered()) {
       throw new LockstepException(ErrorCode.UNAVAILABLE, "injected failure");
