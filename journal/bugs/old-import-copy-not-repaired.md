@@ -15,7 +15,7 @@ The record of such a copy has no content hash, so the next backup stored the fil
 
 ## Fix
 
-The first backup after the upgrade writes the file to the missing key. `backup verify` compares it with the checksums of the old entries. Entries of 0.1.0 have none, so they get the current content if a file with the same footer has been imported since. [Other cases remain open](verify-blames-old-import-copy.md).
+The first backup after the upgrade writes the file to the missing key. `backup verify` compares it with the checksums of the old entries. Entries of 0.1.0 have none, so they get the current content if a file with the same footer has been imported since. [A later fix](verify-blames-old-import-copy.md) covers damaged copies.
 
 ## Failed attempts
 

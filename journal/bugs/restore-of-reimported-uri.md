@@ -1,31 +1,31 @@
-# A restore provides only the last content of a URI that was imported twice
+# A restore provided only the last content of a URI that was imported twice
 
-- Status: open
+- Status: fixed
 - Ids: K8, known-10
 - Rank: 3
 - Found by: an independent tester (a model), testing the known bugs
 
 ## Symptom
 
-A job imports a file, and the version is tagged. The job overwrites the file, which the manual forbids, and imports it again. After a restore the tag gives `DATA_CORRUPTED`, as it does in the original, although the backup has both contents. An earlier backup restores it.
+A job imported a file, and the version was tagged and backed up. The job overwrote the file, which the manual forbids, and imported it again. After a restore the tag gave `DATA_CORRUPTED`, as it does in the original, although the backup had both contents.
 
 ## Cause
 
-A restored warehouse redirects reads at the level of the store, where a read names only its URI. Before release 0.3.0, whichever content was copied first stayed, which could break the latest version too.
+A restored warehouse redirects reads at the level of the store, where a read names only its URI.
 
 ## Fix
 
-Partly done. A restore copies the newest content, and `backup verify` reports a backup that needs another. A key for each content needs every reader of imported files to pass the entry's checksums to the store, which was not built.
-Refusing the backup would leave the warehouse without any until the tag is deleted.
+If a backup has several contents of one URI, the restore also stores each under `restored-contents/`, named by the entry's checksums. Scans, `verify`, maintenance and later backups resolve an entry's key through `RestoredContents`.
+`restored-imports/` still has the last content, so a node of an earlier release reads what it did before. `backup verify` no longer reports such a backup.
 
 ## Failed attempts
 
-None.
+None. Refusing the backup would leave the warehouse without any until the tag is deleted.
 
 ## Tests
 
-`BackupTest.restoresATagWhoseImportedFileWasReplaced` is expected to fail. `reportsATagWhoseImportedFileWasReplaced` and `restoresTheLastImportedContentOfAUri` cover the rest.
+`BackupTest.restoresATagWhoseImportedFileWasReplaced` failed without the fix, and replaces the test of the report. `BackupDamageTest.restoresAndBacksUpBothContentsWithOneFooter` covers equal footers and a backup of the restored warehouse.
 
 ## Cost
 
-`backup verify` exits with 1 until such backups are pruned.
+The last content of such a URI is stored twice. One LIST for each node's first read of an imported file, and for each backup or verification with imports.

@@ -1,30 +1,31 @@
-# `backup verify` compares an import copy of 0.3.0 with the entries of later backups
+# `backup verify` compared an import copy of 0.3.0 with the entries of later backups
 
-- Status: open
+- Status: fixed
 - Ids: retest-backup-5
 - Rank: 3
 - Found by: an independent tester (a model), testing the fixes of backup and restore
 
 ## Symptom
 
-`backup verify` fails, and names a healthy later backup, until the backups of 0.3.0 are pruned: if such a copy is damaged but not [missing](old-import-copy-not-repaired.md), or if it is intact and a corrected file with the same footer has been imported. The later backups restore correctly. The damaged copy is not replaced.
+`backup verify` failed, and named a healthy later backup, until the backups of 0.3.0 were pruned: if such a copy was damaged but not [missing](old-import-copy-not-repaired.md), or if it was intact and a corrected file with the same footer had been imported. The damaged copy was not replaced.
 
 ## Cause
 
-The record has no content hash, and `BackupVerifier` checks each distinct file once, without knowing which backups use it.
+The record has no content hash, and `BackupVerifier` checked each distinct file once, without knowing which backups use it.
 
 ## Fix
 
-None yet. The entries of each such backup must be compared with the copies of its own manifest. Until then a damage mark can be false, so replacing a marked copy could destroy the only copy of the earlier content.
+The backups without hashes are verified in a walk of their own, against their own copies. A copy that matches none of their entries gets a mark that names the content which an entry needs.
+The next backup that has this content replaces it. A copy that matches any entry stays, because it can be the only one of an earlier content.
 
 ## Failed attempts
 
-None.
+The first version stopped at a copy's first mismatch, missed the entry that matched, and replaced an intact copy. `keepsACopyWithoutAHashThatOneOfItsBackupsMatches` showed it.
 
 ## Tests
 
-`BackupDamageTest.reportsNoProblemForAnIntactCopyWithoutAHashAfterACorrection` is expected to fail.
+`BackupDamageTest.copiesACorrectedFileWithTheSameFooter` failed without the fix; it now has the assertion of the former expected failure. `replacesADamagedCopyWhoseRecordHasNoHash` covers the repair.
 
 ## Cost
 
-None.
+While a location has backups of both kinds with imports, `backup verify` reads the objects that they share twice.

@@ -10,6 +10,7 @@ import dev.lockstep.maintenance.proto.BackupIndex;
 import dev.lockstep.maintenance.proto.BackupManifest;
 import dev.lockstep.maintenance.proto.IndexedBackup;
 import dev.lockstep.storage.ConditionalPutProbe;
+import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.StoreLocation;
 import java.util.Comparator;
@@ -114,6 +115,17 @@ public final class BackupRepository implements AutoCloseable {
           ErrorCode.INVALID_REQUEST, store.getLocation() + " holds no backup");
     }
     return backups;
+  }
+
+  /** Runs {@code check}. A backup that is pruned meanwhile has no missing object. */
+  void runUnlessPruned(long backupId, Runnable check) {
+    try {
+      check.run();
+    } catch (ObjectNotFoundException e) {
+      if (backupId >= readIndex().getMinId()) {
+        throw e;
+      }
+    }
   }
 
   /** Applies {@code change}, which may run several times and must be idempotent. */

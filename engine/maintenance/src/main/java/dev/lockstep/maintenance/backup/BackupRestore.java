@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.backup;
 
+import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.commit.retention.RetentionPolicy;
@@ -15,11 +16,13 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.NodeFetcher;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.schema.Timestamps;
+import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.maintenance.expiry.ConfirmedClock;
 import dev.lockstep.maintenance.proto.BackupManifest;
 import dev.lockstep.maintenance.proto.ImportedFile;
 import dev.lockstep.maintenance.proto.IndexedBackup;
 import dev.lockstep.scan.file.OldImportChecksums;
+import dev.lockstep.scan.file.RestoredContents;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.RestoredImports;
 import java.net.URI;
@@ -101,10 +104,9 @@ public final class BackupRestore {
         new NodeFetcher(new ConcurrentRangeReader(objects::getRange, scheduler)),
         keys -> copier.copyMissingObjects(objects, target, keys));
     BackupManifest manifest = backup.manifest();
-    // A URI holds one content, as it did for the original, although older entries can name others.
-    Map<String, ImportedFile> importsByUri = new LinkedHashMap<>();
-    manifest.getImportsList().forEach(file -> importsByUri.putIfAbsent(file.getUri(), file));
-    copier.runAll(importsByUri.values(), file -> restoreImport(file, copier));
+    copier.runAll(
+        Multimaps.index(manifest.getImportsList(), ImportedFile::getUri).asMap().values(),
+        files -> restoreImport(List.copyOf(files), copier));
 
     // The copy can take hours, in which the prefix may have been emptied for another restore.
     fork.checkUnused();
@@ -197,13 +199,30 @@ public final class BackupRestore {
     return "id=%d version=%d".formatted(backup.getId(), backup.getVersion());
   }
 
-  private void restoreImport(ImportedFile file, ObjectCopier copier) {
-    String key = RestoredImports.formatKey(file.getUri());
-    if (target.findSize(key).isEmpty()) {
-      copier.copyObject(repository.getStore(), file.getCopyKey(), target, key);
+  /** {@code files} are the records of one URI, newest first. */
+  private void restoreImport(List<ImportedFile> files, ObjectCopier copier) {
+    ImportedFile newest = files.getFirst();
+    Map<String, String> copyKeysByKey = new LinkedHashMap<>();
+    copyKeysByKey.put(RestoredImports.formatKey(newest.getUri()), newest.getCopyKey());
+    boolean hasSeveralContents =
+        files.stream().anyMatch(file -> !file.getCopyKey().equals(newest.getCopyKey()));
+    for (ImportedFile file : files) {
+      FileLocation location = ImportedFiles.toLocation(file);
+      boolean hasSeparateChecksums = !file.getSeparateChecksums().isEmpty();
+      if (hasSeveralContents) {
+        ByteString entryHash = hasSeparateChecksums ? ByteString.EMPTY : file.getContentHash();
+        copyKeysByKey.putIfAbsent(
+            RestoredContents.formatKey(location, entryHash), file.getCopyKey());
+      }
+      if (hasSeparateChecksums) {
+        new OldImportChecksums(target).storeChecksums(location);
+      }
     }
-    if (!file.getSeparateChecksums().isEmpty()) {
-      new OldImportChecksums(target).storeChecksums(ImportedFiles.toLocation(file));
-    }
+    copyKeysByKey.forEach(
+        (key, copyKey) -> {
+          if (target.findSize(key).isEmpty()) {
+            copier.copyObject(repository.getStore(), copyKey, target, key);
+          }
+        });
   }
 }

@@ -2,15 +2,16 @@ package dev.lockstep.maintenance.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
-import com.google.common.hash.Hashing;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.maintenance.proto.ImportedFile;
 import dev.lockstep.maintenance.verification.FileVerifier;
+import dev.lockstep.scan.file.RestoredContents;
 import dev.lockstep.storage.ObjectStore;
 import java.util.Collection;
 import java.util.List;
@@ -21,7 +22,10 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Gives each imported file of a new backup an intact copy, which may be that of its base. */
 final class ImportCopier {
+  private static final char CONTENT_SEPARATOR = '_';
+
   private final ObjectStore source;
+  private final RestoredContents restoredContents;
   private final ObjectStore target;
   private final ObjectCopier copier;
   private final long baseId;
@@ -29,7 +33,12 @@ final class ImportCopier {
   private final Set<String> missingKeys;
   private final Set<String> damagedKeys;
 
-  /** Two contents with one footer must not both be written to the key of one lost copy. */
+  /** The damaged copies whose records have no hash, by the content that their entries need. */
+  private final Multimap<String, String> damagedKeysByContent = HashMultimap.create();
+
+  /**
+   * Two contents with one footer must not both be written to the key of one lost or damaged copy.
+   */
   private final Set<String> rewrittenKeys = ConcurrentHashMap.newKeySet();
 
   ImportCopier(
@@ -40,6 +49,7 @@ final class ImportCopier {
       List<ImportedFile> baseCopies,
       Set<String> damagedKeys) {
     this.source = source;
+    this.restoredContents = new RestoredContents(source);
     this.target = target;
     this.copier = copier;
     this.baseId = baseId;
@@ -47,6 +57,17 @@ final class ImportCopier {
     this.missingKeys =
         MissingKeys.findMissingKeys(target, Lists.transform(baseCopies, ImportedFile::getCopyKey));
     this.damagedKeys = damagedKeys;
+    for (String mark : damagedKeys) {
+      int index = mark.indexOf(CONTENT_SEPARATOR);
+      if (index >= 0) {
+        damagedKeysByContent.put(mark.substring(index + 1), mark.substring(0, index));
+      }
+    }
+  }
+
+  /** Returns the damage mark that asks for the content of {@code identity} at {@code copyKey}. */
+  static String formatContentMark(String copyKey, ImportedFile identity) {
+    return copyKey + CONTENT_SEPARATOR + ImportedFiles.computeContentName(identity);
   }
 
   /** Keeps the order of {@code files}. */
@@ -59,21 +80,34 @@ final class ImportCopier {
   private ImportedFile createCopy(FileLocation file) {
     FileLocation checked = FileVerifier.addBlockChecksums(source, file);
     ImportedFile identity = ImportedFiles.createRecord(checked);
-    ImportedFile.Builder copy = identity.toBuilder().setCopyKey(provideCopy(checked, identity));
+    String key = provideCopy(checked, restoredContents.resolveKey(file), identity);
+    for (String damagedKey : damagedKeysByContent.get(ImportedFiles.computeContentName(identity))) {
+      repairOldCopy(checked, key, damagedKey);
+    }
+    ImportedFile.Builder copy = identity.toBuilder().setCopyKey(key);
     if (file.lacksBlockChecksums()) {
       copy.setSeparateChecksums(requireNonNull(checked.tail()).blockChecksums());
     }
     return copy.build();
   }
 
+  /** Copies within the location, because the imported file may have changed since. */
+  private void repairOldCopy(FileLocation file, String key, String damagedKey) {
+    if (findDamage(file, damagedKey).isPresent()
+        && findDamage(file, key).isEmpty()
+        && rewrittenKeys.add(damagedKey)) {
+      copier.replaceObject(target, key, target, damagedKey);
+    }
+  }
+
   /** Returns the key of the copy. */
-  private String provideCopy(FileLocation file, ImportedFile identity) {
+  private String provideCopy(FileLocation file, String sourceKey, ImportedFile identity) {
     Collection<ImportedFile> candidates = baseCopies.get(ImportedFiles.getFooter(identity));
     for (ImportedFile candidate : candidates) {
       String key = candidate.getCopyKey();
       if (candidate.getContentHash().equals(identity.getContentHash())) {
         if (missingKeys.contains(key) || damagedKeys.contains(key)) {
-          ensureIntactCopy(file, key);
+          ensureIntactCopy(file, sourceKey, key);
         }
         return key;
       }
@@ -86,7 +120,7 @@ final class ImportCopier {
       }
       // The verification compares the new copy with the entries of the earlier backups.
       if (missingKeys.contains(key) && rewrittenKeys.add(key)) {
-        ensureIntactCopy(file, key);
+        ensureIntactCopy(file, sourceKey, key);
         return key;
       }
       if (findDamage(file, key).isEmpty()) {
@@ -95,17 +129,17 @@ final class ImportCopier {
     }
     String key =
         BackupRepository.formatAttachmentKey(
-            baseId, Hashing.sha256().hashBytes(identity.toByteArray()) + ".parquet");
-    ensureIntactCopy(file, key);
+            baseId, ImportedFiles.computeContentName(identity) + ".parquet");
+    ensureIntactCopy(file, sourceKey, key);
     return key;
   }
 
   /** Leaves an intact copy alone: an interrupted or concurrent backup may have stored it. */
-  private void ensureIntactCopy(FileLocation file, String key) {
+  private void ensureIntactCopy(FileLocation file, String sourceKey, String key) {
     if (target.findSize(key).isEmpty()) {
-      copier.copyObject(source, file.objectKey(), target, key);
+      copier.copyObject(source, sourceKey, target, key);
     } else if (findDamage(file, key).isPresent()) {
-      copier.replaceObject(source, file.objectKey(), target, key);
+      copier.replaceObject(source, sourceKey, target, key);
     } else {
       return;
     }

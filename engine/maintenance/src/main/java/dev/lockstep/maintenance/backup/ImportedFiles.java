@@ -3,9 +3,9 @@ package dev.lockstep.maintenance.backup;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
-import com.google.protobuf.ByteString;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.maintenance.proto.ImportedFile;
+import dev.lockstep.scan.file.RestoredContents;
 
 /** Converts between the entries of imported files and their records in a manifest. */
 final class ImportedFiles {
@@ -22,14 +22,13 @@ final class ImportedFiles {
         .setLength(file.length())
         .setTailLength(tail.length())
         .setTailChecksum(tail.checksum())
-        .setContentHash(
-            file.lacksBlockChecksums()
-                ? ByteString.EMPTY
-                : ByteString.copyFrom(
-                    Hashing.murmur3_128()
-                        .hashBytes(tail.blockChecksums().asReadOnlyByteBuffer())
-                        .asBytes()))
+        .setContentHash(RestoredContents.computeContentHash(file))
         .build();
+  }
+
+  /** Returns a name for the content that {@code identity}, a record without a copy, describes. */
+  static String computeContentName(ImportedFile identity) {
+    return Hashing.sha256().hashBytes(identity.toByteArray()).toString();
   }
 
   static Footer getFooter(ImportedFile file) {

@@ -10,6 +10,7 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.file.OldImportChecksums;
+import dev.lockstep.scan.file.RestoredContents;
 import dev.lockstep.storage.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -76,7 +77,7 @@ final class ImportChecksums {
     try {
       Path copy = Files.createTempFile(scratchDirectory, "lockstep-staging-", ".parquet");
       try {
-        store.downloadRange(file.objectKey(), 0, file.length(), copy);
+        store.downloadRange(new RestoredContents(store).resolveKey(file), 0, file.length(), copy);
         // Throws if the object has been replaced, which new checksums would conceal.
         int tailLength = requireNonNull(file.tail()).length();
         var _ =

@@ -1,6 +1,7 @@
 package dev.lockstep.maintenance.verification;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -41,9 +42,27 @@ public final class FileVerifier {
       }
     } else if (first.isImported()) {
       // One URI can have been imported with different contents.
-      files.forEach(importCheck);
+      verifyEach(files, importCheck);
     } else {
       verifyStandalone(store, first);
+    }
+  }
+
+  /** Runs {@code check} on all {@code items}, and then throws its first {@code DATA_CORRUPTED}. */
+  public static <T> void verifyEach(Collection<T> items, Consumer<T> check) {
+    LockstepException firstDamage = null;
+    for (T item : items) {
+      try {
+        check.accept(item);
+      } catch (LockstepException e) {
+        if (e.getCode() != ErrorCode.DATA_CORRUPTED) {
+          throw e;
+        }
+        firstDamage = requireNonNullElse(firstDamage, e);
+      }
+    }
+    if (firstDamage != null) {
+      throw firstDamage;
     }
   }
 

@@ -24,6 +24,7 @@ import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.maintenance.MaintenanceContext;
+import dev.lockstep.scan.file.RestoredContents;
 import dev.lockstep.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -115,6 +116,7 @@ public final class Verifier {
       MaintenanceContext context,
       Consumer<VerificationReport> progressListener,
       Runnable... extraChecks) {
+    RestoredContents restoredContents = new RestoredContents(context.store());
     Verifier verifier =
         new Verifier(
             context.store(),
@@ -124,7 +126,7 @@ public final class Verifier {
                 FileVerifier.verifyImported(
                     context.store(),
                     FileVerifier.addBlockChecksums(context.store(), file),
-                    file.objectKey()),
+                    restoredContents.resolveKey(file)),
             _ -> {},
             progressListener);
     VersionSet retained = context.retention().readRetainedVersions();

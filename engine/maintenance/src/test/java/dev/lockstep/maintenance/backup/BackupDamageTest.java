@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.pack.PackTrailer;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.maintenance.MaintainedWarehouse;
 import dev.lockstep.maintenance.proto.BackupManifest;
 import dev.lockstep.maintenance.proto.ImportedFile;
 import dev.lockstep.maintenance.proto.IndexedBackup;
@@ -15,14 +17,15 @@ import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.storage.RestoredImports;
+import dev.lockstep.storage.StoreLocation;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backups to a location whose copies are missing, damaged or outdated. */
 class BackupDamageTest extends BackupFixture {
@@ -107,19 +110,14 @@ class BackupDamageTest extends BackupFixture {
     if (lacksHashes) {
       removeContentHashes();
     }
-    warehouse.commit(
-        _ -> List.of(new Change.DropTable(TableTarget.of(warehouse.getTable(imported)))));
-    imported = warehouse.createTable("corrected", /* keyed= */ false);
-    importRows(imported, URI, IMPORT_QUERY.formatted(499));
+    importCorrectedFile();
 
     createBackup();
 
     assertThat(ImportedFiles.getFooter(readNewestImport()))
         .isEqualTo(ImportedFiles.getFooter(first));
     assertRestoredImport();
-    if (!lacksHashes) {
-      assertThat(listProblems()).isEmpty();
-    }
+    assertThat(listProblems()).isEmpty();
   }
 
   @Test
@@ -135,27 +133,92 @@ class BackupDamageTest extends BackupFixture {
   @Test
   void copiesALostFileAgainWhoseRecordHasNoHash() {
     removeContentHashes();
-    var _ = location.deleteObjects(List.of(readNewestImport().getCopyKey()));
-    moveImportCopyKey();
+    var _ = location.deleteObjects(List.of(moveImportCopy()));
 
     createBackup();
 
     assertThat(listProblems()).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/verify-blames-old-import-copy.md",
-      withExceptions = AssertionError.class)
-  void reportsNoProblemForAnIntactCopyWithoutAHashAfterACorrection() throws Exception {
-    copiesACorrectedFileWithTheSameFooter(/* lacksHashes= */ true);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void replacesADamagedCopyWhoseRecordHasNoHash(int laterBackupCount) {
+    String key = moveImportCopy();
+    removeContentHashes();
+    byte[] content = location.getObject(key);
+    content[100] ^= 1;
+    overwriteObject(key, content);
+    IntStream.range(0, laterBackupCount).forEach(_ -> createBackup());
+    assertThat(listProblems()).singleElement().asString().contains("checksum mismatch");
+
+    createBackup();
 
     assertThat(listProblems()).isEmpty();
+    assertThat(location.getObject(key)).isEqualTo(warehouse.objects.getObject(URI));
+    assertThat(location.streamObjects("damaged/")).isEmpty();
+  }
+
+  /** Release 0.3.0 reused the copy of the earlier content for a corrected file. */
+  @Test
+  void keepsACopyWithoutAHashThatOneOfItsBackupsMatches() throws Exception {
+    removeContentHashes();
+    String key = readNewestImport().getCopyKey();
+    byte[] content = location.getObject(key);
+    importCorrectedFile();
+    long version = createBackup().version();
+    editNewestImports(file -> file.clearContentHash().setCopyKey(key));
+    assertThat(listProblems()).singleElement().asString().startsWith("version " + version);
+
+    createBackup();
+
+    assertThat(location.getObject(key)).isEqualTo(content);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresAndBacksUpBothContentsWithOneFooter(boolean lacksHashes) throws Exception {
+    warehouse.context.retention().createTag("first", warehouse.getLatest().getVersion());
+    TableName first = imported;
+    if (lacksHashes) {
+      removeContentHashes();
+    }
+    importCorrectedFile();
+    createBackup();
+    InMemoryObjectStore target = new InMemoryObjectStore();
+
+    try (MaintainedWarehouse restored = restoreBackup(null, target)) {
+      assertThat(restored.readRowsCold(new VersionSelector.Tagged("first"), first))
+          .extracting(List::getFirst)
+          .contains(500L);
+      assertThat(restored.readRows(imported)).extracting(List::getFirst).doesNotContain(500L);
+      InMemoryObjectStore nextLocation = new InMemoryObjectStore();
+      BackupService service =
+          new BackupService(
+              restored.context,
+              new BackupLocations(List.of(StoreLocation.parse(LOCATION)), _ -> nextLocation),
+              () -> accessSnapshot,
+              Optional::empty,
+              directory);
+      service.createBackup(LOCATION, _ -> {});
+      assertThat(service.verifyBackups(LOCATION, _ -> {}).problems()).isEmpty();
+    }
+  }
+
+  private void importCorrectedFile() throws Exception {
+    warehouse.commit(
+        _ -> List.of(new Change.DropTable(TableTarget.of(warehouse.getTable(imported)))));
+    imported = warehouse.createTable("corrected", /* keyed= */ false);
+    importRows(imported, URI, IMPORT_QUERY.formatted(499));
   }
 
   /** Release 0.3.0 derived the key from the footer alone, so a new copy has another key. */
-  private void moveImportCopyKey() {
-    editNewestImports(file -> file.setCopyKey(file.getCopyKey() + ".parquet"));
+  private String moveImportCopy() {
+    String key = readNewestImport().getCopyKey();
+    String movedKey = key + ".parquet";
+    location.putIfAbsent(movedKey, location.getObject(key));
+    var _ = location.deleteObjects(List.of(key));
+    editNewestImports(file -> file.setCopyKey(movedKey));
+    return movedKey;
   }
 
   private void assertRestoredImport() {

@@ -3,7 +3,6 @@ package dev.lockstep.maintenance.backup;
 import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
 import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.catalog.InMemoryCatalog;
@@ -34,7 +33,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backups of a warehouse that is compacted and cleaned up meanwhile. */
 class BackupTest extends BackupFixture {
@@ -272,25 +270,21 @@ class BackupTest extends BackupFixture {
   }
 
   @Test
-  void reportsATagWhoseImportedFileWasReplaced() throws Exception {
-    backUpTagAndReplaceItsImport();
-
-    assertThat(listProblems()).singleElement().asString().contains(REPLACED_URI);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/restore-of-reimported-uri.md",
-      withExceptions = AssertionError.class)
   void restoresATagWhoseImportedFileWasReplaced() throws Exception {
     backUpTagAndReplaceItsImport();
+    assertThat(listProblems()).isEmpty();
     InMemoryObjectStore target = new InMemoryObjectStore();
 
     try (MaintainedWarehouse restored = restoreBackup(null, target)) {
       target.overwriteObject(REPLACED_URI, new RestoredImports(target).getObject(REPLACED_URI));
       TableName january = new TableName("fleet", "january");
-      assertThatCode(() -> restored.readRowsCold(new VersionSelector.Tagged("january"), january))
-          .doesNotThrowAnyException();
+      assertThat(restored.readRowsCold(new VersionSelector.Tagged("january"), january))
+          .extracting(List::getFirst)
+          .containsExactly(1L);
+      assertThat(restored.readRows(new TableName("fleet", "february")))
+          .extracting(List::getFirst)
+          .containsExactly(2L);
+      assertThat(restored.verify().problems()).isEmpty();
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.pack.PackTrailer;
@@ -61,12 +62,16 @@ public final class OldImportChecksums {
   }
 
   private static String computeKey(FileLocation file) {
-    return ROOT
-        + Hashing.sha256()
-            .newHasher()
-            .putLong(file.length())
-            .putInt(requireNonNull(file.tail()).checksum())
-            .putString(file.objectKey(), UTF_8)
-            .hash();
+    return ROOT + computeFooterHash(file);
+  }
+
+  /** Identifies the imported {@code file} as far as an entry without block checksums can. */
+  static HashCode computeFooterHash(FileLocation file) {
+    return Hashing.sha256()
+        .newHasher()
+        .putLong(file.length())
+        .putInt(requireNonNull(file.tail()).checksum())
+        .putString(file.objectKey(), UTF_8)
+        .hash();
   }
 }

@@ -16,6 +16,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads ranges from the object store with few, bounded and shared requests. Thread-safe. */
 final class RangeFetcher {
@@ -50,8 +51,16 @@ final class RangeFetcher {
   private record PendingRange(
       FileRange range, FetchMode mode, String name, CompletableFuture<byte[]> content) {}
 
+  /** The contents of an imported URI are separate objects after a restore. */
+  private record ObjectId(String key, FileLocation.@Nullable Tail importTail) {
+    static ObjectId of(FileLocation file) {
+      return new ObjectId(file.objectKey(), file.isImported() ? file.tail() : null);
+    }
+  }
+
   private final ObjectStore store;
   private final OldImportChecksums oldImports;
+  private final RestoredContents restoredContents;
   private final Function<FileRange, Optional<byte[]>> cacheReader;
   private final CacheWriter cacheWriter;
   private final Semaphore permits = new Semaphore(PERMIT_COUNT, true);
@@ -64,6 +73,7 @@ final class RangeFetcher {
       CacheWriter cacheWriter) {
     this.store = store;
     this.oldImports = new OldImportChecksums(store);
+    this.restoredContents = new RestoredContents(store);
     this.cacheReader = cacheReader;
     this.cacheWriter = cacheWriter;
   }
@@ -72,7 +82,7 @@ final class RangeFetcher {
   List<CompletableFuture<byte[]>> fetchRanges(
       List<FileRange> ranges, FetchMode mode, LongConsumer requestListener) {
     List<CompletableFuture<byte[]>> contents = new ArrayList<>();
-    Map<String, List<PendingRange>> pendingByObject = new HashMap<>();
+    Map<ObjectId, List<PendingRange>> pendingByObject = new HashMap<>();
     for (FileRange range : ranges) {
       PendingRange pending =
           new PendingRange(range, mode, range.computeCacheName(), new CompletableFuture<>());
@@ -80,7 +90,7 @@ final class RangeFetcher {
       contents.add(running == null ? pending.content() : running);
       if (running == null && !completeFromCache(pending)) {
         pendingByObject
-            .computeIfAbsent(range.location().objectKey(), _ -> new ArrayList<>())
+            .computeIfAbsent(ObjectId.of(range.location()), _ -> new ArrayList<>())
             .add(pending);
       }
     }
@@ -136,8 +146,8 @@ final class RangeFetcher {
 
   private void completeRanges(List<PendingRange> members, long start, long length, boolean isBulk) {
     try {
-      byte[] bytes =
-          readObject(members.getFirst().range().location().objectKey(), start, length, isBulk);
+      String key = restoredContents.resolveKey(members.getFirst().range().location());
+      byte[] bytes = readObject(key, start, length, isBulk);
       Map<FileLocation, Optional<FileLocation>> checkedLocations = new HashMap<>();
       for (PendingRange member : members) {
         FileRange range = member.range();
