@@ -101,9 +101,11 @@ class ScanCacheTest extends ScanTestBase {
     }
     history.commit(history.createWrite(contents));
     assertThat(scanRows(selectIds(7, 7), 2)).hasSize(1500);
-    assertThat(store.getRequestCount()).as("a footer and a chunk of each file").isEqualTo(3000);
+    assertThat(store.getRequestCount())
+        .as("a footer and a chunk of each file, and one listing of restored contents")
+        .isEqualTo(3001);
     assertThat(scanRows(selectIds(7, 7), 2)).hasSize(1500).containsOnly(List.of(7L));
-    assertThat(store.getRequestCount()).isEqualTo(3000);
+    assertThat(store.getRequestCount()).isEqualTo(3001);
     assertThat(getCounters().get(Counter.DECODED_VALUES)).isEqualTo(1500);
   }
 
