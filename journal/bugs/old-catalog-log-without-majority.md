@@ -4,30 +4,35 @@
 - Ids: history-3, operator-3, K5
 - Rank: 2
 - Finder: the developer (a model) of [the comparison of histories](old-catalog-log-loses-whole-records.md), from the code
-- Known issue: If a catalog member of an earlier release has lost whole records of an older transaction log, and you upgrade by a restart of all members, it can serve a catalog without those writes when it is the only member or some member took a snapshot after another had stopped; upgrade the members one at a time, so that each copies the leader's history.
 
 ## Symptom
 
-The damaged history is accepted. The effects are those of [any gap](catalog-serves-history-with-gap.md).
+A member of a release before `1439f83f` has lost whole records, and all members are upgraded together. The damaged history is accepted, with the effects of [any gap](catalog-serves-history-with-gap.md), in these cases:
+
+- It is the only member, or no majority has the lost write.
+- Its snapshot is newer than the others' ends, the lost write created a znode, and that znode's parent gained or lost a child in an epoch that another member lacks.
 
 ## Cause
 
-A member's tree is known only from its newest snapshot on. If that is newer than the end of another history, the member takes no part in the
-comparison, and of three members the other two cannot outvote each other. A single member has nothing to compare with.
+A member's tree is known only from its newest snapshot on, so it cannot be replayed to the end of an earlier history. A single member has nothing to compare with.
 
 ## Fix
 
-A replay from an older snapshot would cover part of it. It was not built: a member that has received a leader's snapshot keeps older logs with
-a harmless gap, so an intact history could be discarded, although it has the only copy of a write if another disk is old.
+Mostly done for a newer snapshot. `MissingWrites` compares the most advanced tree with each other member's, after advancing that by the consecutive transactions of the first one's log.
+A znode that has not changed since must be equal in both. The history counts as an empty disk if it lacks one write that a majority has.
+
+No fix is possible for a single member: a log that ends between two records is byte for byte what ZooKeeper's own truncation leaves.
+In the second case, the disk equals that of an intact member which got a leader's snapshot that had deleted the znode. Discarding that could lose the only copy of a write if another disk is old.
 
 ## Failed attempts
 
-None.
+A replay from an older snapshot was rejected for the same reason: a leader's snapshot leaves a harmless gap in the older logs.
 
 ## Cost
 
-None.
+In that one restart, each member replays each history up to three more times. Not measured.
 
 ## Tests
 
-`OldHistoryTest.replacesADamagedHistoryWhoseSnapshotIsNewerThanTheEndOfAnother` is expected to fail.
+`OldHistoryTest.replacesADamagedHistoryWhoseSnapshotIsNewerThanTheEndOfAnother` failed without the fix. `HistoryComparisonTest` covers a lost insert, update and delete, and intact histories.
+Its `findsALostInsertWhoseParentChangedAfterAnElection` is expected to fail. The new comparison was not run on disks of a real earlier release.

@@ -1,5 +1,9 @@
 package dev.lockstep.catalogserver;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -7,7 +11,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -37,13 +41,14 @@ final class HistoryComparison {
 
   /**
    * Returns the indexes of the members whose tree differs from one that a majority of {@code
-   * memberCount} has at one of {@code lastZxids}. No server may be running on {@code copies}.
+   * memberCount} has at the end of a history, or lacks a write that such a majority has. No server
+   * may be running on {@code copies}.
    */
   static Set<Integer> findDivergentMembers(
-      Map<Integer, HistoryFiles> copies, Collection<Long> lastZxids, int memberCount) {
+      Map<Integer, HistoryFiles> copies, Map<Integer, Long> lastZxids, int memberCount) {
     // A comparison needs a majority and one more member.
     List<Long> commonZxids =
-        lastZxids.stream()
+        lastZxids.values().stream()
             .sorted(Comparator.reverseOrder())
             .skip(memberCount / 2 + 1)
             .distinct()
@@ -59,7 +64,30 @@ final class HistoryComparison {
         return Set.copyOf(minority);
       }
     }
-    return Set.of();
+    // A member has no digest before its snapshot. The others copy only the most advanced history.
+    return Maps.filterValues(lastZxids, Collections.max(lastZxids.values())::equals)
+        .keySet()
+        .stream()
+        .filter(index -> lacksWriteOfMajority(copies, index, memberCount))
+        .limit(copies.size() - (memberCount / 2 + 1))
+        .collect(toSet());
+  }
+
+  private static boolean lacksWriteOfMajority(
+      Map<Integer, HistoryFiles> copies, int index, int memberCount) {
+    HistoryFiles files = requireNonNull(copies.get(index));
+    Multiset<MissingWrites.Write> writes = HashMultiset.create();
+    try {
+      DataTree tree = replayUpTo(files, Long.MAX_VALUE);
+      for (HistoryFiles other : copies.values()) {
+        if (!other.equals(files)) {
+          writes.addAll(MissingWrites.findWrites(replayUpTo(other, Long.MAX_VALUE), tree, files));
+        }
+      }
+    } catch (IOException | NoNodeException | RuntimeException e) {
+      LOG.warn("cannot compare a copy of a history: directory={}", files.root(), e);
+    }
+    return writes.entrySet().stream().anyMatch(write -> write.getCount() > memberCount / 2);
   }
 
   /** Returns empty if {@code files} lack {@code zxid}, or their snapshot has later transactions. */

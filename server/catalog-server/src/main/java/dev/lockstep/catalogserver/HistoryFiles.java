@@ -189,7 +189,7 @@ record HistoryFiles(Path root) {
     return files;
   }
 
-  private Path getFileDirectory() {
+  Path getFileDirectory() {
     return root.resolve(FileTxnSnapLog.version + FileTxnSnapLog.VERSION);
   }
 

@@ -132,12 +132,12 @@ final class StartupGuard {
     Path root = dataDirectory.createScratchDirectory().root();
     try {
       Map<Integer, HistoryFiles> copies = new HashMap<>();
-      List<Long> lastZxids = new ArrayList<>();
+      Map<Integer, Long> lastZxids = new HashMap<>();
       for (int index = 0; index < statuses.size(); index++) {
         Optional<History> history = ((OutOfQuorum) statuses.get(index)).history();
         if (history.isPresent()) {
           copies.put(index, copyHistory(index, root.resolve(Integer.toString(index))));
-          lastZxids.add(history.get().lastZxid());
+          lastZxids.put(index, history.get().lastZxid());
         }
       }
       return HistoryComparison.findDivergentMembers(copies, lastZxids, statuses.size());

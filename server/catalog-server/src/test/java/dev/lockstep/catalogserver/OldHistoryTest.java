@@ -19,7 +19,6 @@ import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Full restarts on disks of an earlier release, which have no epoch links. Each transaction creates
@@ -103,9 +102,6 @@ final class OldHistoryTest extends EnsembleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/old-catalog-log-without-majority.md",
-      withExceptions = AssertionError.class)
   void replacesADamagedHistoryWhoseSnapshotIsNewerThanTheEndOfAnother() throws Exception {
     ensemble = new LoopbackEnsemble(directory, 3, null);
     writeDisk(0, FIRST_EPOCH_COUNT - 1, 3);
