@@ -21,6 +21,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -45,6 +47,11 @@ public final class AccessLog implements AutoCloseable {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
   private static final int MAX_APPEND_ATTEMPTS = 100;
 
+  /**
+   * After this time, a revocation takes effect through the catalog while it waits for the store.
+   */
+  private static final Duration REVOCATION_WRITE_TIMEOUT = Duration.ofSeconds(1);
+
   /** One caller's part of a batch. A refusal fails only that caller. */
   private static final class Update {
     private final Function<AccessState, AccessChange> function;
@@ -65,6 +72,8 @@ public final class AccessLog implements AutoCloseable {
   private final Batcher<Boolean> notifications = new Batcher<>(_ -> handleNotification());
   private final Batcher<Update> updates = new Batcher<>(this::writeUpdates);
   private final AtomicBoolean isRefreshing = new AtomicBoolean();
+  private final PendingRevocations pendingRevocations = new PendingRevocations();
+  private final AtomicBoolean isStoringRevocations = new AtomicBoolean();
   private final Catalog.Subscription subscription;
 
   /** The state has every change that was acknowledged before this time. */
@@ -176,6 +185,67 @@ public final class AccessLog implements AutoCloseable {
     }
   }
 
+  /**
+   * Like {@link #applyChange}, for a {@code function} that returns the change of {@code revocation}
+   * and refuses only if its subject is absent. It takes effect even if the store is slow or fails.
+   */
+  void applyRevocation(PendingRevocation revocation, Function<AccessState, AccessChange> function) {
+    Update update = new Update(function);
+    CompletableFuture<?> write = updates.submitRequest(update);
+    boolean isStored =
+        write
+            .handle((_, failure) -> failure == null)
+            .completeOnTimeout(false, REVOCATION_WRITE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
+    if (isStored || !revocation.appliesTo(getState())) {
+      Futures.await(write);
+      if (update.refusal != null) {
+        throw update.refusal;
+      }
+      return;
+    }
+    pendingRevocations.addRevocation(revocation);
+    AccessPointer.addRevocation(catalog, revocation);
+    try {
+      // A refusal means that another node has stored the revocation first.
+      Futures.await(write);
+    } catch (LockstepException e) {
+      throw new LockstepException(
+          e.getCode(),
+          "the revocation is in effect, but not durable until a node can store it; repeat it once the store accepts writes: "
+              + e.getMessage(),
+          e);
+    }
+  }
+
+  PendingRevocations getPendingRevocations() {
+    return pendingRevocations;
+  }
+
+  /** Does not block. A failure is left to the next refresh. */
+  private void storePendingRevocations() {
+    List<PendingRevocation> revocations = pendingRevocations.listApplicable(getState());
+    if (!revocations.isEmpty() && isStoringRevocations.compareAndSet(false, true)) {
+      var _ =
+          CompletableFuture.allOf(
+                  revocations.stream()
+                      .map(each -> updates.submitRequest(createUpdate(each)))
+                      .toArray(CompletableFuture<?>[]::new))
+              .whenComplete((_, _) -> isStoringRevocations.set(false));
+    }
+  }
+
+  private static Update createUpdate(PendingRevocation revocation) {
+    return new Update(
+        current -> {
+          if (!revocation.appliesTo(current)) {
+            throw new LockstepException(
+                ErrorCode.INVALID_REQUEST, "%s is already stored".formatted(revocation));
+          }
+          return revocation.toChange();
+        });
+  }
+
   private void refreshState() {
     long startNanos = clock.getNanos();
     AccessEntry pointer = AccessPointer.parseEntry(catalog.read(AccessPointer.PATH));
@@ -195,6 +265,7 @@ public final class AccessLog implements AutoCloseable {
     }
     followPointer(pointer);
     confirmedNanos = startNanos;
+    storePendingRevocations();
   }
 
   /**
@@ -242,6 +313,7 @@ public final class AccessLog implements AutoCloseable {
   }
 
   private void followPointer(AccessEntry pointer) {
+    pendingRevocations.addRevocations(pointer);
     AccessState current = getState();
     if (pointer.getSequence() > current.sequence()) {
       advanceState(
@@ -300,7 +372,7 @@ public final class AccessLog implements AutoCloseable {
       if (objects.tryWriteEntry(entry)) {
         AccessState next = base.applyEntries(List.of(entry));
         advanceState(next);
-        AccessPointer.advanceTo(catalog, entry);
+        AccessPointer.advanceTo(catalog, entry, next);
         if (next.sequence() % SNAPSHOT_INTERVAL == 0) {
           tryWriteSnapshot(next);
         }
@@ -330,7 +402,7 @@ public final class AccessLog implements AutoCloseable {
   @CanIgnoreReturnValue
   private AccessState announceState(AccessState stored) {
     AccessPointer.advanceTo(
-        catalog, AccessEntry.newBuilder().setSequence(stored.sequence()).build());
+        catalog, AccessEntry.newBuilder().setSequence(stored.sequence()).build(), stored);
     return stored;
   }
 

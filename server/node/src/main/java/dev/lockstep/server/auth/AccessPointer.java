@@ -10,10 +10,12 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.Messages;
 import dev.lockstep.server.proto.AccessEntry;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * The catalog's copy of the last acknowledged entry of the {@link AccessLog}. It lets nodes follow
- * the log, and confirm their state, without store requests. A large entry has no changes here.
+ * the log, and confirm their state, without store requests. A large entry has no changes here. It
+ * also has the {@link PendingRevocation}s.
  */
 final class AccessPointer {
   static final String PATH = "/access";
@@ -29,19 +31,47 @@ final class AccessPointer {
         .orElse(AccessEntry.getDefaultInstance());
   }
 
-  /** Returns once the pointer is at or after the stored {@code entry}. */
-  static void advanceTo(Catalog catalog, AccessEntry entry) {
-    ByteString value =
-        (entry.getSerializedSize() <= MAX_COPIED_BYTES
-                ? entry
-                : entry.toBuilder().clearChanges().build())
-            .toByteString();
+  /**
+   * Returns once the pointer is at or after the stored {@code entry}, which led to {@code state}.
+   */
+  static void advanceTo(Catalog catalog, AccessEntry entry, AccessState state) {
+    AccessEntry copy =
+        entry.getSerializedSize() <= MAX_COPIED_BYTES
+            ? entry
+            : entry.toBuilder().clearChanges().build();
+    updatePointer(
+        catalog,
+        pointer ->
+            pointer.getSequence() >= entry.getSequence()
+                ? pointer
+                : copy.toBuilder()
+                    .addAllPendingRevocations(
+                        pointer.getPendingRevocationsList().stream()
+                            .filter(
+                                each -> !PendingRevocation.fromMessage(each).isObsoleteIn(state))
+                            .toList())
+                    .build());
+  }
+
+  static void addRevocation(Catalog catalog, PendingRevocation revocation) {
+    updatePointer(
+        catalog,
+        pointer ->
+            pointer.getPendingRevocationsList().contains(revocation.toMessage())
+                ? pointer
+                : pointer.toBuilder().addPendingRevocations(revocation.toMessage()).build());
+  }
+
+  private static void updatePointer(Catalog catalog, UnaryOperator<AccessEntry> change) {
     for (int attemptCount = 0; attemptCount < MAX_ATTEMPTS; attemptCount++) {
       // The pointer never decreases, and the update checks its revision, so a stale read is safe.
       Optional<Entry> pointer = attemptCount == 0 ? catalog.readStale(PATH) : catalog.read(PATH);
-      if (parseEntry(pointer).getSequence() >= entry.getSequence()) {
+      AccessEntry current = parseEntry(pointer);
+      AccessEntry next = change.apply(current);
+      if (next.equals(current)) {
         return;
       }
+      ByteString value = next.toByteString();
       Operation operation =
           pointer.isEmpty()
               ? new Operation.Create(PATH, value)

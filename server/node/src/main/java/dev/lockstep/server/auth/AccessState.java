@@ -16,6 +16,7 @@ import java.util.Optional;
 /**
  * The result of the entries 1 to {@code sequence} of the {@link AccessLog}.
  *
+ * @param issuerSequencesByName the entry or snapshot that last set each issuer
  * @param storeAddresses where the log has been written; anywhere else it may be a backup
  * @param copyId random for a new log, and changes whenever the log is opened as a backup
  */
@@ -23,6 +24,7 @@ record AccessState(
     long sequence,
     ImmutableMap<String, StoredToken> tokensById,
     ImmutableMap<String, Issuer> issuersByName,
+    ImmutableMap<String, Long> issuerSequencesByName,
     ImmutableMap<String, Quota> quotasBySubject,
     ImmutableSet<String> storeAddresses,
     Optional<CopySentinel> sentinel,
@@ -30,6 +32,7 @@ record AccessState(
   static final AccessState EMPTY =
       new AccessState(
           0,
+          ImmutableMap.of(),
           ImmutableMap.of(),
           ImmutableMap.of(),
           ImmutableMap.of(),
@@ -58,6 +61,7 @@ record AccessState(
     }
     Map<String, StoredToken> tokens = new LinkedHashMap<>(tokensById);
     Map<String, Issuer> issuers = new LinkedHashMap<>(issuersByName);
+    Map<String, Long> issuerSequences = new LinkedHashMap<>(issuerSequencesByName);
     Map<String, Quota> quotas = new LinkedHashMap<>(quotasBySubject);
     Collection<String> addresses = storeAddresses;
     Optional<CopySentinel> lastSentinel = sentinel;
@@ -68,9 +72,14 @@ record AccessState(
           case TOKEN ->
               tokens.put(change.getToken().getId(), StoredToken.fromMessage(change.getToken()));
           case REVOKED_TOKEN_ID -> tokens.remove(change.getRevokedTokenId());
-          case ISSUER ->
-              issuers.put(change.getIssuer().getName(), Issuer.fromMessage(change.getIssuer()));
-          case DELETED_ISSUER_NAME -> issuers.remove(change.getDeletedIssuerName());
+          case ISSUER -> {
+            issuers.put(change.getIssuer().getName(), Issuer.fromMessage(change.getIssuer()));
+            issuerSequences.put(change.getIssuer().getName(), entry.getSequence());
+          }
+          case DELETED_ISSUER_NAME -> {
+            issuers.remove(change.getDeletedIssuerName());
+            issuerSequences.remove(change.getDeletedIssuerName());
+          }
           case QUOTA ->
               quotas.put(change.getQuota().getSubject(), Quota.fromMessage(change.getQuota()));
           case DELETED_QUOTA_SUBJECT -> quotas.remove(change.getDeletedQuotaSubject());
@@ -85,6 +94,7 @@ record AccessState(
         entries.getLast().getSequence(),
         ImmutableMap.copyOf(tokens),
         ImmutableMap.copyOf(issuers),
+        ImmutableMap.copyOf(issuerSequences),
         ImmutableMap.copyOf(quotas),
         ImmutableSet.copyOf(addresses),
         lastSentinel,

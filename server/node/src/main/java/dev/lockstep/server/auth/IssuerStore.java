@@ -56,19 +56,28 @@ public final class IssuerStore {
 
   public void deleteIssuer(Principal caller, String name) {
     caller.grants().checkAdmin();
-    changeIssuer(name, _ -> AccessChange.newBuilder().setDeletedIssuerName(name).build());
+    PendingRevocation revocation =
+        new PendingRevocation(/* isIssuer= */ true, name, log.getState().sequence());
+    log.applyRevocation(
+        revocation,
+        state -> {
+          var _ = getIssuer(state, name);
+          return revocation.toChange();
+        });
+    Uninterruptibles.sleepUninterruptibly(TokenStore.REVOCATION_DELIVERY_TIME);
+  }
+
+  private static Issuer getIssuer(AccessState state, String name) {
+    Issuer issuer = state.issuersByName().get(name);
+    if (issuer == null) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST, "no issuer has this name; list the issuers");
+    }
+    return issuer;
   }
 
   private void changeIssuer(String name, Function<Issuer, AccessChange> change) {
-    log.applyChange(
-        state -> {
-          Issuer issuer = state.issuersByName().get(name);
-          if (issuer == null) {
-            throw new LockstepException(
-                ErrorCode.INVALID_REQUEST, "no issuer has this name; list the issuers");
-          }
-          return change.apply(issuer);
-        });
+    log.applyChange(state -> change.apply(getIssuer(state, name)));
     Uninterruptibles.sleepUninterruptibly(TokenStore.REVOCATION_DELIVERY_TIME);
   }
 }

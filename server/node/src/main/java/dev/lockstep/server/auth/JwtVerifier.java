@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Authenticates JWTs. A signature is verified once; the expiry and the issuer are checked at each
@@ -201,17 +202,23 @@ final class JwtVerifier {
   }
 
   private Optional<IssuerKey> findSigningKey(AccessState state, String name, SignedJWT jwt) {
-    return Optional.ofNullable(state.issuersByName().get(name))
+    return Optional.ofNullable(findIssuer(state, name))
         .flatMap(
             issuer ->
                 keysByIssuer.get(issuer).stream().filter(key -> key.hasSigned(jwt)).findFirst());
   }
 
   private boolean hasKey(AccessState state, JwtId id) {
-    Issuer issuer = state.issuersByName().get(id.issuer());
+    Issuer issuer = findIssuer(state, id.issuer());
     return issuer != null
         && !issuer.disabled()
         && Iterables.any(keysByIssuer.get(issuer), key -> key.id().equals(id.keyId()));
+  }
+
+  private @Nullable Issuer findIssuer(AccessState state, String name) {
+    return log.getPendingRevocations().containsIssuer(state, name)
+        ? null
+        : state.issuersByName().get(name);
   }
 
   private void checkNotExpired(long expiryEpochSecond) {

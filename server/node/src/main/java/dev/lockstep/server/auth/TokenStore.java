@@ -197,7 +197,8 @@ public final class TokenStore {
 
   public void revokeToken(Principal caller, String id) {
     caller.grants().checkAdmin();
-    log.applyChange(
+    log.applyRevocation(
+        new PendingRevocation(/* isIssuer= */ false, id, log.getState().sequence()),
         state ->
             AccessChange.newBuilder().setRevokedTokenId(getToken(state, id).info().id()).build());
     Uninterruptibles.sleepUninterruptibly(REVOCATION_DELIVERY_TIME);
@@ -277,7 +278,7 @@ public final class TokenStore {
   }
 
   private StoredToken requireValid(Optional<StoredToken> token) {
-    if (token.isEmpty()) {
+    if (token.isEmpty() || log.getPendingRevocations().containsToken(token.get().info().id())) {
       throw new LockstepException(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked");
     }
     if (token.get().info().disabled()) {

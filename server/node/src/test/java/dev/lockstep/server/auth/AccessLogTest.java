@@ -247,9 +247,11 @@ class AccessLogTest {
     TokenStore other = startNodeWithoutWatch();
     losesPutResponse.set(true);
     assertThatThrownBy(() -> node.revokeToken(ADMIN, token.info().id()))
-        .hasMessage("injected failure");
+        .hasMessageEndingWith("injected failure");
 
     assertThat(node.listTokens(ADMIN)).isEmpty();
+    assertThat(AccessPointer.parseEntry(Optional.of(readPointer())).getPendingRevocationsList())
+        .isEmpty();
 
     nanos.addAndGet(AccessLog.MAX_STATE_AGE.toNanos());
     assertRefused(other, token.token(), ErrorCode.UNAUTHENTICATED);

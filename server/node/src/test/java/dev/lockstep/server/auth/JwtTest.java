@@ -20,10 +20,13 @@ import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.Messages;
 import dev.lockstep.server.TestCluster;
 import dev.lockstep.server.proto.AccessEntry;
+import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
+import dev.lockstep.storage.ObjectStore;
 import java.math.BigInteger;
 import java.security.Key;
 import java.security.SecureRandom;
@@ -43,7 +46,17 @@ class JwtTest {
   private static final String NAME = "https://portal.example";
 
   private final InMemoryCatalog catalog = new InMemoryCatalog();
-  private final InMemoryObjectStore objects = new InMemoryObjectStore();
+  private volatile boolean failsPuts;
+  private final ObjectStore objects =
+      new ForwardingObjectStore(new InMemoryObjectStore()) {
+        @Override
+        public void putIfAbsent(String objectKey, byte[] content) {
+          if (failsPuts) {
+            throw new LockstepException(ErrorCode.UNAVAILABLE, "injected failure");
+          }
+          super.putIfAbsent(objectKey, content);
+        }
+      };
   private Instant now = Instant.parse("2027-01-07T12:00:00Z");
   private final IssuerStore issuers = startNode(catalog, "store").getIssuers();
   private final TokenStore node = startNode(catalog, "store");
@@ -223,6 +236,23 @@ class JwtTest {
     AccessEntry backup = Messages.parse(AccessEntry.parser(), node.readSnapshot());
     assertThat(AccessState.EMPTY.applyEntries(List.of(backup)).quotasBySubject().values())
         .containsExactly(quota);
+  }
+
+  @Test
+  void deletesAnIssuerWhileTheStoreRefusesWritesButNotItsSuccessor() throws JOSEException {
+    String jwt = signJwt(key, createClaims());
+    Principal principal = node.authenticate(jwt);
+    failsPuts = true;
+
+    assertThatThrownBy(() -> issuers.deleteIssuer(ADMIN, NAME)).hasMessageContaining("in effect");
+
+    waitUntilRevoked(principal);
+    assertRefused(node, jwt);
+    failsPuts = false;
+    TestCluster.waitUntil(() -> issuers.listIssuers(ADMIN).isEmpty());
+    issuers.createIssuer(ADMIN, defineIssuer("fleet", key.toPublicKey()));
+    assertThat(node.authenticate(jwt).tenantId()).isEqualTo(principal.tenantId());
+    assertThat(node.getIssuers().listIssuers(ADMIN)).hasSize(1);
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.TestCluster;
@@ -28,12 +29,12 @@ import java.time.InstantSource;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revocation ends a token's access although the store or the catalog fails. */
 class RevocationFaultTest {
@@ -53,6 +54,7 @@ class RevocationFaultTest {
   private volatile boolean failsDeletes;
   private volatile boolean failsPuts;
   private volatile CountDownLatch catalogGate = new CountDownLatch(0);
+  private volatile CountDownLatch putGate = new CountDownLatch(0);
   private final ObjectStore store =
       new ForwardingObjectStore(objects) {
         @Override
@@ -64,6 +66,7 @@ class RevocationFaultTest {
         @Override
         public void putIfAbsent(String key, byte[] content) {
           failIf(failsPuts);
+          Uninterruptibles.awaitUninterruptibly(putGate);
           super.putIfAbsent(key, content);
         }
       };
@@ -138,17 +141,53 @@ class RevocationFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/store-outage-prevents-revocation.md",
-      withExceptions = AssertionError.class)
   void revokesATokenWhileTheStoreRefusesWrites() {
     TokenStore node = startNode(catalog);
+    TokenStore other = startNode(catalog);
     TokenStore.IssuedToken token = createToken(node);
+    TokenStore.IssuedToken kept = createToken(node);
     failsPuts = true;
 
-    var _ = catchThrowable(() -> node.revokeToken(ADMIN, token.info().id()));
+    assertThatThrownBy(() -> node.revokeToken(ADMIN, token.info().id()))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
+        .hasMessageContaining("in effect, but not durable");
 
     assertRefused(node, token);
+    TestCluster.waitUntil(() -> isRefused(other, token));
+    assertRefused(startNode(catalog), token);
+    assertThat(isRefused(other, kept)).isFalse();
+    failsPuts = false;
+    TestCluster.waitUntil(() -> other.listTokens(ADMIN).equals(List.of(kept.info())));
+    assertThat(
+            AccessPointer.parseEntry(catalog.read(AccessPointer.PATH)).getPendingRevocationsList())
+        .isEmpty();
+    assertRefused(startNode(new InMemoryCatalog()), token);
+  }
+
+  @Test
+  void revokesATokenWhileTheStoreHangs() {
+    TokenStore node = startNode(catalog);
+    TokenStore other = startNode(catalog);
+    TokenStore.IssuedToken token = createToken(node);
+    putGate = new CountDownLatch(1);
+
+    CompletableFuture<?> revocation =
+        CompletableFuture.runAsync(
+            () -> node.revokeToken(ADMIN, token.info().id()), Futures.VIRTUAL_THREADS);
+    try {
+      TestCluster.waitUntil(() -> isRefused(other, token));
+      assertThat(revocation).isNotDone();
+    } finally {
+      putGate.countDown();
+    }
+
+    Futures.await(revocation);
+    assertThat(other.listTokens(ADMIN)).isEmpty();
+  }
+
+  private static boolean isRefused(TokenStore node, TokenStore.IssuedToken token) {
+    return catchThrowable(() -> node.authenticate(token.token())) instanceof LockstepException error
+        && error.getCode() == ErrorCode.UNAUTHENTICATED;
   }
 
   private TokenStore startNode(Catalog nodeCatalog) {
