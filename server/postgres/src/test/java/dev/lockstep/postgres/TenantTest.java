@@ -27,7 +27,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** Uses a tenant's token on both ports of a node that forwards all queries. */
@@ -128,13 +127,25 @@ class TenantTest extends EndpointTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/policies-do-not-bind-writers.md",
-      withExceptions = AssertionError.class)
   void namesNoHiddenTableInTheErrorOfAView() throws Exception {
+    execute("CREATE SCHEMA secret_dataset; CREATE TABLE secret_dataset.t (n bigint)");
     execute("CREATE VIEW report AS SELECT * FROM secret");
+    execute("CREATE VIEW secret_ratio AS SELECT n::numeric / 3 AS ratio FROM secret");
+    execute("CREATE VIEW nested AS SELECT ratio FROM secret_ratio");
+    execute("CREATE VIEW foreign_report AS SELECT * FROM secret_dataset.t");
 
-    assertThat(sendQuery(token, "FROM " + dataset + ".report").body()).doesNotContain("secret");
+    for (String view : List.of("report", "nested", "foreign_report")) {
+      for (String prefix : List.of("FROM ", "DESCRIBE ", "SELECT random() FROM ")) {
+        assertThat(sendQuery(token, prefix + dataset + "." + view).body())
+            .contains(view)
+            .doesNotContain("secret");
+      }
+      for (String suffix : List.of("", ", pg_type")) {
+        assertThatThrownBy(() -> query(tenant, "SELECT * FROM " + view + suffix))
+            .hasMessageContaining(view)
+            .hasMessageNotContaining("secret");
+      }
+    }
   }
 
   @Test

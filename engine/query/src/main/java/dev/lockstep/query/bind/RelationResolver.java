@@ -168,6 +168,23 @@ public final class RelationResolver {
                 rowPolicies == null ? "" : ", or no policy applies to it"));
   }
 
+  /**
+   * Returns the error for {@code failure} inside {@code view}. A tenant's names no hidden source.
+   */
+  LockstepException translateViewError(TableName view, LockstepException failure) {
+    if (rowPolicies == null) {
+      return failure;
+    }
+    return switch (failure.getCode()) {
+      case TABLE_NOT_FOUND -> createNotFoundError(view);
+      case PERMISSION_DENIED ->
+          new LockstepException(
+              ErrorCode.PERMISSION_DENIED,
+              "reading a source of view %s is not permitted".formatted(view));
+      default -> failure;
+    };
+  }
+
   private boolean canRead(String dataset) {
     return policy.canRead(Identifiers.normalize(dataset));
   }

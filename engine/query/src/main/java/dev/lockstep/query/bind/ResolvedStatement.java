@@ -4,6 +4,7 @@ import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSup
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.ViewSignature;
@@ -131,7 +132,11 @@ final class ResolvedStatement {
           if (signature != null) {
             addSignature(signature, view.template(), name.dataset());
           }
-          query.views.add(resolveQuery(view, List.of(), name.dataset(), depth + 1, isUnused));
+          try {
+            query.views.add(resolveQuery(view, List.of(), name.dataset(), depth + 1, isUnused));
+          } catch (LockstepException e) {
+            throw resolver.translateViewError(name, e);
+          }
         }
         case null -> {
           checkSupported(!isUnused, "missing table");

@@ -400,6 +400,8 @@ public final class StatementBinder {
         Optional<String> computed = subqueries.renderView(view);
         return computed.isPresent() ? computed.get() : subquery.render(subqueries);
       };
+    } catch (LockstepException e) {
+      throw resolver.translateViewError(name, e);
     } finally {
       findings.exitView();
     }
