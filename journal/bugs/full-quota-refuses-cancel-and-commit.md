@@ -14,6 +14,6 @@ The quota never refuses a repetition at `COMMIT`, but still charges its CPU time
 
 **Failed attempts.** None.
 
-**Cost.** A tenant can run one statement above its limit on each node, apart from the repetitions. [CPU debt](cpu-debt-refuses-cancel.md) still refuses the cancel functions.
+**Cost.** A tenant can run one statement above its limit on each node, apart from the repetitions. [CPU debt](cpu-debt-refuses-cancel.md) refused the cancel functions until a later fix.
 
 **Test.** `SystemQueryQuotaTest`.

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How quotas admit the queries that use system relations or functions. */
 class SystemQueryQuotaTest extends EndpointTestBase {
@@ -116,14 +115,19 @@ class SystemQueryQuotaTest extends EndpointTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/cpu-debt-refuses-cancel.md",
-      withExceptions = SQLException.class)
   void runsACancelFunctionForATenantWithCpuDebt() throws SQLException {
     try (Connection session = endpoint.connect(createToken(0.001, null), "")) {
       execute(session, "SELECT sum(hash(range)), version() FROM range(30000000)");
 
+      assertSqlState("53000", () -> execute(session, "SELECT version(), random()"));
+
       assertThat(query(session, "SELECT pg_cancel_backend(0)")).containsExactly("f");
+      assertThat(
+              query(
+                  session,
+                  "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = ?",
+                  0))
+          .isEmpty();
     }
   }
 

@@ -18,6 +18,9 @@ public final class QuotaLimiter {
   /** An idle tenant accumulates the CPU time of this period. */
   static final Duration BURST_PERIOD = Duration.ofSeconds(5);
 
+  /** The CPU time that {@link Enforcement#CANCELLATION} may add to one debt. */
+  static final Duration CANCELLATION_RESERVE = Duration.ofSeconds(5);
+
   private static final String REFUSAL_PREFIX = "quota exceeded: ";
 
   /** Which limits of a quota can refuse a query. Every admitted query counts toward all limits. */
@@ -25,6 +28,8 @@ public final class QuotaLimiter {
     STRICT,
     /** Admits one query above {@code concurrent_statements}. */
     ONE_EXTRA_STATEMENT,
+    /** Also admits a query during a CPU debt, while the reserve for that lasts. */
+    CANCELLATION,
     NONE
   }
 
@@ -63,11 +68,18 @@ public final class QuotaLimiter {
       return () -> {};
     }
     Account account = accounts.get(tenant, _ -> new Account());
-    account.startPage(quota, tenant, enforcement);
+    boolean usesReserve = account.startPage(quota, tenant, enforcement);
+    long startNanos = usesReserve ? clock.getNanos() : 0;
+    long startUsedNanos = usesReserve ? tenant.getUsedNanos() : 0;
     AtomicBoolean isClosed = new AtomicBoolean();
     return () -> {
       if (!isClosed.getAndSet(true)) {
-        account.finishPage(tenant);
+        // The elapsed time excludes a cancelled statement's CPU time, which is charged at its end.
+        account.finishPage(
+            tenant,
+            usesReserve
+                ? Math.min(clock.getNanos() - startNanos, tenant.getUsedNanos() - startUsedNanos)
+                : 0);
       }
     };
   }
@@ -79,20 +91,28 @@ public final class QuotaLimiter {
     private double balanceNanos;
     private long lastUpdateNanos;
     private long lastUsedNanos;
+    private long usedReserveNanos;
     private int runningCount;
 
+    /** Returns whether the page uses the {@link #CANCELLATION_RESERVE}. */
     // A quota that was deleted and set again is equal, but must not charge the time in between.
     @SuppressWarnings("ReferenceEquality")
-    void startPage(Quota quota, TenantShare tenant, Enforcement enforcement) {
+    boolean startPage(Quota quota, TenantShare tenant, Enforcement enforcement) {
       try (var _ = lock.acquireLock()) {
+        boolean usesReserve = false;
         if (quota.cores() != null) {
           updateBalance(quota.cores(), tenant.getUsedNanos(), /* isNewQuota= */ quota != lastQuota);
           lastQuota = quota;
-          if (enforcement != Enforcement.NONE && balanceNanos <= 0) {
+          if (balanceNanos > 0) {
+            usedReserveNanos = 0;
+          } else if (enforcement == Enforcement.CANCELLATION
+              && usedReserveNanos < CANCELLATION_RESERVE.toNanos()) {
+            usesReserve = true;
+          } else if (enforcement != Enforcement.NONE) {
             throw createRefusal("cores=" + quota.cores());
           }
         }
-        int extraCount = enforcement == Enforcement.ONE_EXTRA_STATEMENT ? 1 : 0;
+        int extraCount = enforcement == Enforcement.STRICT ? 0 : 1;
         if (enforcement != Enforcement.NONE
             && quota.concurrentStatements() != null
             && runningCount - extraCount >= quota.concurrentStatements()) {
@@ -100,12 +120,14 @@ public final class QuotaLimiter {
         }
         runningCount++;
         tenant.retainUntil(Long.MAX_VALUE);
+        return usesReserve;
       }
     }
 
     /** Retains {@code tenant}, and so this account, until its debt is paid. */
-    void finishPage(TenantShare tenant) {
+    void finishPage(TenantShare tenant, long reserveNanos) {
       try (var _ = lock.acquireLock()) {
+        usedReserveNanos += reserveNanos;
         if (--runningCount > 0) {
           return;
         }

@@ -7,6 +7,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.TenantShare;
 import dev.lockstep.common.TenantShares;
 import dev.lockstep.server.auth.Quota;
+import dev.lockstep.server.service.QuotaLimiter.Enforcement;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,35 @@ class QuotaLimiterTest {
     nanos += Duration.ofHours(1).toNanos();
     shares.getShare("second");
     assertThat(shares.getTenantCount()).isOne();
+  }
+
+  @Test
+  void admitsCancellationsDuringADebtUntilTheyHaveUsedTheReserve() {
+    Quota quota = new Quota("tenant:7", 0.01, null);
+    QuotaLimiter limiter = new QuotaLimiter(_ -> quota, () -> nanos);
+    TenantShare tenant = new TenantShares(() -> nanos).getShare(quota.subject());
+    long reserveNanos = QuotaLimiter.CANCELLATION_RESERVE.toNanos();
+
+    for (int debtIndex = 0; debtIndex < 2; debtIndex++) {
+      try (var _ = limiter.admitPage(tenant)) {
+        tenant.addUsedNanos(reserveNanos);
+      }
+      // Neither the end of another statement nor a wait uses the reserve.
+      try (var _ = limiter.admitPage(tenant, Enforcement.CANCELLATION)) {
+        tenant.addUsedNanos(reserveNanos);
+      }
+      try (var _ = limiter.admitPage(tenant, Enforcement.CANCELLATION)) {
+        nanos += reserveNanos;
+      }
+      try (var _ = limiter.admitPage(tenant, Enforcement.CANCELLATION)) {
+        tenant.addUsedNanos(reserveNanos);
+        nanos += reserveNanos;
+      }
+
+      assertThatThrownBy(() -> limiter.admitPage(tenant, Enforcement.CANCELLATION))
+          .hasMessageContaining("cores=0.01");
+      nanos += Duration.ofHours(1).toNanos();
+    }
   }
 
   @Test

@@ -128,7 +128,7 @@ record SystemQueryRunner(
       Consumer<QueryResult> scanRecorder) {
     // A tenant must be able to cancel the statements that fill its quota.
     Enforcement enforcement =
-        query.accessesActivity() ? Enforcement.ONE_EXTRA_STATEMENT : Enforcement.STRICT;
+        query.accessesActivity() ? Enforcement.CANCELLATION : Enforcement.STRICT;
     return openCachedRows(query, statement, context, enforcement, scanRecorder);
   }
 
@@ -289,7 +289,11 @@ record SystemQueryRunner(
   StatementDescription describeSystemQuery(
       ParsedStatement statement, CatalogQuery query, QueryContext context) {
     // The session's suspended portal counts toward the quota until the next Bind replaces it.
-    return describeSystemQuery(statement, query, context, Enforcement.ONE_EXTRA_STATEMENT);
+    return describeSystemQuery(
+        statement,
+        query,
+        context,
+        query.accessesActivity() ? Enforcement.CANCELLATION : Enforcement.ONE_EXTRA_STATEMENT);
   }
 
   private StatementDescription describeSystemQuery(
