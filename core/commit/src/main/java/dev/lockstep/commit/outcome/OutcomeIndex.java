@@ -102,6 +102,16 @@ public final class OutcomeIndex {
             .anyMatch(run -> run.findOutcome(reader, keyHash).isPresent());
   }
 
+  /** Returns false if {@code head} stores no refusal. */
+  public static boolean mayHaveRefusal(NodeReader reader, Head head) {
+    if (head.outcomes() == null) {
+      return false;
+    }
+    OutcomeNodes.Manifest manifest = reader.read(head.outcomes(), OutcomeNodes.MANIFEST);
+    return manifest.refusalEndRunId()
+        > reader.read(manifest.runs(), OutcomeNodes.RUN_LIST).firstRunId();
+  }
+
   private RunList readRuns(Head head) {
     return head.outcomes() == null
         ? new RunList(0, List.of())

@@ -22,8 +22,16 @@ final class OutcomeNodes {
   /** Recent outcomes in commit order. Merging raises {@code level} by one. */
   record Segment(int level, int outcomeCount, NodeRef ref) {}
 
-  /** The root, which every pack rewrites. {@code commit.proto} defines the times. */
-  record Manifest(long clockMillis, long recentSinceMillis, List<Segment> segments, NodeRef runs) {
+  /** The root, which every pack rewrites. {@code commit.proto} defines the numbers. */
+  record Manifest(
+      long clockMillis,
+      long recentSinceMillis,
+      List<Segment> segments,
+      NodeRef runs,
+      long refusalEndRunId) {
+    /** The {@code refusalEndRunId} of a manifest that does not record it. */
+    static final long UNKNOWN_RUN_ID = Long.MAX_VALUE;
+
     Manifest {
       segments = List.copyOf(segments);
     }
@@ -66,7 +74,8 @@ final class OutcomeNodes {
           var proto =
               CommitProtos.OutcomeManifest.newBuilder()
                   .setClockMillis(manifest.clockMillis())
-                  .setRecentSinceMillis(manifest.recentSinceMillis());
+                  .setRecentSinceMillis(manifest.recentSinceMillis())
+                  .setRefusalEndRunId(manifest.refusalEndRunId());
           for (Segment segment : manifest.segments()) {
             proto.addSegmentLevels(segment.level()).addSegmentSizes(segment.outcomeCount());
             children.add(segment.ref());
@@ -85,7 +94,11 @@ final class OutcomeNodes {
                     proto.getSegmentLevels(index), proto.getSegmentSizes(index), children.next()));
           }
           return new Manifest(
-              proto.getClockMillis(), proto.getRecentSinceMillis(), segments, children.next());
+              proto.getClockMillis(),
+              proto.getRecentSinceMillis(),
+              segments,
+              children.next(),
+              proto.hasRefusalEndRunId() ? proto.getRefusalEndRunId() : Manifest.UNKNOWN_RUN_ID);
         }
       };
 

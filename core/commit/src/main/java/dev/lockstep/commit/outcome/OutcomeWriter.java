@@ -74,7 +74,7 @@ public final class OutcomeWriter {
     Manifest manifest;
     if (current == null) {
       NodeRef noRuns = writer.write(OutcomeNodes.RUN_LIST, new RunList(0, List.of()));
-      manifest = new Manifest(nowMillis, nowMillis, List.of(), noRuns);
+      manifest = new Manifest(nowMillis, nowMillis, List.of(), noRuns, /* refusalEndRunId= */ 0);
     } else {
       manifest = writer.read(current, OutcomeNodes.MANIFEST);
       writer.supersede(current);
@@ -83,6 +83,11 @@ public final class OutcomeWriter {
     recent.addAll(added);
 
     RunList storedRuns = writer.read(manifest.runs(), OutcomeNodes.RUN_LIST);
+    long refusalEndRunId =
+        manifest.refusalEndRunId() == Manifest.UNKNOWN_RUN_ID
+                || added.stream().anyMatch(each -> each.outcome() instanceof Outcome.Refused)
+            ? storedRuns.getNextRunId() + 1
+            : manifest.refusalEndRunId();
     RunList runs = removeExpired(storedRuns, nowMillis);
     List<Segment> segments = new ArrayList<>(manifest.segments());
     EliasFanoSet newRunFilter = null;
@@ -99,7 +104,7 @@ public final class OutcomeWriter {
     writtenRuns = runs;
     NodeRef runsRef =
         runs.equals(storedRuns) ? manifest.runs() : writer.write(OutcomeNodes.RUN_LIST, runs);
-    Manifest next = new Manifest(nowMillis, recentSinceMillis, segments, runsRef);
+    Manifest next = new Manifest(nowMillis, recentSinceMillis, segments, runsRef, refusalEndRunId);
     return new OutcomeUpdate(writer.write(OutcomeNodes.MANIFEST, next), runs, added, newRunFilter);
   }
 

@@ -35,7 +35,9 @@ final class SeededRuns {
   void writeManifest(HeadEditor editor) {
     NodeWriter writer = editor.getSharedWriter();
     NodeRef list = writer.write(OutcomeNodes.RUN_LIST, new RunList(0, runs));
-    editor.setOutcomes(writer.write(OutcomeNodes.MANIFEST, new Manifest(0, 0, List.of(), list)));
+    editor.setOutcomes(
+        writer.write(
+            OutcomeNodes.MANIFEST, new Manifest(0, 0, List.of(), list, /* refusalEndRunId= */ 0)));
   }
 
   private static ByteString encodeBloomFilter(List<KeyOutcome> outcomes) {

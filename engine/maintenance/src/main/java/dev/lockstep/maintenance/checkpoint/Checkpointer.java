@@ -104,7 +104,7 @@ public final class Checkpointer {
     retirement =
         new CheckpointRetirement(
             context.nodes(), pointer.head(), context.openLedger(pointer), old.getSequence());
-    erasure.recordStart(old.version());
+    erasure.recordStart(old.version(), latest);
     return pointer;
   }
 

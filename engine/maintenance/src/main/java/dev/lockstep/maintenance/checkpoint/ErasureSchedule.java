@@ -1,6 +1,7 @@
 package dev.lockstep.maintenance.checkpoint;
 
 import com.google.common.collect.Comparators;
+import dev.lockstep.commit.outcome.OutcomeIndex;
 import dev.lockstep.format.root.CommitInfo;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
@@ -19,6 +20,12 @@ final class ErasureSchedule {
   /** Half of the day that compaction leaves of the promised 7 days. */
   private static final Duration MAX_INTERVAL = Duration.ofHours(12);
 
+  /**
+   * The message of a refusal can quote a deleted value, and outcomes expire only when a pack is
+   * written. So an idle warehouse erases at this interval, until its last refusal is gone.
+   */
+  private static final Duration REFUSAL_INTERVAL = MAX_INTERVAL;
+
   /** These commits remove no value, so an idle warehouse comes to rest. */
   private static final Set<String> CLEANUP_MESSAGES =
       Set.of(Checkpointer.MESSAGE, Collector.EXPIRE_MESSAGE, Collector.RELEASE_MESSAGE);
@@ -32,6 +39,7 @@ final class ErasureSchedule {
   private boolean isPending = true;
 
   private boolean hasStarted;
+  private boolean hadRefusalAtStart;
   private long lastStartNanos;
 
   ErasureSchedule(MaintenanceContext context) {
@@ -41,7 +49,11 @@ final class ErasureSchedule {
 
   /** Returns whether to erase what died up to {@code version} now. */
   boolean isDue(long version, RootPointer latest, Duration minInterval) {
-    isPending = isPending || hasDataCommit(erasedVersion, version, latest);
+    isPending =
+        isPending
+            || hasDataCommit(erasedVersion, version, latest)
+            || (context.scheduler().hasElapsed(lastStartNanos, REFUSAL_INTERVAL)
+                && (hadRefusalAtStart || mayHaveRefusal(latest)));
     if (!isPending) {
       erasedVersion = Math.max(erasedVersion, version);
       return false;
@@ -54,7 +66,9 @@ final class ErasureSchedule {
     return context.scheduler().hasElapsed(lastStartNanos, interval);
   }
 
-  void recordStart(long version) {
+  /** {@code previous} precedes the erasure's first commit, which can make refusals expire. */
+  void recordStart(long version, RootPointer previous) {
+    hadRefusalAtStart = mayHaveRefusal(previous);
     erasedVersion = version;
     isPending = false;
     hasStarted = true;
@@ -73,6 +87,10 @@ final class ErasureSchedule {
                     .findSnapshot(version)
                     .filter(snapshot -> isCleanup(snapshot.getRootManifest().commit()))
                     .isPresent());
+  }
+
+  private boolean mayHaveRefusal(RootPointer pointer) {
+    return OutcomeIndex.mayHaveRefusal(context.nodes(), Head.read(context.nodes(), pointer));
   }
 
   private static boolean isCleanup(CommitInfo commit) {

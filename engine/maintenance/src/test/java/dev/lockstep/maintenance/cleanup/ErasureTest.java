@@ -184,9 +184,6 @@ class ErasureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/idle-outcome-keeps-deleted-key.md",
-      withExceptions = AssertionError.class)
   void erasesMessageOfRefusalInIdleWarehouse() {
     Committer committer = warehouse.context.committer();
     var opened = (OpenResult.Opened) committer.openAttempt("key", Fingerprint.of(new byte[0]));
@@ -205,6 +202,9 @@ class ErasureTest {
     }
 
     assertThat(listKeysWithSecret()).isEmpty();
+    long idleVersion = warehouse.getLatest().getVersion();
+    warehouse.passTime(Duration.ofDays(1), RetentionPolicy.DEFAULT);
+    assertThat(warehouse.getLatest().getVersion()).isEqualTo(idleVersion);
   }
 
   @Test
