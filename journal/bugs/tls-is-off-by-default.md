@@ -22,4 +22,4 @@ The bound of 30 s is the promise. [Security](../../docs/security.md#defaults) st
 
 ## Tests
 
-`AccessLogTest.stopsAcceptingTokensIfItCannotReadAMissedChange` checks the bound, and `TlsTest` the encryption.
+`AccessLogTest.stopsAcceptingTokensIfItCannotReadAMissedChange` checks the bound, and `TlsTest` the encryption. `TlsTest.encryptsTokensWithoutConfiguration` is expected to fail.

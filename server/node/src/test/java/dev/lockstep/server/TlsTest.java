@@ -14,6 +14,7 @@ import javax.net.ssl.SSLHandshakeException;
 import okhttp3.tls.HeldCertificate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TlsTest {
   @Test
@@ -36,6 +37,16 @@ class TlsTest {
       client.commitSql("CREATE SCHEMA fleet").expectOk();
       assertThatThrownBy(() -> new TestClient(distrusting, client.url(), "").get("/health"))
           .hasCauseInstanceOf(SSLHandshakeException.class);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/tls-is-off-by-default.md",
+      withExceptions = AssertionError.class)
+  void encryptsTokensWithoutConfiguration(@TempDir Path directory) {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      assertThat(cluster.startNode().url()).hasScheme("https");
     }
   }
 }

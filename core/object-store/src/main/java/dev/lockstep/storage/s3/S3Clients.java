@@ -62,23 +62,12 @@ final class S3Clients {
       S3Config config,
       MemberCountInterceptor interceptor,
       WritePositionInterceptor positionInterceptor) {
-    Apache5HttpClient.Builder httpClient =
-        Apache5HttpClient.builder()
-            .maxConnections(MAX_CONNECTIONS_PER_ENDPOINT)
-            .connectionTimeout(CONNECT_TIMEOUT)
-            .socketTimeout(SOCKET_TIMEOUT)
-            .connectionMaxIdleTime(MAX_IDLE_TIME)
-            .expectContinueEnabled(false);
-    if (config.trustedCertificate() != null) {
-      TrustManager[] trustManagers = PemFiles.loadTrustManagers(config.trustedCertificate());
-      httpClient.tlsTrustManagersProvider(() -> trustManagers);
-    }
     // Uploads and, through the plug-in, deletes carry an MD5, and readers verify each reference, so
     // the SDK's other checksums would be redundant.
     // "Expect: 100-continue" would add a round trip to every PUT.
     S3ClientBuilder builder =
         S3Client.builder()
-            .httpClientBuilder(httpClient)
+            .httpClientBuilder(createHttpClientBuilder(config))
             .addPlugin(LegacyMd5Plugin.create())
             .region(Region.of(config.region()))
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
@@ -98,6 +87,21 @@ final class S3Clients {
         : builder
             .credentialsProvider(DelegatedAuthScheme.UNUSED_CREDENTIALS)
             .putAuthScheme(new DelegatedAuthScheme(signer));
+  }
+
+  static Apache5HttpClient.Builder createHttpClientBuilder(S3Config config) {
+    Apache5HttpClient.Builder httpClient =
+        Apache5HttpClient.builder()
+            .maxConnections(MAX_CONNECTIONS_PER_ENDPOINT)
+            .connectionTimeout(CONNECT_TIMEOUT)
+            .socketTimeout(SOCKET_TIMEOUT)
+            .connectionMaxIdleTime(MAX_IDLE_TIME)
+            .expectContinueEnabled(false);
+    if (config.trustedCertificate() != null) {
+      TrustManager[] trustManagers = PemFiles.loadTrustManagers(config.trustedCertificate());
+      httpClient.tlsTrustManagersProvider(() -> trustManagers);
+    }
+    return httpClient;
   }
 
   static AwsCredentialsProvider createCredentialsProvider(S3Config config) {

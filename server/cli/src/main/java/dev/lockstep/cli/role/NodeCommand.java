@@ -26,6 +26,7 @@ import dev.lockstep.server.Optimization;
 import dev.lockstep.server.http.CorsPolicy;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.S3Config;
+import dev.lockstep.storage.s3.CopyCheckingSigner;
 import dev.lockstep.storage.s3.S3ObjectStore;
 import dev.lockstep.storage.s3.S3RequestSigner;
 import java.net.InetAddress;
@@ -182,7 +183,10 @@ public final class NodeCommand implements Callable<Integer> {
                     S3ObjectStore.open(
                         storeConfig.withEndpoints(endpoints), ENDPOINT_CHECK_TIMEOUT),
                 backups.createLocations(storeConfig),
-                new S3RequestSigner(storeConfig, store::estimateServerTime)),
+                new CopyCheckingSigner(
+                    new S3RequestSigner(storeConfig, store::estimateServerTime),
+                    storeConfig,
+                    store)),
             services -> List.of(IcebergApi.createRouteGroup(services)),
             SyntheticSessions::new);
     postgres.serve(node.getServices());

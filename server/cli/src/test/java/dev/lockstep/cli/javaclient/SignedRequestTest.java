@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a client with only a token can and cannot do in a real store. */
 class SignedRequestTest extends JavaClientTestBase {
@@ -86,6 +87,34 @@ class SignedRequestTest extends JavaClientTestBase {
     }
 
     assertThat(readRows(table)).containsExactly(List.of(1L, 2L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/store-enforces-its-own-rights.md",
+      withExceptions = AssertionError.class)
+  void hidesOtherFilesFromAWriterWithOwnCredentials() throws Exception {
+    client.runTransaction(
+        "unrelated",
+        transaction -> {
+          transaction.executeSql("CREATE SCHEMA unrelated");
+          transaction.executeSql(
+              "CREATE TABLE unrelated.t AS SELECT md5(range::TEXT) AS text FROM range(200000)");
+        });
+    JsonNode attempt =
+        JSON.readTree(postJson(createTokenConfig(WRITE), "/v1/intents", "listing", "{}").body());
+    ClusterFile file = cluster.readClusterFile();
+
+    try (ObjectStore store =
+        S3ObjectStore.open(
+            S3Config.forEndpoints(
+                attempt.requiredAt("/store/location").asText(),
+                file.getUrls(Role.STORE),
+                file.storeCredentials()))) {
+      // The attempt has staged nothing, so every file is another writer's.
+      assertThat(store.streamObjects("data/").map(object -> store.getObject(object.key()).length))
+          .isEmpty();
+    }
   }
 
   @Test
