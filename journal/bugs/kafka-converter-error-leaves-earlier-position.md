@@ -9,6 +9,6 @@
 
 **Cause.** `WorkerSinkTask.convertMessages` converts a whole poll before it calls `put`, and discards it after an error. The task gets neither those records nor the offset.
 
-**Why the sink cannot fix it.** A task has no access to the worker's consumer or converters. Only the connector's own `consumer.override.max.poll.records=1` makes the position exact, and as a requirement that would cost a call of the task for each record. The manual gives it as the procedure.
+**Why the sink cannot fix it.** Connect's API gives a task no access to the worker's consumer or converters. The converted records are in a private list of the worker; reading it, as [the dead-letter reporter](kafka-converter-dead-letter-is-lost.md) is read, would tie every connector to one version of Connect, to repair an error that loses nothing. Only the connector's own `consumer.override.max.poll.records=1` makes the position exact, and as a requirement that would cost a call of the task for each record. The manual gives it as the procedure.
 
 **Test.** `KafkaLogIT.stopsExactlyAtARecordThatTheConverterRefuses` is expected to fail.

@@ -9,10 +9,8 @@
 
 **Cause.** Kafka 4.1's `RetryWithToleranceOperator.report` drops each future that is already done, even a failed one, and then returns a successful one.
 
-**Fix.** A real send is pending when `report` returns. So the sink takes a finished future for a refusal, tries 16 times, 50 ms apart, in case its thread was paused, and then fails at that record. It covers the records that the sink or a node rejects. Connect sends the dead letters of converters by itself.
+**Fix.** The sink takes the producer's own result of each send, [as for a converter's record](kafka-converter-dead-letter-is-lost.md), and fails at a refused record.
 
-**Failed attempts.** Three attempts without a delay. On a busy machine with `linger.ms=0`, a tester saw the broker acknowledge all three before `report` returned, and the task failed on a stored dead letter.
-
-**Cost.** A send that is acknowledged so fast is repeated, so the topic can hold a record twice. The evidence is still timing: 16 such sends in a row would fail the task, but lose nothing.
+**Failed attempts.** Two fixes took a future that was finished when `report` returned for a refusal. With three attempts, a tester saw a busy machine acknowledge all three in time, and the task failed on a stored dead letter. Sixteen attempts, 50 ms apart, made that rare, and could store a record 16 times.
 
 **Test.** `KafkaLogIT.stopsAtAnInvalidRecordThatTheDeadLetterQueueRefuses`, with a real worker, and `DeadLetterTest`. The earlier test passed because its fake worker returned the failed future.

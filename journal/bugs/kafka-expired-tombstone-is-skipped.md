@@ -1,14 +1,19 @@
-# A row stays if a compacted topic drops its unread tombstone
+# A row stayed if a compacted topic dropped its unread tombstone
 
-- Status: open
+- Status: fixed
 - Ids: connectors-9
 - Rank: 2
 - Found by: an independent tester (a model), testing the clients and connectors
 
-**Symptom.** The connector is stopped for longer than the topic's `delete.retention.ms`. It then continues without an error, and the table keeps the deleted row.
+**Symptom.** The connector was stopped for longer than the topic's `delete.retention.ms`. It then continued without an error, and the table kept the deleted row.
 
-**Cause.** The sink detects deleted records by the log's start offset, which compaction does not move. A removed tombstone leaves the same gap as a replaced record or a transaction marker.
+**Cause.** The sink detected deleted records by the log's start offset, which compaction does not move. A removed tombstone leaves the same gap as a replaced record or a transaction marker.
 
-**Possible fix.** Store when each partition was last read to its end, also while it is idle, and fail at a gap if that is longer ago than `delete.retention.ms`. It needs another stream for each partition, periodic commits, and the right to describe the topic's configuration. Not tried.
+**Fix.** For a compacted partition, `TombstoneDeadline` stores a time at which the log ended at or before the position, and the retention of that time. An unread tombstone was appended later, so it stays for the retention from then. Once that has passed, the task fails at a gap, and names the stream whose deletion accepts it.
 
-**Test.** `KafkaLogIT.failsIfCompactionHasRemovedAnUnreadTombstone`, an expected failure.
+**Failed attempts.** None. The timestamps of records were rejected without a run, because producers choose them.
+
+**Cost.** The sink needs `DescribeConfigs`, and asks every 5 s. An idle compacted partition commits about 20 times in each retention period, and at most every 5 s. After the deadline a harmless gap fails the task too, so a retention of seconds is unusable with gaps. The time comes from the workers' clocks.
+The check starts when this version first sees the topic compacted. It cannot cover an earlier stop, or settings that were changed and changed back during one.
+
+**Tests.** `KafkaLogIT.failsIfCompactionHasRemovedAnUnreadTombstone`, with a real broker, and `CompactedTopicTest`.

@@ -11,10 +11,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.DataException;
 
 /** The oldest entries of a buffer, which one commit covers. Immutable. */
 final class Batch {
@@ -39,10 +41,17 @@ final class Batch {
    * Takes up to {@code maxRecordCount} encoded records. One that adds columns is the last, because
    * later ones were encoded without the types of those columns.
    *
-   * @throws DataException if the first entry is fatal
+   * @throws DataException if the first entry fails the task
    */
   Batch(List<BufferEntry> buffer, int maxRecordCount) {
     for (BufferEntry entry : buffer) {
+      Optional<DataException> error = entry.findError();
+      if (error.isPresent()) {
+        if (entryCount == 0) {
+          throw error.get();
+        }
+        break;
+      }
       if (entry.content() instanceof BufferEntry.Encoded encoded) {
         if (recordCount == maxRecordCount
             || byteCount >= MAX_BYTES
@@ -57,11 +66,6 @@ final class Batch {
         recordCount++;
       } else if (entry.content() instanceof BufferEntry.Reported reported) {
         acknowledgements.add(reported.acknowledgement());
-      } else if (entry.content() instanceof BufferEntry.Fatal fatal) {
-        if (entryCount == 0) {
-          throw fatal.error();
-        }
-        break;
       }
       nextOffsets.put(entry.partition(), entry.nextOffset());
       byteCount += entry.estimateBytes();
@@ -69,9 +73,9 @@ final class Batch {
     }
   }
 
-  /** A position must not pass an invalid record before the dead-letter queue has stored it. */
-  void awaitDeadLetters() {
-    acknowledgements.forEach(FutureResults::awaitResult);
+  /** Returns whether the dead-letter queue has stored all invalid records of this batch. */
+  boolean awaitDeadLetters() {
+    return acknowledgements.stream().map(FutureResults::awaitFailure).allMatch(Optional::isEmpty);
   }
 
   /** Returns the operations on tables. */

@@ -1,6 +1,7 @@
 package dev.lockstep.kafka;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.DataException;
@@ -30,8 +31,22 @@ record BufferEntry(TopicPartition partition, long nextOffset, Content content) {
   /** An invalid record on its way to the dead-letter queue. */
   record Reported(Future<?> acknowledgement) implements Content {}
 
-  /** An invalid record that fails the task, once the records before it are committed. */
+  /** An invalid record or a gap that fails the task, once the records before it are committed. */
   record Fatal(DataException error) implements Content {}
+
+  /** Returns the error that fails the task at this entry, if it is known yet. */
+  Optional<DataException> findError() {
+    if (content instanceof Reported reported && reported.acknowledgement().isDone()) {
+      return FutureResults.awaitFailure(reported.acknowledgement())
+          .map(
+              cause ->
+                  new DataException(
+                      "the record at offset=%d of %s is invalid, and the dead-letter queue has refused it: %s"
+                          .formatted(nextOffset - 1, partition, cause.getMessage()),
+                      cause));
+    }
+    return content instanceof Fatal fatal ? Optional.of(fatal.error()) : Optional.empty();
+  }
 
   long estimateBytes() {
     if (content instanceof Fatal fatal) {

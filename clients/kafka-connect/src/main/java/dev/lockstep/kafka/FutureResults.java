@@ -1,6 +1,9 @@
 package dev.lockstep.kafka;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +20,18 @@ final class FutureResults {
       return future.get();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : new ConnectException(e);
+    } catch (InterruptedException e) {
+      throw createInterruptError(e);
+    }
+  }
+
+  /** Returns the failure of {@code future}, or empty once it has succeeded. */
+  static Optional<Throwable> awaitFailure(Future<?> future) {
+    try {
+      future.get();
+      return Optional.empty();
+    } catch (ExecutionException e) {
+      return Optional.of(requireNonNullElse(e.getCause(), e));
     } catch (InterruptedException e) {
       throw createInterruptError(e);
     }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -20,7 +21,11 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +64,36 @@ final class KafkaTopicLogs implements TopicLogs {
               FutureResults.awaitResult(starts.partitionResult(partition)).offset(),
               end.offset());
         });
+  }
+
+  @Override
+  public Map<String, Long> fetchTombstoneRetentions(Set<String> topics) {
+    var resources =
+        topics.stream().map(topic -> new ConfigResource(ConfigResource.Type.TOPIC, topic)).toList();
+    var result =
+        admin.describeConfigs(
+            resources, new DescribeConfigsOptions().timeoutMs(LIST_OFFSETS_TIMEOUT_MILLIS));
+    Map<String, Long> retentions = new HashMap<>();
+    try {
+      FutureResults.awaitResult(result.all())
+          .forEach(
+              (topic, config) -> {
+                if (config
+                    .get(TopicConfig.CLEANUP_POLICY_CONFIG)
+                    .value()
+                    .contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+                  retentions.put(
+                      topic.name(),
+                      Long.valueOf(config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value()));
+                }
+              });
+    } catch (AuthorizationException e) {
+      throw new ConnectException(
+          "the sink needs the permission DescribeConfigs on topics=%s, to detect expired tombstones"
+              .formatted(topics),
+          e);
+    }
+    return retentions;
   }
 
   private ListOffsetsResult listOffsets(Set<TopicPartition> partitions, OffsetSpec spec) {

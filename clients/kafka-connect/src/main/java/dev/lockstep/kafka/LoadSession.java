@@ -2,19 +2,21 @@ package dev.lockstep.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.client.Changes;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
@@ -38,11 +40,6 @@ final class LoadSession implements AutoCloseable {
   /** One commits, and one checks the logs meanwhile. */
   private static final int THREAD_COUNT = 2;
 
-  private static final int MAX_REPORT_ATTEMPTS = 16;
-
-  /** Separates the attempts, so that one busy period of the machine cannot affect them all. */
-  private static final Duration REPORT_RETRY_DELAY = Duration.ofMillis(50);
-
   private static final Duration BUSY_POLL_TIMEOUT = Duration.ofMillis(10);
   private static final Duration IDLE_POLL_TIMEOUT = Duration.ofMillis(500);
   private static final Duration FULL_BUFFER_TIMEOUT = Duration.ofMillis(500);
@@ -59,7 +56,7 @@ final class LoadSession implements AutoCloseable {
    */
   private static final String DISABLED_TOKEN_TEXT = "is disabled until an admin";
 
-  private record RunningCommit(Batch batch, Future<Long> version) {}
+  private record RunningCommit(Batch batch, Future<Boolean> isApplied) {}
 
   private final TaskServices services;
   private final MonotonicClock clock;
@@ -103,10 +100,14 @@ final class LoadSession implements AutoCloseable {
     this.commitStartNanos = idleCheckNanos;
     this.offsetsAtIdleCheck = Map.copyOf(positions.getOffsets());
     nextOffsets.putAll(offsetsAtIdleCheck);
-    // Without a position and its epoch, deleted or replaced records could not be detected.
-    positions
-        .getUnstoredOffsets()
-        .forEach((partition, offset) -> addEntry(partition, offset, new BufferEntry.Skipped()));
+    addUnstoredPositions();
+  }
+
+  /** Without a position, its epoch and its read time, missing records could not be detected. */
+  private void addUnstoredPositions() {
+    for (TopicPartition partition : positions.listUnstoredPartitions()) {
+      addEntry(partition, requireNonNull(nextOffsets.get(partition)), new BufferEntry.Skipped());
+    }
   }
 
   /** Returns whether a new session can continue after {@code error}. */
@@ -119,12 +120,12 @@ final class LoadSession implements AutoCloseable {
 
   void loadRecords(Collection<SinkRecord> records) {
     tables.expireChecks();
-    records.forEach(this::addRecord);
+    addPoll(records);
     RunningCommit commit = runningCommit;
     if (commit != null) {
       if (!(isFull()
-          ? FutureResults.awaitCompletion(commit.version, FULL_BUFFER_TIMEOUT)
-          : commit.version.isDone())) {
+          ? FutureResults.awaitCompletion(commit.isApplied, FULL_BUFFER_TIMEOUT)
+          : commit.isApplied.isDone())) {
         return;
       }
       finishCommit(commit);
@@ -147,7 +148,7 @@ final class LoadSession implements AutoCloseable {
     while (!buffer.isEmpty() && !clock.hasElapsed(startNanos, FLUSH_TIMEOUT)) {
       RunningCommit commit = runningCommit != null ? runningCommit : startCommit();
       Duration remaining = FLUSH_TIMEOUT.minusNanos(clock.getNanos() - startNanos);
-      if (!FutureResults.awaitCompletion(commit.version, remaining)) {
+      if (!FutureResults.awaitCompletion(commit.isApplied, remaining)) {
         return;
       }
       finishCommit(commit);
@@ -160,11 +161,33 @@ final class LoadSession implements AutoCloseable {
     return new RunningCommit(batch, executor.submit(() -> commitBatch(batch)));
   }
 
-  private void addRecord(SinkRecord record) {
-    // A transformation can change the topic and the partition.
-    TopicPartition partition =
-        new TopicPartition(record.originalTopic(), record.originalKafkaPartition());
-    long offset = record.originalKafkaOffset();
+  /** Adds {@code records}, and between them those of the same poll that the worker has rejected. */
+  private void addPoll(Collection<SinkRecord> records) {
+    Map<TopicPartition, Queue<DeadLetterQueue.Send>> sends = new HashMap<>();
+    for (DeadLetterQueue.Send send : services.deadLetters().drainSends()) {
+      sends.computeIfAbsent(send.partition(), absentKey -> new ArrayDeque<>()).add(send);
+    }
+    for (SinkRecord record : records) {
+      // A transformation can change the topic and the partition.
+      TopicPartition partition =
+          new TopicPartition(record.originalTopic(), record.originalKafkaPartition());
+      Queue<DeadLetterQueue.Send> earlier = sends.get(partition);
+      while (earlier != null
+          && !earlier.isEmpty()
+          && earlier.element().offset() < record.originalKafkaOffset()) {
+        addDeadLetter(earlier.remove());
+      }
+      addRecord(partition, record);
+    }
+    sends.values().forEach(remaining -> remaining.forEach(this::addDeadLetter));
+  }
+
+  private void addDeadLetter(DeadLetterQueue.Send send) {
+    checkOffset(send.partition(), send.offset());
+    addEntry(send.partition(), send.offset() + 1, new BufferEntry.Reported(send.acknowledgement()));
+  }
+
+  private void checkOffset(TopicPartition partition, long offset) {
     long expectedOffset = requireNonNull(nextOffsets.get(partition));
     if (offset < expectedOffset) {
       if (skippedGaps.containsKey(partition) && skippedGaps.get(partition).contains(offset)) {
@@ -175,6 +198,22 @@ final class LoadSession implements AutoCloseable {
           "%s delivered offset=%d before expectedOffset=%d, so it was truncated or recreated; check 'lockstep position list %s' and restart the task"
               .formatted(partition, offset, expectedOffset, services.config().getDataset()));
     }
+    checkGap(partition, offset);
+  }
+
+  /** Fails the task before the offsets up to {@code endOffset}, if they may hide a tombstone. */
+  private void checkGap(TopicPartition partition, long endOffset) {
+    long startOffset = requireNonNull(nextOffsets.get(partition));
+    if (endOffset > startOffset) {
+      positions
+          .checkGap(partition, Range.closedOpen(startOffset, endOffset))
+          .ifPresent(error -> addEntry(partition, endOffset, new BufferEntry.Fatal(error)));
+    }
+  }
+
+  private void addRecord(TopicPartition partition, SinkRecord record) {
+    long offset = record.originalKafkaOffset();
+    checkOffset(partition, offset);
     BufferEntry.Content content;
     try {
       boolean keepsSource = reporter != null && policy.claimSource(partition, offset);
@@ -196,23 +235,15 @@ final class LoadSession implements AutoCloseable {
     if (reporter == null) {
       return new BufferEntry.Fatal(error);
     }
-    // Connect reports success at once for a send that has failed at once. A send that succeeds is
-    // still pending, unless this thread was paused.
-    for (int attempt = 0; attempt < MAX_REPORT_ATTEMPTS; attempt++) {
-      Future<?> acknowledgement = reporter.report(requireNonNull(record), error);
-      if (!acknowledgement.isDone() || !services.config().hasDeadLetterQueue()) {
-        return new BufferEntry.Reported(acknowledgement);
-      }
-      Uninterruptibles.sleepUninterruptibly(REPORT_RETRY_DELAY);
-    }
-    return new BufferEntry.Fatal(
-        new DataException(
-            error.getMessage() + "; the dead-letter queue has refused it, see the worker's log",
-            cause));
+    // The result of report hides a send that has failed at once.
+    Future<?> unused = reporter.report(requireNonNull(record), error);
+    return new BufferEntry.Reported(
+        Iterables.getOnlyElement(services.deadLetters().drainSends()).acknowledgement());
   }
 
   /** Declares that {@code partition} has no further record to load before {@code offset}. */
   void skipToOffset(TopicPartition partition, long offset) {
+    checkGap(partition, offset);
     if (offset > requireNonNull(nextOffsets.get(partition))) {
       addEntry(partition, offset, new BufferEntry.Skipped());
     }
@@ -226,22 +257,29 @@ final class LoadSession implements AutoCloseable {
   }
 
   /** Runs on the second thread, while the worker's thread leaves the positions unchanged. */
-  private long commitBatch(Batch batch) {
+  private boolean commitBatch(Batch batch) {
     Future<?> logCheck =
         executor.submit(() -> positions.checkLogs(batch.getNextOffsets().keySet()));
-    batch.awaitDeadLetters();
+    if (!batch.awaitDeadLetters()) {
+      // The next batch ends before the refused record.
+      FutureResults.awaitResult(logCheck);
+      return false;
+    }
     Changes changes =
         batch.createChanges().setMessage("Kafka connector " + services.config().getConnectorName());
     FutureResults.awaitResult(logCheck);
     positions.addAdvances(batch.getNextOffsets(), changes);
-    return services.client().commitChanges("kafka-" + UUID.randomUUID(), changes);
+    services.client().commitChanges("kafka-" + UUID.randomUUID(), changes);
+    return true;
   }
 
   private void finishCommit(RunningCommit commit) {
     runningCommit = null;
     Batch batch = commit.batch;
     try {
-      FutureResults.awaitResult(commit.version);
+      if (!FutureResults.awaitResult(commit.isApplied)) {
+        return;
+      }
     } catch (LockstepException e) {
       handleRefusal(batch, e);
       return;
@@ -306,6 +344,8 @@ final class LoadSession implements AutoCloseable {
       // Once retention has deleted a final transaction marker, it would look like a lost record.
       services.logs().skipGaps(idleOffsets).forEach(this::skipGap);
     }
+    positions.updateTombstoneDeadlines();
+    addUnstoredPositions();
     offsetsAtIdleCheck = Map.copyOf(nextOffsets);
     idleCheckNanos = clock.getNanos();
     services.context().requestCommit();

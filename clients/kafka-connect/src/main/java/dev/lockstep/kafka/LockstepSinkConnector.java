@@ -3,6 +3,7 @@ package dev.lockstep.kafka;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +21,7 @@ public final class LockstepSinkConnector extends SinkConnector {
           "unknown");
 
   private Map<String, String> properties = Map.of();
+  private int startCount;
 
   @Override
   public String version() {
@@ -34,6 +36,7 @@ public final class LockstepSinkConnector extends SinkConnector {
   @Override
   public void start(Map<String, String> connectorProperties) {
     properties = new SinkConfig(connectorProperties).originalsStrings();
+    startCount++;
   }
 
   @Override
@@ -43,7 +46,11 @@ public final class LockstepSinkConnector extends SinkConnector {
 
   @Override
   public List<Map<String, String>> taskConfigs(int maxTaskCount) {
-    return Collections.nCopies(maxTaskCount, properties);
+    Map<String, String> taskProperties = new HashMap<>(properties);
+    // A resume starts this connector again, but calls no idle task before offset.flush.interval.ms.
+    // A changed setting restarts the tasks.
+    taskProperties.put("lockstep.connector-start-count", Integer.toString(startCount));
+    return Collections.nCopies(maxTaskCount, taskProperties);
   }
 
   /** Connect would otherwise report success for a change that has no effect. */

@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.client.LockstepHttpClient;
 import dev.lockstep.common.MonotonicClock;
+import java.time.InstantSource;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTask;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,7 @@ public final class LockstepSinkTask extends SinkTask {
   @Override
   public void start(Map<String, String> properties) {
     SinkConfig config = new SinkConfig(properties);
+    DeadLetterQueue deadLetters = config.hasDeadLetterQueue() ? openDeadLetterQueue() : List::of;
     LockstepHttpClient client = LockstepHttpClient.create(config.getHttpConfig());
     loader =
         new PartitionLoader(
@@ -32,7 +36,19 @@ public final class LockstepSinkTask extends SinkTask {
                 context,
                 client,
                 new KafkaTopicLogs(config.getKafkaProperties()),
-                MonotonicClock.SYSTEM));
+                deadLetters,
+                MonotonicClock.SYSTEM,
+                InstantSource.system()));
+  }
+
+  private DeadLetterQueue openDeadLetterQueue() {
+    try {
+      return WorkerDeadLetterQueue.wrapReporter(context);
+    } catch (ReflectiveOperationException | RuntimeException | LinkageError e) {
+      throw new ConnectException(
+          "the sink cannot confirm dead letters in this version of Kafka Connect; use version 4.1, or remove the errors.* settings",
+          e);
+    }
   }
 
   @Override

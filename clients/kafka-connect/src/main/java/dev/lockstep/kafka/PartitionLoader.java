@@ -117,6 +117,8 @@ final class PartitionLoader implements AutoCloseable {
   private void startSession() {
     mayHaveLostPoll = false;
     discardSession();
+    // After the seek, the worker rejects and sends these records again.
+    services.deadLetters().drainSends();
     StreamPositions positions = new StreamPositions(services, context.assignment());
     context.offset(positions.getOffsets());
     isSeekPending = true;

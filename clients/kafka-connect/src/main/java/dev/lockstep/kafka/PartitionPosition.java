@@ -28,6 +28,7 @@ final class PartitionPosition {
   private final String stream;
   private final String epochPrefix;
   private final EpochHistory history;
+  private final TombstoneDeadline tombstoneDeadline;
 
   /** The stored epoch streams of the partition, under any topic id. */
   private final Map<String, Long> epochPositions = new HashMap<>();
@@ -43,6 +44,7 @@ final class PartitionPosition {
       TaskServices services,
       TopicPartition partition,
       TopicLogs.LogRange range,
+      long tombstoneRetentionMillis,
       NavigableMap<String, Long> positions) {
     String path =
         "%s/%s/%s/"
@@ -62,6 +64,14 @@ final class PartitionPosition {
             name -> !EPOCH_SUFFIX.matcher(name.substring(partitionEpochPrefix.length())).matches());
     checkInitialRange(selectPrefix(positions, "kafka/" + path));
     this.history = fetchVerifiedHistory(services.logs());
+    String compactionPrefix = "kafka-compaction/" + path + range.topicId() + "/";
+    this.tombstoneDeadline =
+        new TombstoneDeadline(
+            services,
+            compactionPrefix,
+            tombstoneRetentionMillis,
+            selectPrefix(positions, compactionPrefix),
+            /* isFirstLoad= */ storedPosition == null);
   }
 
   private static NavigableMap<String, Long> selectPrefix(
@@ -168,8 +178,12 @@ final class PartitionPosition {
     return storedPosition != null;
   }
 
-  boolean hasStoredEpoch() {
-    return findStoredEpoch().isPresent();
+  boolean needsCommit() {
+    return findStoredEpoch().isEmpty() || tombstoneDeadline.needsCommit();
+  }
+
+  TombstoneDeadline getTombstoneDeadline() {
+    return tombstoneDeadline;
   }
 
   /** Throws {@link RetriableException} unless {@code range} continues the initial log. */
@@ -195,6 +209,7 @@ final class PartitionPosition {
 
   void addAdvance(long nextOffset, Changes changes) {
     changes.advancePosition(dataset, stream, storedPosition, nextOffset);
+    tombstoneDeadline.addAdvance(changes);
     String epochStream = formatEpochStream(nextOffset);
     changes.advancePosition(dataset, epochStream, epochPositions.get(epochStream), nextOffset);
     epochPositions.forEach(
@@ -207,6 +222,7 @@ final class PartitionPosition {
 
   void recordCommit(long nextOffset) {
     storedPosition = nextOffset;
+    tombstoneDeadline.recordCommit(nextOffset);
     epochPositions.clear();
     epochPositions.put(formatEpochStream(nextOffset), nextOffset);
   }

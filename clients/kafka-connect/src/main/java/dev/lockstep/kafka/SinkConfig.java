@@ -106,6 +106,13 @@ final class SinkConfig extends AbstractConfig {
       throw new ConfigException(
           "set consumer.override.isolation.level=read_committed, so that aborted records are not loaded");
     }
+    // Connect also skips a record whose conversion it is retrying when the task stops.
+    boolean retriesErrors =
+        !originalsStrings().getOrDefault("errors.retry.timeout", "0").strip().equals("0");
+    if ((toleratesErrors() || retriesErrors) && !hasDeadLetterQueue()) {
+      throw new ConfigException(
+          "errors.tolerance=all and errors.retry.timeout need errors.deadletterqueue.topic.name, so that skipped records are not lost");
+    }
     String certificate = getString(TRUSTED_CERTIFICATE);
     try {
       httpConfig =
@@ -168,7 +175,8 @@ final class SinkConfig extends AbstractConfig {
   }
 
   boolean toleratesErrors() {
-    return Ascii.equalsIgnoreCase(originalsStrings().getOrDefault("errors.tolerance", ""), "all");
+    return Ascii.equalsIgnoreCase(
+        originalsStrings().getOrDefault("errors.tolerance", "").strip(), "all");
   }
 
   boolean hasDeadLetterQueue() {

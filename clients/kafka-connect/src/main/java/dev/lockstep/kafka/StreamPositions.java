@@ -3,21 +3,26 @@ package dev.lockstep.kafka;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
 import dev.lockstep.client.Changes;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.errors.RetriableException;
 
 /** The positions of a session's partitions. Threads may share it while none records a commit. */
 final class StreamPositions {
   private final TaskServices services;
   private final Map<TopicPartition, PartitionPosition> positions = new HashMap<>();
+  private final Map<String, Long> tombstoneRetentions;
 
   /**
    * Reads the positions.
@@ -28,13 +33,60 @@ final class StreamPositions {
     this.services = services;
     // Positions first: another task may move one beyond an end offset that was read earlier.
     NavigableMap<String, Long> stored = new TreeMap<>(fetchPositions());
+    tombstoneRetentions = fetchTombstoneRetentions(partitions);
     services
         .logs()
         .fetchRanges(partitions)
         .forEach(
             (partition, range) ->
                 positions.put(
-                    partition, new PartitionPosition(services, partition, range, stored)));
+                    partition,
+                    new PartitionPosition(
+                        services,
+                        partition,
+                        range,
+                        tombstoneRetentions.getOrDefault(
+                            partition.topic(), TombstoneDeadline.UNLIMITED_RETENTION),
+                        stored)));
+    recordEndOffsets();
+  }
+
+  private Map<String, Long> fetchTombstoneRetentions(Set<TopicPartition> partitions) {
+    return services
+        .logs()
+        .fetchTombstoneRetentions(
+            partitions.stream().map(TopicPartition::topic).collect(Collectors.toSet()));
+  }
+
+  /** Throws {@link RetriableException} if a topic's compaction settings have changed. */
+  void updateTombstoneDeadlines() {
+    if (!fetchTombstoneRetentions(positions.keySet()).equals(tombstoneRetentions)) {
+      throw new RetriableException("cleanup.policy or delete.retention.ms of a topic has changed");
+    }
+    recordEndOffsets();
+  }
+
+  private void recordEndOffsets() {
+    Set<TopicPartition> compacted =
+        Set.copyOf(
+            Maps.filterValues(positions, position -> position.getTombstoneDeadline().isLimited())
+                .keySet());
+    if (!compacted.isEmpty()) {
+      long millis = services.wallClock().millis();
+      checkLogs(compacted)
+          .forEach(
+              (partition, range) -> {
+                PartitionPosition position = getPosition(partition);
+                position
+                    .getTombstoneDeadline()
+                    .recordEndOffset(range.endOffset(), millis, position.getOffset());
+              });
+    }
+  }
+
+  /** Returns an error if {@code gap}, which was just fetched, may have held a tombstone. */
+  Optional<DataException> checkGap(TopicPartition partition, Range<Long> gap) {
+    return getPosition(partition).getTombstoneDeadline().checkGap(partition, gap);
   }
 
   private Map<String, Long> fetchPositions() {
@@ -50,9 +102,9 @@ final class StreamPositions {
     return selectOffsets(PartitionPosition::isStored);
   }
 
-  /** Returns the offsets of the partitions whose position or leader epoch is not stored yet. */
-  Map<TopicPartition, Long> getUnstoredOffsets() {
-    return selectOffsets(position -> !position.hasStoredEpoch());
+  /** Returns the partitions whose position, leader epoch or read time is not stored yet. */
+  Set<TopicPartition> listUnstoredPartitions() {
+    return selectOffsets(PartitionPosition::needsCommit).keySet();
   }
 
   private Map<TopicPartition, Long> selectOffsets(Predicate<PartitionPosition> filter) {

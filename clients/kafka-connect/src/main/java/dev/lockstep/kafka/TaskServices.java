@@ -2,6 +2,7 @@ package dev.lockstep.kafka;
 
 import dev.lockstep.client.LockstepHttpClient;
 import dev.lockstep.common.MonotonicClock;
+import java.time.InstantSource;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 
 /** What the sessions of one task share. */
@@ -10,4 +11,6 @@ record TaskServices(
     SinkTaskContext context,
     LockstepHttpClient client,
     TopicLogs logs,
-    MonotonicClock clock) {}
+    DeadLetterQueue deadLetters,
+    MonotonicClock clock,
+    InstantSource wallClock) {}

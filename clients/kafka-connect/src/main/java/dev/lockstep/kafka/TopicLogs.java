@@ -16,6 +16,9 @@ interface TopicLogs extends AutoCloseable {
   /** Thread-safe. */
   Map<TopicPartition, LogRange> fetchRanges(Set<TopicPartition> partitions);
 
+  /** Returns the {@code delete.retention.ms} of those of {@code topics} that are compacted. */
+  Map<String, Long> fetchTombstoneRetentions(Set<String> topics);
+
   /**
    * Returns the offsets after the transaction markers, aborted records and compacted records that
    * start at {@code offsets}. It may omit partitions. Not thread-safe.

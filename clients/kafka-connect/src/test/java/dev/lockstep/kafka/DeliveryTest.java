@@ -373,7 +373,7 @@ class DeliveryTest extends SinkTestBase {
         CompletableFuture.failedFuture(new KafkaException("not stored"));
     addEvents("text", 2);
 
-    assertThatThrownBy(worker::loadAllRecords).hasMessage("not stored");
+    assertThatThrownBy(worker::loadAllRecords).hasMessageContainingAll("offset=1", "not stored");
     assertThat(dataset.listPositions().values()).containsExactly(1L);
   }
 

@@ -1,6 +1,7 @@
 package dev.lockstep.kafka;
 
 import com.google.common.collect.Maps;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.connect.data.Schema;
@@ -22,6 +24,7 @@ final class FakeTopics implements TopicLogs {
     final List<SinkRecord> records = Collections.synchronizedList(new ArrayList<>());
     volatile Uuid topicId = Uuid.randomUuid();
     volatile long startOffset;
+    volatile Long tombstoneRetentionMillis;
     final NavigableMap<Integer, Long> startOffsetsByEpoch =
         new ConcurrentSkipListMap<>(Map.of(0, 0L));
 
@@ -36,6 +39,7 @@ final class FakeTopics implements TopicLogs {
   }
 
   final Map<TopicPartition, Log> logs = new ConcurrentHashMap<>();
+  volatile Instant now = Instant.parse("2027-01-07T00:00:00Z");
 
   Log getLog(String topic) {
     return logs.computeIfAbsent(new TopicPartition(topic, 0), _ -> new Log());
@@ -65,6 +69,13 @@ final class FakeTopics implements TopicLogs {
           return new LogRange(
               log.topicId, log.startOffsetsByEpoch.lastKey(), log.startOffset, log.records.size());
         });
+  }
+
+  @Override
+  public Map<String, Long> fetchTombstoneRetentions(Set<String> topics) {
+    return topics.stream()
+        .filter(topic -> getLog(topic).tombstoneRetentionMillis != null)
+        .collect(Collectors.toMap(topic -> topic, topic -> getLog(topic).tombstoneRetentionMillis));
   }
 
   @Override

@@ -39,12 +39,14 @@ final class FakeWorker implements SinkTaskContext {
 
   private final FakeTopics topics;
   private final Map<TopicPartition, Long> requestedSeeks = new HashMap<>();
+  private final List<DeadLetterQueue.Send> sends = new ArrayList<>();
   private long nanos;
 
   FakeWorker(FakeTopics topics, Map<String, String> properties) {
     this.topics = topics;
     properties.put("lockstep.kafka.bootstrap.servers", "");
     properties.put("lockstep.commit-interval-ms", "0");
+    properties.put("errors.deadletterqueue.topic.name", "invalid");
     SinkConfig config = new SinkConfig(properties);
     loader =
         new PartitionLoader(
@@ -53,7 +55,15 @@ final class FakeWorker implements SinkTaskContext {
                 this,
                 LockstepHttpClient.create(config.getHttpConfig()),
                 topics,
-                () -> nanos));
+                this::drainSends,
+                () -> nanos,
+                () -> topics.now));
+  }
+
+  private List<DeadLetterQueue.Send> drainSends() {
+    List<DeadLetterQueue.Send> drained = List.copyOf(sends);
+    sends.clear();
+    return drained;
   }
 
   void pollOnce() {
@@ -133,7 +143,12 @@ final class FakeWorker implements SinkTaskContext {
   public ErrantRecordReporter errantRecordReporter() {
     return (record, error) -> {
       deadLetters.put(record.kafkaOffset(), error.getMessage());
-      return deadLetterAcknowledgement;
+      sends.add(
+          new DeadLetterQueue.Send(
+              new TopicPartition(record.topic(), 0),
+              record.kafkaOffset(),
+              deadLetterAcknowledgement));
+      return CompletableFuture.completedFuture(null);
     };
   }
 

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.MonotonicClock;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,13 +18,20 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 
-/** Loads each record into three tables while workers and the sequencer fail. */
+/**
+ * Loads each record into three tables while workers and the sequencer fail. Invalid records and
+ * tombstones lie between them.
+ */
 class KafkaFaultIT extends KafkaTestBase {
   private static final int STAGE_COUNT = 5;
   private static final int VEHICLE_COUNT = 1_000;
@@ -42,12 +50,21 @@ class KafkaFaultIT extends KafkaTestBase {
       UNION ALL SELECT coalesce(sum(sequence), 0), coalesce(sum(total_m), 0) FROM ds.vehicles
       """;
 
+  private static final String DEAD_LETTER_TOPIC = "invalid";
+
+  /** Rounds between the invalid records and tombstones, of which each stage has five sets. */
+  private static final long EXTRA_RECORD_INTERVAL = Math.max(1, ROUNDS_PER_STAGE / 5);
+
+  private final Set<String> invalidValues = new HashSet<>();
+  private final Set<Object> liveTagIds = new HashSet<>();
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final long[] totalsByVehicle = new long[VEHICLE_COUNT];
   private final Set<Long> observedCounts = ConcurrentHashMap.newKeySet();
   private volatile long loadedCount;
   private volatile boolean isFinished;
   private long roundCount;
+  private long extraRecordCount;
+  private long tagSetCount;
   private TestCluster.Dataset dataset;
   private Future<?> reader;
 
@@ -69,12 +86,20 @@ class KafkaFaultIT extends KafkaTestBase {
         cluster.createDataset(
             "events (vehicle_id BIGINT, sequence BIGINT, distance_m BIGINT)",
             "charges (vehicle_id BIGINT, sequence BIGINT, cents BIGINT)",
-            "vehicles (vehicle_id BIGINT PRIMARY KEY, sequence BIGINT, total_m BIGINT)");
+            "vehicles (vehicle_id BIGINT PRIMARY KEY, sequence BIGINT, total_m BIGINT)",
+            "tags (tag_id BIGINT PRIMARY KEY)");
     kafka.createTopic(dataset.name, 8);
+    kafka.createTopic("tags", 2);
     kafka.createConnector(
         dataset.createConnectorConfig(
             "tasks.max=4",
-            "lockstep.tables=%1$s=events,%1$s=charges,%1$s=vehicles".formatted(dataset.name)));
+            "lockstep.tables=%1$s=events,%1$s=charges,%1$s=vehicles,tags".formatted(dataset.name),
+            "topics=tags," + dataset.name,
+            "value.converter=org.apache.kafka.connect.json.JsonConverter",
+            "value.converter.schemas.enable=false",
+            "errors.tolerance=all",
+            "errors.deadletterqueue.topic.name=" + DEAD_LETTER_TOPIC,
+            "errors.deadletterqueue.topic.replication.factor=1"));
     reader = executor.submit(this::checkVersions);
 
     for (int workerIndex : List.of(0, 1)) {
@@ -88,6 +113,11 @@ class KafkaFaultIT extends KafkaTestBase {
         "kill of the sequencer", () -> cluster.processes.killProcess(cluster.fetchSequencerName()));
 
     awaitTasksOnBothWorkers();
+    TestCluster.waitUntil(
+        "the positions pass all records",
+        () ->
+            dataset.listPositions().values().stream().mapToLong(Long::longValue).sum()
+                == roundCount * VEHICLE_COUNT + extraRecordCount);
     isFinished = true;
     reader.get();
     long recordCount = roundCount * VEHICLE_COUNT;
@@ -101,9 +131,29 @@ class KafkaFaultIT extends KafkaTestBase {
                       .formatted(VEHICLE_COUNT, table)))
           .containsExactly(recordCount);
     }
+    assertThat(dataset.queryColumn("FROM ds.tags")).containsExactlyInAnyOrderElementsOf(liveTagIds);
+    assertThat(readDeadLetters()).isEqualTo(invalidValues);
     assertThat(observedCounts).hasSizeGreaterThan(STAGE_COUNT);
     IO.println(
-        "recordCount=%d, checkedStateCount=%d".formatted(recordCount, observedCounts.size()));
+        "recordCount=%d, invalidCount=%d, checkedStateCount=%d"
+            .formatted(recordCount, invalidValues.size(), observedCounts.size()));
+  }
+
+  private Set<String> readDeadLetters() {
+    TopicPartition partition = new TopicPartition(DEAD_LETTER_TOPIC, 0);
+    Set<String> values = new HashSet<>();
+    try (var consumer =
+        new KafkaConsumer<>(
+            kafka.createClientConfig(Map.of("auto.offset.reset", "earliest")),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      consumer.assign(Set.of(partition));
+      long endOffset = consumer.endOffsets(Set.of(partition)).get(partition);
+      while (consumer.position(partition) < endOffset) {
+        consumer.poll(Duration.ofSeconds(1)).forEach(record -> values.add(record.value()));
+      }
+    }
+    return values;
   }
 
   private void runStage(String name, Executable fault) throws Throwable {
@@ -185,9 +235,44 @@ class KafkaFaultIT extends KafkaTestBase {
           var _ =
               producer.send(new ProducerRecord<>(dataset.name, Integer.toString(vehicleId), value));
         }
+        if (round % EXTRA_RECORD_INTERVAL == 0) {
+          produceInvalidRecords(producer);
+          produceTombstones(producer);
+        }
         Uninterruptibles.sleepUninterruptibly(STAGE_DURATION.dividedBy(ROUNDS_PER_STAGE));
       }
     }
+  }
+
+  /** The converter rejects the first record, the sink the second, and a node the third. */
+  private void produceInvalidRecords(Producer<String, String> producer) {
+    for (String template :
+        List.of(
+            "{\"vehicle_id\":%d",
+            "{\"vehicle_id\":0,\"unknown\":%d}", "{\"vehicle_id\":0,\"cents\":\"text %d\"}")) {
+      String value = template.formatted(roundCount);
+      invalidValues.add(value);
+      sendExtraRecord(producer, dataset.name, roundCount % VEHICLE_COUNT, value);
+    }
+  }
+
+  /** Adds three tags. It deletes one of them at once, and one in the next call. */
+  private void produceTombstones(Producer<String, String> producer) {
+    long firstId = 3 * tagSetCount++;
+    for (long id = firstId; id < firstId + 3; id++) {
+      liveTagIds.add(id);
+      sendExtraRecord(producer, "tags", id, "{\"tag_id\":%d}".formatted(id));
+    }
+    for (long id : List.of(firstId, firstId - 1)) {
+      liveTagIds.remove(id);
+      sendExtraRecord(producer, "tags", id, null);
+    }
+  }
+
+  private void sendExtraRecord(
+      Producer<String, String> producer, String topic, long key, String value) {
+    extraRecordCount++;
+    var _ = producer.send(new ProducerRecord<>(topic, Long.toString(key), value));
   }
 
   private void checkVersions() {

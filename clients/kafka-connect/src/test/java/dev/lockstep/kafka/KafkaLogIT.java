@@ -235,9 +235,6 @@ class KafkaLogIT extends KafkaTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/kafka-converter-dead-letter-is-lost.md",
-      withExceptions = AssertionFailedError.class)
   void stopsAtARecordOfTheConverterThatTheDeadLetterQueueRefuses() throws Exception {
     TestCluster.Dataset dataset = cluster.createDataset("events (id BIGINT)");
     kafka.createTopic(dataset.name, 1);
@@ -257,12 +254,11 @@ class KafkaLogIT extends KafkaTestBase {
         "the task fails or loads the last record",
         () -> hasFailed(dataset.name) || dataset.listPositions().containsValue(3L));
     assertThat(dataset.listPositions().containsValue(3L)).isFalse();
+    awaitTaskFailure(dataset.name, "the dead-letter queue has refused it");
+    assertThat(dataset.listPositions().values()).containsExactly(1L);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/kafka-expired-tombstone-is-skipped.md",
-      withExceptions = AssertionFailedError.class)
   void failsIfCompactionHasRemovedAnUnreadTombstone() throws Exception {
     TestCluster.Dataset dataset = cluster.createDataset("vehicles (id BIGINT PRIMARY KEY)");
     String topic = dataset.name;
@@ -300,13 +296,23 @@ class KafkaLogIT extends KafkaTestBase {
         "the task fails or continues",
         () -> hasFailed(topic) || dataset.queryColumn("FROM ds.vehicles").contains(2L));
     assertThat(hasFailed(topic) || !dataset.queryColumn("FROM ds.vehicles").contains(1L)).isTrue();
+    awaitTaskFailure(topic, "unread tombstones");
+  }
+
+  @Test
+  void noticesAMovedPositionSoonAfterAResume() throws Exception {
+    checkMovedPositionAfterResume(/* restartsConnector= */ false);
   }
 
   @Test
   @ExpectedToFail(
       value = "journal/bugs/kafka-resumed-task-waits.md",
       withExceptions = AssertionFailedError.class)
-  void noticesAMovedPositionSoonAfterAResume() throws Exception {
+  void noticesAMovedPositionSoonAfterAResumeOfARestartedConnector() throws Exception {
+    checkMovedPositionAfterResume(/* restartsConnector= */ true);
+  }
+
+  private void checkMovedPositionAfterResume(boolean restartsConnector) throws Exception {
     TestCluster.Dataset dataset = cluster.createDataset("events (id BIGINT)");
     String path = "/connectors/" + dataset.name;
     kafka.createTopic(dataset.name, 1);
@@ -317,6 +323,9 @@ class KafkaLogIT extends KafkaTestBase {
     var _ = kafka.sendRequest(0, "PUT", path + "/pause", "");
     TestCluster.waitUntil(
         "the task pauses", () -> kafka.listTasks(0, dataset.name).toString().contains("PAUSED"));
+    if (restartsConnector) {
+      var _ = kafka.sendRequest(0, "POST", path + "/restart", "");
+    }
     dataset.movePosition(0L);
 
     var _ = kafka.sendRequest(0, "PUT", path + "/resume", "");

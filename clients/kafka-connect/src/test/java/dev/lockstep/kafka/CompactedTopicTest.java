@@ -1,0 +1,119 @@
+package dev.lockstep.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import dev.lockstep.client.Changes;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A gap in a compacted topic may have held a tombstone, once the retention has passed. */
+class CompactedTopicTest extends SinkTestBase {
+  private static final Duration RETENTION = Duration.ofDays(1);
+
+  private final FakeTopics.Log log = topics.getLog("vehicles");
+  private FakeWorker worker;
+
+  @BeforeEach
+  void loadFirstRecord() throws Exception {
+    dataset = cluster.createDataset("vehicles (id BIGINT PRIMARY KEY)");
+    log.tombstoneRetentionMillis = RETENTION.toMillis();
+    addVehicle(1);
+    worker = startWorker();
+    worker.loadAllRecords();
+  }
+
+  @Test
+  void failsAtAGapAfterTheRetentionUntilTheOperatorAcceptsIt() throws Exception {
+    addVehicle(2);
+    addVehicleAfterGap(3);
+    topics.now = topics.now.plus(RETENTION);
+
+    assertThatThrownBy(startWorker()::loadAllRecords)
+        .hasMessageContainingAll("from offset=2 to offset=3", getReadTime().getKey());
+    assertThat(dataset.listPositions().values()).containsExactly(2L);
+
+    cluster.client.commitChanges(
+        dataset.name,
+        new Changes()
+            .deletePosition(dataset.name, getReadTime().getKey(), getReadTime().getValue()));
+    startWorker().loadAllRecords();
+    assertThat(dataset.countRows("vehicles")).isEqualTo(3);
+  }
+
+  @Test
+  void failsAtAFinalGapThatARunningTaskFindsTooLate() {
+    log.records.add(null);
+    topics.now = topics.now.plus(RETENTION);
+
+    assertThatThrownBy(worker::loadAllRecords).hasMessageContaining("unread tombstones");
+    assertThat(dataset.listPositions().values()).containsExactly(1L);
+  }
+
+  @Test
+  void failsIfTheTopicHadAShorterRetention() {
+    addVehicleAfterGap(2);
+    topics.now = topics.now.plus(RETENTION);
+    log.tombstoneRetentionMillis = null;
+
+    assertThatThrownBy(startWorker()::loadAllRecords).hasMessageContaining("unread tombstones");
+  }
+
+  @Test
+  void passesAGapWithinTheRetentionAfterALongIdlePeriod() throws Exception {
+    topics.now = topics.now.plus(RETENTION.multipliedBy(3));
+    worker.triggerIdleCheck();
+    worker.pollUntil(() -> getReadTime().getValue() == topics.now.toEpochMilli());
+    addVehicleAfterGap(2);
+    topics.now = topics.now.plus(RETENTION).minusMillis(1);
+
+    startWorker().loadAllRecords();
+
+    assertThat(dataset.countRows("vehicles")).isEqualTo(2);
+  }
+
+  @Test
+  void passesGapsAfterItHasCaughtUpWithoutOne() throws Exception {
+    addVehicle(2);
+    topics.now = topics.now.plus(RETENTION.multipliedBy(3));
+    FakeWorker restarted = startWorker();
+    restarted.loadAllRecords();
+    addVehicleAfterGap(3);
+
+    restarted.loadAllRecords();
+
+    assertThat(dataset.countRows("vehicles")).isEqualTo(3);
+  }
+
+  @Test
+  void loadsAgainAfterThePositionIsDeleted() throws Exception {
+    addVehicleAfterGap(2);
+    topics.now = topics.now.plus(RETENTION);
+    dataset.movePosition(null);
+
+    startWorker().loadAllRecords();
+
+    assertThat(dataset.countRows("vehicles")).isEqualTo(2);
+  }
+
+  private void addVehicle(int id) {
+    topics.addRecord("vehicles", null, Map.of("id", id));
+  }
+
+  private void addVehicleAfterGap(int id) {
+    log.records.add(null);
+    addVehicle(id);
+  }
+
+  private Map.Entry<String, Long> getReadTime() {
+    return Iterables.getOnlyElement(
+        Maps.filterKeys(
+                cluster.client.listPositions(dataset.name),
+                stream -> stream.startsWith("kafka-compaction/"))
+            .entrySet());
+  }
+}
