@@ -1,1 +1,179 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its time;
+the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/) has one file for each bug, with its symptom, cause, fix and test.
+
+## Foundations
+
+- [prior-art](prior-art.md): Existing systems, and what they lack
+- [library-choices](library-choices.md): The library for each piece of plumbing
+- [root-structure](root-structure.md): One root for 200,000 tables
+- [entry-groups](entry-groups.md): Less metadata per commit
+- [row-changes](row-changes.md): Upserts, overwrites and deletes without reading old rows
+- [latest-by](latest-by.md): Keeping the row with the latest event time
+- [ttl](ttl.md): Expiring rows without trusting a clock
+- [change-scan](change-scan.md): Reading the rows that differ between two versions
+- [stored-predicates](stored-predicates.md): The stored form of a delete's condition
+- [parquet-encoding](parquet-encoding.md): Encoding and decoding small Parquet files
+
+## Commits
+
+- [commit-protocol](commit-protocol.md): Many writers through one root pointer
+- [commit-latency](commit-latency.md): The steps that a commit waits for
+- [embedded-files](embedded-files.md): One object for a batch's data and metadata
+- [commit-throughput](commit-throughput.md): Writing manifests on several threads
+- [commit-rate-limit](commit-rate-limit.md): Where the serial section spends its wall time at 500 to 2,000 commits/s
+- [commit-pipeline](commit-pipeline.md): Applying commits on workers, across the commits of one dataset and across packs
+- [commit-window](commit-window.md): A sliding window of commits, and blocks in the write log
+- [seal-interval](seal-interval.md): Fewer PUTs per commit without a longer tail
+- [sequencer-load](sequencer-load.md): One sequencer at ten times the load
+- [sequencer-overload](sequencer-overload.md): Keeping goodput and fair shares beyond capacity
+- [write-overload](write-overload.md): Refusing commits instead of queueing them
+- [conflict-detection](conflict-detection.md): Refusing only commits whose reads changed
+- [conflict-index](conflict-index.md): Checking old bases through a stored index
+- [idempotency](idempotency.md): Storing outcomes atomically with their commits
+- [outcome-filters](outcome-filters.md): Key lookups after a day of commits
+- [version-times](version-times.md): Repeatable reads by time
+
+## Failover and recovery
+
+- [catalog](catalog.md): The replicated catalog, with old and empty disks
+- [failover](failover.md): Replacing a sequencer and recovering intents
+- [hot-standby](hot-standby.md): A standby that takes over without reading metadata
+- [lease-downtime](lease-downtime.md): Measuring an outage without wall clocks
+- [retention-and-restore](retention-and-restore.md): Retention, and restoring a lost catalog
+
+## Loading and exporting
+
+- [ingest-cost](ingest-cost.md): The CPU time and allocation of a commit
+- [row-scanner](row-scanner.md): Parsing JSON rows, and loading every format by column
+- [bulk-transfer](bulk-transfer.md): Large loads and results
+- [imports](imports.md): Validating and converting imported Parquet files
+- [nested-input](nested-input.md): Loading structs, lists, maps and unknown columns
+- [ambiguous-input](ambiguous-input.md): Refusing ambiguous CSV files, frames and reruns
+- [assignment-casts](assignment-casts.md): Assignments that would lose digits
+- [iceberg-export](iceberg-export.md): Exporting one version to Iceberg readers
+
+## Query execution
+
+- [query-binding](query-binding.md): Binding SQL to versions
+- [one-resolver](one-resolver.md): One component for names and rights
+- [java-executor](java-executor.md): Running DuckDB's plans in Java
+- [scalar-expressions](scalar-expressions.md): Matching DuckDB's function results
+- [executor-kernels](executor-kernels.md): Computing on dictionary codes
+- [parallel-operators](parallel-operators.md): Idle cores in every operator
+- [key-ranges](key-ranges.md): Bounded memory, and scans beyond the cache
+- [join-order](join-order.md): Ordering joins at run time
+- [first-rows-per-key](first-rows-per-key.md): Reading only the latest rows of each key
+- [one-scan](one-scan.md): One scan instead of five
+- [cold-scans](cold-scans.md): The requests and bytes of a cold scan
+- [partial-aggregates](partial-aggregates.md): Reusing each file's aggregates
+- [materialized-views](materialized-views.md): Exact views from stored partial aggregates
+- [view-choice](view-choice.md): Caching the match with views, preloading partial aggregates, and views in DuckDB
+- [short-statements](short-statements.md): The fixed cost of small joins and scans
+- [view-maintenance](view-maintenance.md): Partial aggregates against maintenance in the commit
+- [duckdb-processes](duckdb-processes.md): Isolating DuckDB in child processes
+- [local-file-integrity](local-file-integrity.md): Detecting damaged files on a node's disk
+- [hot-tables](hot-tables.md): Hot tables (removed)
+- [heap-scans](heap-scans.md): Scans from the heap (replaced)
+- [decoded-row-groups](decoded-row-groups.md): Caching decoded row groups for those scans
+
+## Serving queries
+
+- [witnesses](witnesses.md): Confirming the latest version
+- [speculative-reads](speculative-reads.md): Running a statement during its version check
+- [change-feed](change-feed.md): Routing, the change feed and file push
+- [following](following.md): A replica's cost of following commits
+- [replicas](replicas.md): How many replicas a dataset gets
+- [cold-start-capacity](cold-start-capacity.md): The load that 32 cores hold from a cold start
+- [heap-growth](heap-growth.md): Why five times the load collapses on a new machine, and the collectors tried
+- [frozen-replicas](frozen-replicas.md): Hedging around frozen nodes
+- [forwarding](forwarding.md): Forwarding and cancelling queries
+- [direct-replica-routing](direct-replica-routing.md): Clients that connect to replicas
+- [internal-rpc](internal-rpc.md): Frames instead of gRPC
+- [warm-up](warm-up.md): Warming a node before it is ready
+- [overload](overload.md): Overload on one-core nodes
+- [scheduler](scheduler.md): One scheduler for all work
+- [fair-shares](fair-shares.md): Sharing a node among tenants
+- [quotas](quotas.md): Optional limits on a tenant
+- [query-log](query-log.md): The query log, and metrics by dataset
+- [event-loop](event-loop.md): Queueing and refusing queries before they are parsed
+- [query-batches](query-batches.md): Goodput and fairness on a saturated core
+- [memory-budget](memory-budget.md): One budget for requests and caches
+- [node-runtime](node-runtime.md): The garbage collector and the allocator
+
+## PostgreSQL port
+
+- [postgres-protocol](postgres-protocol.md): The wire protocol
+- [postgres-catalog-conflicts](postgres-catalog-conflicts.md): Validating a catalog query by its result
+- [postgres-batches](postgres-batches.md): Combining the executions of a batched upsert
+- [postgres-dialect](postgres-dialect.md): Translating PostgreSQL's dialect
+- [postgres-numeric](postgres-numeric.md): A `numeric` without a fixed scale
+- [postgres-translation-slots](postgres-translation-slots.md): One translation for all values of a query
+- [postgres-latency](postgres-latency.md): Why the port was slower than HTTP
+- [postgres-view-templates](postgres-view-templates.md): Views in the reader's time zone
+- [dashboard-recipes](dashboard-recipes.md): One version for a BI tool's refresh
+
+## Access control
+
+- [access-log](access-log.md): Tokens in a log in the object store
+- [stream-positions](stream-positions.md): Stream positions in the relation tree
+- [streamed-results](streamed-results.md): Streamed results of the Java executor
+- [kafka-sink](kafka-sink.md): The Kafka Connect sink
+- [kafka-truncation](kafka-truncation.md): Detecting a Kafka log that was truncated and has grown again
+- [clones](clones.md): Clones reuse the restore
+- [online-backup](online-backup.md): Online backups from the object ledger
+- [row-policies](row-policies.md): Restricting a tenant to its rows
+- [signed-store-requests](signed-store-requests.md): Clients without store credentials
+- [jwt-issuers](jwt-issuers.md): JWTs that applications sign
+- [pins-of-limited-tokens](pins-of-limited-tokens.md): Pins of tokens that read only some datasets
+
+## Maintenance
+
+- [compaction-policy](compaction-policy.md): Which files to merge
+- [compaction-convergence](compaction-convergence.md): Compaction that is bounded and converges
+- [compaction-throttles](compaction-throttles.md): Throttling writers that outrun compaction
+- [compaction-assignment](compaction-assignment.md): Which node compacts a table
+- [compaction-cost](compaction-cost.md): The CPU time of compaction
+- [compaction-output-growth](compaction-output-growth.md): Why compaction's output grew in the soak
+- [checkpoint-erasure](checkpoint-erasure.md): Erasing dead metadata without copying the live metadata
+- [cleanup](cleanup.md): Deleting garbage safely under pauses and clock jumps
+- [delete-rate](delete-rate.md): Adapting deletes to S3's throttling
+
+## Object store
+
+- [request-hedging](request-hedging.md): Hedging and failover of store requests
+- [direct-puts](direct-puts.md): Small PUTs without the SDK's pipeline
+- [store-replication](store-replication.md): Replicating the bundled store
+- [store-scrub](store-scrub.md): Scrubbing the bundled store
+- [store-tombstones](store-tombstones.md): Purging its tombstones
+- [store-identity](store-identity.md): Detecting a copy or an old disk
+
+## Testing
+
+- [simulation](simulation.md): Deterministic simulation of the commit protocol
+- [chaos](chaos.md): Checking the guarantees on real processes
+- [fault-checks](fault-checks.md): What the fault tests cover
+- [postgresql-differential-test](postgresql-differential-test.md): Comparing the port with PostgreSQL
+
+## Measurements
+
+- [benchmark](benchmark.md): The benchmark's checker, peer and limit
+- [query-tail](query-tail.md): The query p99 on one machine
+- [query-stages](query-stages.md): Each stage of the median and the p99 query
+- [time-slices](time-slices.md): Wake-up latency in the kernel's scheduler
+- [missed-targets](missed-targets.md): Profiles of missed latency targets
+- [optimization-gains](optimization-gains.md): The gain of each switch
+- [real-machines](real-machines.md): Runs that failed on separate machines
+- [one-core-machines](one-core-machines.md): The collector, compiler and warm-up on thirty one-core machines
+- [ten-times-rehearsal](ten-times-rehearsal.md): Ten times the load on 84 machines
+- [large-clusters](large-clusters.md): Cold starts on separate machines
+- [node-count](node-count.md): The work of the sequencer and the catalog with up to 1,000 members
+- [ten-times-load](ten-times-load.md): Attempts at ten times the load
+- [single-machine-runs](single-machine-runs.md): Past results on one machine
+- [cluster-runs](cluster-runs.md): Past results on up to 903 machines, and the soak
+- [where-time-goes](where-time-goes.md): The main job on 300 query nodes against its limits, and what gives way under more load
 - [correctness-cost](correctness-cost.md): What the fixes after 0.3.0 cost at the reference load
+- [volume-runs](volume-runs.md): Past results on a large history, and heavy ingest
+
+[Final checks of 0.3.0](final-checks.md) has the soak and the last fault runs.
