@@ -210,7 +210,8 @@ public final class LockstepClient implements AutoCloseable {
                   "the refusal of an earlier run of key '%s' has expired".formatted(key));
             }
             return transaction.commit();
-          } catch (RuntimeException e) {
+          } catch (Throwable e) {
+            // An Error, or a checked exception from Scala or Kotlin, also leaves input consumed.
             if (!isRepeatable) {
               failedKeys.put(key, true);
               if (transaction.hasUnknownOutcome()) {

@@ -129,6 +129,27 @@ class OneShotInputTest extends JavaClientTestBase {
     assertThat(readRows(table)).containsExactly(List.of(9L));
   }
 
+  /** Scala and Kotlin functions also throw checked exceptions, which take the same path. */
+  @Test
+  void refusesASecondCallAfterAFunctionHasThrownAnError() {
+    String table = createTable("id BIGINT");
+    Iterator<Long> ids = List.of(1L, 2L).iterator();
+    Consumer<Transaction> body =
+        transaction -> {
+          long id = ids.next();
+          transaction.append(table, createOneShotRows(id));
+          if (id == 1) {
+            throw new OutOfMemoryError("injected");
+          }
+        };
+
+    assertThatThrownBy(() -> client.runTransaction("feed " + table, body))
+        .isInstanceOf(OutOfMemoryError.class);
+    assertThatThrownBy(() -> client.runTransaction("feed " + table, body))
+        .hasMessageContaining("an earlier call has run its function");
+    assertThat(readRows(table)).isEmpty();
+  }
+
   @Test
   void refusesASecondCallAfterAFunctionHasFailed() {
     String table = createTable("id BIGINT");
