@@ -27,6 +27,22 @@ def test_pool_binds_parameters_and_resets_connections(node: Node, dataset: str) 
     asyncio.run(run_queries())
 
 
+def test_binds_parameters_without_statement_cache(node: Node, dataset: str) -> None:
+    async def run_queries() -> None:
+        connection = await asyncpg.connect(node.uri, statement_cache_size=0)
+        insert = f"INSERT INTO {dataset}.vehicles VALUES ($1, $2)"
+        await connection.executemany(insert, [(1, None), (2, "b"), (3, "c")])
+        async with connection.transaction():
+            update = f"UPDATE {dataset}.vehicles SET depot = $1 WHERE vehicle_id = ANY($2)"
+            assert await connection.execute(update, "d", [3, 4]) == "UPDATE 1"
+        select = f"SELECT * FROM {dataset}.vehicles WHERE vehicle_id < $1 ORDER BY 1"
+        rows = await connection.fetch(select, 7)
+        assert [tuple(row) for row in rows] == [(1, None), (2, "b"), (3, "d")]
+        await connection.close()
+
+    asyncio.run(run_queries())
+
+
 def test_copies_and_nests_transactions(node: Node, dataset: str) -> None:
     async def run_queries() -> None:
         connection = await asyncpg.connect(node.uri, server_settings={"search_path": dataset})

@@ -256,6 +256,10 @@ final class ParsedStatement {
     return IntStream.of(parameterOids).anyMatch(ParsedStatement::isUntyped);
   }
 
+  boolean isUntypedParameter(int index) {
+    return isUntyped(parameterOids[index]);
+  }
+
   private static boolean isUntyped(int oid) {
     return oid == UNSPECIFIED_OID || oid == UNKNOWN_OID;
   }

@@ -141,12 +141,13 @@ final class QueryProtocol {
 
   void handleBind(Message message) {
     String portalName = message.readString();
-    objects.addPortal(portalName, readPortal(message), message.getLength());
+    objects.addPortal(
+        portalName, readPortal(message, /* infersTypes= */ true), message.getLength());
     writer.sendEmptyMessage(MessageWriter.BIND_COMPLETE);
   }
 
   /** Reads a Bind message after the name of its portal. */
-  private Portal readPortal(Message message) {
+  private Portal readPortal(Message message, boolean infersTypes) {
     ParsedStatement statement = objects.getStatement(message.readString());
     block.checkAllowed(statement.getCommand());
     Formats formats = Formats.read(message);
@@ -157,21 +158,40 @@ final class QueryProtocol {
           parameterCount, statement.getParameterCount());
     }
     formats.checkValueCount(parameterCount);
-    List<Parameter> parameters = new ArrayList<>();
+    List<byte @Nullable []> values = new ArrayList<>();
+    boolean needsTypes = false;
     for (int index = 0; index < parameterCount; index++) {
       int length = message.readInt();
+      values.add(length == -1 ? null : message.readBytes(length));
+      needsTypes |= length != -1 && formats.isBinary(index) && statement.isUntypedParameter(index);
+    }
+    if (needsTypes && infersTypes) {
+      inferParameterTypes(statement);
+    }
+    List<Parameter> parameters = new ArrayList<>();
+    for (int index = 0; index < parameterCount; index++) {
+      byte[] value = values.get(index);
       parameters.add(
-          length == -1
+          value == null
               ? Parameter.NULL
               : statement.decodeParameter(
-                  index,
-                  message.readBytes(length),
-                  formats.isBinary(index),
-                  queries.getTimeZone()));
+                  index, value, formats.isBinary(index), queries.getTimeZone()));
     }
     Formats resultFormats = Formats.read(message);
     message.expectEnd();
     return new Portal(statement, parameters, resultFormats, writer, new Cancellation());
+  }
+
+  /** PostgreSQL infers types at Parse, so a client that knows them need not send Describe. */
+  private void inferParameterTypes(ParsedStatement statement) {
+    Cancellation cancellation = new Cancellation();
+    try (var _ = admitStatements(List.of(statement))) {
+      runCancellable(
+          cancellation,
+          () ->
+              statement.resolveParameterTypes(
+                  queries.describe(statement, cancellation).parameterTypes()));
+    }
   }
 
   void handleDescribe(Message message) {
@@ -311,7 +331,9 @@ final class QueryProtocol {
     Message next = reader.peekMessage();
     try {
       Portal portal =
-          next.getType() == Message.BIND && next.readString().isEmpty() ? readPortal(next) : null;
+          next.getType() == Message.BIND && next.readString().isEmpty()
+              ? readPortal(next, /* infersTypes= */ false)
+              : null;
       return portal != null && portal.getStatement().equals(statement) ? portal : null;
     } catch (PostgresException _) {
       // The message fails again in its turn.
