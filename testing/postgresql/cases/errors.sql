@@ -36,3 +36,6 @@ BEGIN ;; UPDATE events SET n = $1 <<< 1.6
 BEGIN ;; UPDATE events SET speed = speed / 0
 BEGIN ;; COPY events (id) FROM STDIN <<< 10.0
 BEGIN ;; COPY events (id, n) FROM STDIN <<< 10
+rank() OVER (ORDER BY 1 / speed) FROM events
+count(*) OVER (PARTITION BY speed * 1e308) FROM events
+rank() OVER (ORDER BY code::int) FROM events

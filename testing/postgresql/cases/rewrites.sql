@@ -97,3 +97,20 @@ to_regclass('events') UNION ALL SELECT to_regclass('customers')
 relname FROM pg_class WHERE oid IN (SELECT t::regclass FROM unnest(ARRAY['events', 'customers']) t) AND relnamespace <> 'pg_catalog'::regnamespace
 relname FROM pg_class WHERE oid = ANY ($1::regclass[]) <<< {events,customers}
 0::regclass, 99::regclass AS r, format('%s', 'int8'::regtype), pg_typeof(1) = 'int4'::regtype
+id, 'abc' = ANY (array_agg(code) OVER (PARTITION BY customer_id)) FROM events ORDER BY id
+id, customer_id = ANY (array_agg(customer_id) OVER w), customer_id <> ALL (array_agg(customer_id) OVER w) FROM events
+  WINDOW w AS (ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) ORDER BY id
+id, price >= ALL (array_agg(price) OVER (PARTITION BY customer_id)), speed < ANY (array_agg(n) OVER ()) FROM events ORDER BY id
+id, price / 3 > ANY (array_agg(price) OVER (PARTITION BY customer_id)), day = ANY (array_agg(ts) OVER ()) FROM events ORDER BY id
+id, 'c' = ANY (string_to_array(lag(code) OVER (ORDER BY id), '_')), NULL = ANY (array_agg(id) OVER ()) FROM events ORDER BY id
+id, max(id) OVER () = ANY (array_agg(id) OVER (PARTITION BY customer_id)), (SELECT 3) = ANY (array_agg(id) OVER (ORDER BY id)) FROM events ORDER BY id
+id, max(code) OVER (PARTITION BY customer_id) LIKE ANY (array_agg(code) OVER (ORDER BY id)) FROM events WHERE id < 6 ORDER BY id
+customer_id, 2 = ANY (array_append(ARRAY[0::bigint], count(*))), 2 <> ALL (array_append(ARRAY[0::bigint], sum(1))) FROM events GROUP BY 1 ORDER BY 1
+customer_id FROM events GROUP BY 1 HAVING min(id) + 1 = ANY (array_agg(id)) AND 'abc' <> ALL (array_agg(code)) ORDER BY 1
+customer_id, 1 = ANY (array_append(ARRAY[5], grouping(customer_id))) FROM events GROUP BY ROLLUP (customer_id) ORDER BY 1, 2
+id, id = ANY (array_remove(array_agg(id) OVER (PARTITION BY id), id)), id = ALL (array_remove(array_agg(id) OVER (PARTITION BY id), id)) FROM events ORDER BY id
+customer_id, rank() OVER (ORDER BY sum(speed) DESC), rank() OVER (ORDER BY avg(speed)) FROM events GROUP BY 1 ORDER BY 1
+id, count(*) OVER (PARTITION BY floor(speed / 10)), row_number() OVER (ORDER BY speed * 3.6, id), rank() OVER (ORDER BY sqrt(abs(speed))) FROM events ORDER BY id
+id, rank() OVER (ORDER BY (payload ->> 'level')::int), count(*) OVER (PARTITION BY split_part(code, '_', 1), day + id) FROM events ORDER BY id
+id, sum(id) OVER (ORDER BY speed * 2 RANGE BETWEEN 10 PRECEDING AND CURRENT ROW), rank() OVER (ORDER BY code || 'error('')') FROM events WHERE id IN (2, 3) ORDER BY id
+id, rank() OVER (ORDER BY CASE WHEN speed <> 0 THEN 1 / speed END) FROM events ORDER BY id

@@ -27,6 +27,7 @@ final class TemplateCompiler {
   Template compile(ObjectNode query) {
     Allowlist.check(query);
     Allowlist.checkIdentifiers(query);
+    ListQuantifiers.checkLists(query);
     int parameterCount = addParameterSlots(query);
     ShowStatements.rewrite(execution, query);
     boolean deterministic = !Ast.containsNode(query, Functions::isVolatile);

@@ -77,6 +77,22 @@ final class DuckDbDefectsTest extends EngineTestBase {
   }
 
   @Test
+  void refusesAWindowOrRowCountInTheListOfAny() {
+    String source = " FROM range(1, 3) r(n)";
+
+    for (String test :
+        List.of(
+            "2 = ANY(list(n) OVER ())", "2 > ALL([0, max(n) OVER ()])", "2 = ANY([count(*)])")) {
+      assertFails(ErrorCode.INVALID_SQL, () -> query("SELECT " + test + source));
+    }
+    assertThat(query("SELECT 2 = ANY(list(n))" + source)).isEqualTo("true");
+    assertThat(query("SELECT 2 = ANY(SELECT count(*)" + source + ")")).isEqualTo("true");
+    assertThat(query("SELECT 2 = ANY([(SELECT count(*)" + source + ")])")).isEqualTo("true");
+    assertThat(query("SELECT 2 = ANY(SELECT unnest(list(n) OVER ())" + source + ")"))
+        .isEqualTo("true");
+  }
+
+  @Test
   void samplesBeforeAJoin() {
     // All 1,000 rows pass, or none, with a probability of 2^-999.
     assertThat(

@@ -1,6 +1,7 @@
 package dev.lockstep.sql.postgres;
 
 import com.google.common.base.Ascii;
+import dev.lockstep.sql.postgres.function.FunctionRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +31,11 @@ final class CallParser {
     Call call = readCall(name, receiver);
     if (SetFunctions.isSetReturning(name)) {
       scope.countSetFunction();
+    }
+    if (FunctionRules.isAggregate(name)
+        || name.equals("grouping")
+        || call.clauses().window() != null) {
+      scope.countAggregate();
     }
     return Operators.evaluateOperands(
             Calls.translateCall(call),

@@ -251,13 +251,18 @@ final class Comparisons {
   }
 
   static Expression compareWithArray(
-      Context context, Expression value, String operator, boolean isAll, Expression operand) {
+      Context context,
+      Expression value,
+      String operator,
+      boolean isAll,
+      Expression operand,
+      boolean allowsSubquery) {
     SqlType valueType = value.getKind() == Kind.NUMERIC ? SqlType.STORED_NUMERIC : value.getType();
     Expression array = context.resolveUnknown(operand, valueType.toArrayType());
     List<Expression> elements = array.getElements();
     if (array.getKind() == Kind.ARRAY && array.getType().getElementType().kind() == Kind.ARRAY) {
       return compareWithArray(
-          context, value, operator, isAll, context.format("flatten(%s)", array));
+          context, value, operator, isAll, context.format("flatten(%s)", array), allowsSubquery);
     }
     if (!elements.isEmpty()) {
       return operator.equals("=") && !isAll && value.getKind() != Kind.REAL
@@ -268,7 +273,7 @@ final class Comparisons {
                   elements, element -> context.applyOperator(operator, value, element)));
     }
     Expression element = Expression.of("unnest(" + array + ")", array.getType().getElementType());
-    if (!Operators.COMPARISONS.contains(operator)) {
+    if (!allowsSubquery || !Operators.COMPARISONS.contains(operator)) {
       Expression test =
           context.applyOperator(
               operator, value, Expression.of("lockstep_array_element", element.getType()));

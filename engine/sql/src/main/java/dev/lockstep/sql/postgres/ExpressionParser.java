@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import dev.lockstep.sql.lexer.Token;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -240,14 +241,23 @@ final class ExpressionParser {
         queries.isAtQuery()
             ? Comparisons.compareWithQuery(
                 context, left, operator + (isAll ? " ALL" : " ANY"), queries.readQuery(scope))
-            : VolatileOperands.applyRule(
-                context,
-                List.of(left, readExpression()),
-                operands ->
-                    Comparisons.compareWithArray(
-                        context, operands.getFirst(), operator, isAll, operands.getLast()));
+            : readArrayComparison(left, operator, isAll);
     cursor.expect(")");
     return result;
+  }
+
+  private Expression readArrayComparison(Expression left, String operator, boolean isAll) {
+    int previousAggregateCount = scope.getAggregateCount();
+    List<Expression> operands = List.of(left, readExpression());
+    // In a subquery, a window or an aggregate without a column would see that subquery's one row.
+    boolean allowsSubquery = scope.getAggregateCount() == previousAggregateCount;
+    Function<List<Expression>, Expression> rule =
+        values ->
+            Comparisons.compareWithArray(
+                context, values.getFirst(), operator, isAll, values.getLast(), allowsSubquery);
+    return allowsSubquery
+        ? VolatileOperands.applyRule(context, operands, rule)
+        : VolatileOperands.applyInLambda(context, operands, rule);
   }
 
   private Expression readTest(Expression value) {

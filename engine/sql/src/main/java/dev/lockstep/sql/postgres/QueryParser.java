@@ -221,6 +221,14 @@ final class QueryParser {
       throw DialectException.createUnsupported(
           "a recursive column whose scale grows",
           "cast it to the same numeric(p,s) or to double precision in both operands of the UNION");
+    } else if (anchor.kind() != type.kind()
+        && anchor.kind() != SqlType.Kind.UNKNOWN
+        && !(anchor.isInteger() && type.isInteger())) {
+      // The recursive operand has been translated for the type of the first one.
+      throw DialectException.createUnsupported(
+          "a recursive column that changes from %s to %s"
+              .formatted(anchor.getDisplayName(), type.getDisplayName()),
+          "cast it in the first operand of the UNION");
     }
   }
 

@@ -47,6 +47,7 @@ final class Scope {
   private @Nullable ItemExpansion itemExpansion;
   private @Nullable PivotInputs pivotInputs;
   private int setFunctionCount;
+  private int aggregateCount;
   private boolean hasMergedColumns;
 
   Scope(@Nullable Scope parent) {
@@ -307,6 +308,15 @@ final class Scope {
 
   int getSetFunctionCount() {
     return setFunctionCount;
+  }
+
+  /** Counts a call of an aggregate or a window function. */
+  void countAggregate() {
+    aggregateCount++;
+  }
+
+  int getAggregateCount() {
+    return aggregateCount;
   }
 
   /** Records that USING has converted the column {@code name} of one side to {@code type}. */

@@ -38,8 +38,14 @@ final class VolatileOperands {
   static Expression applyRepeatingRule(
       Context context, List<Expression> operands, Function<List<Expression>, Expression> rule) {
     return isVolatile(operands.getFirst())
-        ? new VolatileOperands(context, operands, rule).renderLambda()
+        ? applyInLambda(context, operands, rule)
         : rule.apply(operands);
+  }
+
+  /** Evaluates each operand once and in place, and applies {@code rule} to the values. */
+  static Expression applyInLambda(
+      Context context, List<Expression> operands, Function<List<Expression>, Expression> rule) {
+    return new VolatileOperands(context, operands, rule).renderLambda();
   }
 
   /** Like {@link #applyRule}. A lambda cannot hold an aggregate or a set-returning function. */
@@ -56,7 +62,16 @@ final class VolatileOperands {
       throw DialectException.createUnsupported(
           "a random argument of " + call.name(), "compute it in a subquery");
     }
-    return translator.apply(call);
+    Expression result = translator.apply(call);
+    Expression filter = call.clauses().filter();
+    if (filter != null
+        && isVolatile(filter)
+        && !call.arguments().stream().allMatch(value -> value.getType().isFloat())
+        && isRepeated(result, filter.getBareSql())) {
+      throw DialectException.createUnsupported(
+          "a random FILTER of " + call.name(), "compute the condition in a subquery");
+    }
+    return result;
   }
 
   private static boolean isVolatile(Expression operand) {
@@ -94,9 +109,12 @@ final class VolatileOperands {
   }
 
   private boolean hasRepetition() {
-    String sql = body.getSql();
-    return volatileReferences.stream()
-        .anyMatch(reference -> sql.indexOf(reference) != sql.lastIndexOf(reference));
+    return volatileReferences.stream().anyMatch(reference -> isRepeated(body, reference));
+  }
+
+  private static boolean isRepeated(Expression expression, String part) {
+    String sql = expression.getSql();
+    return sql.indexOf(part) != sql.lastIndexOf(part);
   }
 
   private Expression renderLambda() {

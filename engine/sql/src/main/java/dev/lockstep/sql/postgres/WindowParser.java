@@ -1,5 +1,7 @@
 package dev.lockstep.sql.postgres;
 
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,7 +73,29 @@ final class WindowParser {
       parts.add(Call.renderOrder(sortKeys));
     }
     parts.addAll(frame);
-    return "(" + String.join(" ", parts) + ")";
+    return "(" + replaceErrorCalls(String.join(" ", parts)) + ")";
+  }
+
+  /** DuckDB refuses its volatile {@code error} in a key, so a failing cast raises the message. */
+  private static String replaceErrorCalls(String sql) {
+    List<Token> tokens = Lexer.tokenize(sql);
+    StringBuilder result = new StringBuilder();
+    int copiedLength = 0;
+    for (int index = 0; index + 3 < tokens.size(); index++) {
+      Token message = tokens.get(index + 2);
+      if (tokens.get(index).matches("error")
+          && tokens.get(index + 1).matches("(")
+          && message.kind() == Token.Kind.STRING
+          && tokens.get(index + 3).matches(")")) {
+        result
+            .append(sql, copiedLength, tokens.get(index).offset())
+            .append("CASE WHEN CAST('SQLSTATE ' || ")
+            .append(message.text())
+            .append(" AS INTEGER) = 0 THEN NULL END");
+        copiedLength = tokens.get(index + 3).getEndOffset();
+      }
+    }
+    return result.append(sql, copiedLength, sql.length()).toString();
   }
 
   /** Also converts the sort key to the type in which PostgreSQL applies the offset. */

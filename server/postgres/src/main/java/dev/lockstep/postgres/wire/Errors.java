@@ -72,7 +72,7 @@ public final class Errors {
   /** The message of a call such as {@code error('22012: division by zero')} in translated SQL. */
   private static final Pattern RAISED_ERROR =
       Pattern.compile(
-          "(?s)(?:Invalid Input Error: (?:java.lang.ArithmeticException: )?|Conversion Error: Could not convert string '(?=0A000))"
+          "(?s)(?:Invalid Input Error: (?:java.lang.ArithmeticException: )?|Conversion Error: Could not convert string '(?:SQLSTATE |(?=0A000)))"
               + "(\\w{5}): (.*?)(?:' to INT32.*|\\n\\tat .*)?");
 
   private Errors() {}
