@@ -1,7 +1,6 @@
 package dev.lockstep.sql.postgres;
 
 import com.google.common.base.Ascii;
-import dev.lockstep.sql.postgres.function.FunctionRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,14 +28,7 @@ final class CallParser {
   /** Translates a call. {@code receiver} has the operand of DuckDB's form {@code x.f()}, if any. */
   Expression readFunction(String name, List<Expression> receiver) {
     Call call = readCall(name, receiver);
-    if (SetFunctions.isSetReturning(name)) {
-      scope.countSetFunction();
-    }
-    if (FunctionRules.isAggregate(name)
-        || name.equals("grouping")
-        || call.clauses().window() != null) {
-      scope.countAggregate();
-    }
+    scope.getCallCounts().countCall(call);
     return Operators.evaluateOperands(
             Calls.translateCall(call),
             Set.of("coalesce", "if", "ifnull").contains(name) ? List.of() : call.arguments())

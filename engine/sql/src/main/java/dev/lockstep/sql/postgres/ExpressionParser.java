@@ -247,10 +247,10 @@ final class ExpressionParser {
   }
 
   private Expression readArrayComparison(Expression left, String operator, boolean isAll) {
-    int previousAggregateCount = scope.getAggregateCount();
+    int previousAggregateCount = scope.getCallCounts().getAggregateCount();
     List<Expression> operands = List.of(left, readExpression());
     // In a subquery, a window or an aggregate without a column would see that subquery's one row.
-    boolean allowsSubquery = scope.getAggregateCount() == previousAggregateCount;
+    boolean allowsSubquery = scope.getCallCounts().getAggregateCount() == previousAggregateCount;
     Function<List<Expression>, Expression> rule =
         values ->
             Comparisons.compareWithArray(

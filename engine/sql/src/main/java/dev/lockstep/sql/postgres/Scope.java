@@ -46,8 +46,7 @@ final class Scope {
   private Supplier<List<Expression>> inputColumns = () -> List.of(OPAQUE_COLUMNS);
   private @Nullable ItemExpansion itemExpansion;
   private @Nullable PivotInputs pivotInputs;
-  private int setFunctionCount;
-  private int aggregateCount;
+  private final CallCounts callCounts = new CallCounts();
   private boolean hasMergedColumns;
 
   Scope(@Nullable Scope parent) {
@@ -301,22 +300,8 @@ final class Scope {
     return count == 0 ? UNNAMED_SUBQUERY : UNNAMED_SUBQUERY + (count + 1);
   }
 
-  /** Counts a call of a set-returning function outside FROM. */
-  void countSetFunction() {
-    setFunctionCount++;
-  }
-
-  int getSetFunctionCount() {
-    return setFunctionCount;
-  }
-
-  /** Counts a call of an aggregate or a window function. */
-  void countAggregate() {
-    aggregateCount++;
-  }
-
-  int getAggregateCount() {
-    return aggregateCount;
+  CallCounts getCallCounts() {
+    return callCounts;
   }
 
   /** Records that USING has converted the column {@code name} of one side to {@code type}. */

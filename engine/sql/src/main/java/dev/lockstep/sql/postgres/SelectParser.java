@@ -160,13 +160,13 @@ final class SelectParser {
 
   private String readQuantifier() {
     if (cursor.accept("distinct", "on", "(")) {
-      int setFunctionCount = scope.getSetFunctionCount();
+      int setFunctionCount = scope.getCallCounts().getSetFunctionCount();
       List<Expression> distinctKeys =
           cursor.readListUntil(
               ")", () -> keys.readSortKey(listOutputs(), /* needsPosition= */ false));
       // Unless a key returns a set, PostgreSQL expands sets after DISTINCT ON, and DuckDB before.
       if (!setValues.isEmpty()
-          && scope.getSetFunctionCount() == setFunctionCount
+          && scope.getCallCounts().getSetFunctionCount() == setFunctionCount
           && distinctKeys.stream()
               .flatMap(key -> Query.findOutput(listOutputs(), key).stream())
               .noneMatch(setValues::contains)) {
@@ -202,7 +202,7 @@ final class SelectParser {
       cursor.expect(":");
     }
     int start = cursor.getPosition();
-    int setFunctionCount = scope.getSetFunctionCount();
+    int setFunctionCount = scope.getCallCounts().getSetFunctionCount();
     ItemExpansion expansion = new ItemExpansion(cursor);
     List<Expression> values = new ArrayList<>();
     scope.setItemExpansion(expansion);
@@ -225,7 +225,7 @@ final class SelectParser {
     if (alias != null) {
       values.forEach(scope::addAlias);
     }
-    if (scope.getSetFunctionCount() > setFunctionCount) {
+    if (scope.getCallCounts().getSetFunctionCount() > setFunctionCount) {
       setValues.addAll(values);
     }
     return values;
