@@ -8,6 +8,13 @@
 
 **Cause.** The stored order is a property of whole files.
 
-**Fix left to try.** An order that follows from the visible rows alone needs a sort of each scan by all columns that it reads, which must spill. It has not been built.
+**Attempt.** Only a sort of each scan by all columns that it reads gives an order that follows from the visible rows alone. That sort was tried in SQL, on 3 million rows of a two-node cluster on a loaded machine (three warm runs each):
+
+| Query | Stored order | Sorted scan |
+|---|--:|--:|
+| Ten rows | 7 to 32 ms | 300 to 332 ms |
+| A sum and a count | 107 to 128 ms | 897 to 1,058 ms |
+
+A `LIMIT` would read the tenant's whole table, and the Java executor's sort cannot spill, so it was not built into the scan. Ordering entries by their sequence would pass the test below, but compaction, whose timing depends on hidden rows, would still move rows.
 
 **Test.** `HiddenRowsTest.returnsRowsInOneOrderWhateverTheSizeOfHiddenRows` is expected to fail.

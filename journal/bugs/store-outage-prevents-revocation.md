@@ -27,4 +27,4 @@ None while the store answers. A node of 0.3.0 ignores a pending revocation until
 
 ## Tests
 
-`RevocationFaultTest.revokesATokenWhileTheStoreRefusesWrites` and `revokesATokenWhileTheStoreHangs`, and `JwtTest.deletesAnIssuerWhileTheStoreRefusesWritesButNotItsSuccessor`.
+`RevocationFaultTest.revokesATokenWhileTheStoreRefusesWrites` and `revokesManyTokensWhileTheStoreHangs`, and `JwtTest.deletesAnIssuerWhileTheStoreRefusesWritesButNotItsSuccessor`.

@@ -71,6 +71,7 @@ public final class AccessLog implements AutoCloseable {
   private final Batcher<Boolean> refreshes = new Batcher<>(_ -> refreshState());
   private final Batcher<Boolean> notifications = new Batcher<>(_ -> handleNotification());
   private final Batcher<Update> updates = new Batcher<>(this::writeUpdates);
+  private final Batcher<PendingRevocation> announcements = new Batcher<>(this::announceRevocations);
   private final AtomicBoolean isRefreshing = new AtomicBoolean();
   private final PendingRevocations pendingRevocations = new PendingRevocations();
   private final AtomicBoolean isStoringRevocations = new AtomicBoolean();
@@ -205,17 +206,22 @@ public final class AccessLog implements AutoCloseable {
       return;
     }
     pendingRevocations.addRevocation(revocation);
-    AccessPointer.addRevocation(catalog, revocation);
+    CompletableFuture<?> announcement = announcements.submitRequest(revocation);
     try {
       // A refusal means that another node has stored the revocation first.
       Futures.await(write);
     } catch (LockstepException e) {
+      Futures.await(announcement);
       throw new LockstepException(
           e.getCode(),
           "the revocation is in effect, but not durable until a node can store it; repeat it once the store accepts writes: "
               + e.getMessage(),
           e);
     }
+  }
+
+  private void announceRevocations(List<PendingRevocation> revocations) {
+    AccessPointer.addRevocations(catalog, revocations);
   }
 
   PendingRevocations getPendingRevocations() {

@@ -9,7 +9,11 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.Messages;
 import dev.lockstep.server.proto.AccessEntry;
+import dev.lockstep.server.proto.PendingRevocationMessage;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -53,13 +57,18 @@ final class AccessPointer {
                     .build());
   }
 
-  static void addRevocation(Catalog catalog, PendingRevocation revocation) {
+  static void addRevocations(Catalog catalog, List<PendingRevocation> revocations) {
     updatePointer(
         catalog,
-        pointer ->
-            pointer.getPendingRevocationsList().contains(revocation.toMessage())
-                ? pointer
-                : pointer.toBuilder().addPendingRevocations(revocation.toMessage()).build());
+        pointer -> {
+          Set<PendingRevocationMessage> pending =
+              new LinkedHashSet<>(pointer.getPendingRevocationsList());
+          revocations.forEach(revocation -> pending.add(revocation.toMessage()));
+          return pointer.toBuilder()
+              .clearPendingRevocations()
+              .addAllPendingRevocations(pending)
+              .build();
+        });
   }
 
   private static void updatePointer(Catalog catalog, UnaryOperator<AccessEntry> change) {

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -165,23 +166,28 @@ class RevocationFaultTest {
   }
 
   @Test
-  void revokesATokenWhileTheStoreHangs() {
+  void revokesManyTokensWhileTheStoreHangs() {
     TokenStore node = startNode(catalog);
     TokenStore other = startNode(catalog);
-    TokenStore.IssuedToken token = createToken(node);
+    List<TokenStore.IssuedToken> tokens =
+        Stream.generate(() -> createToken(node)).limit(100).toList();
     putGate = new CountDownLatch(1);
 
-    CompletableFuture<?> revocation =
-        CompletableFuture.runAsync(
-            () -> node.revokeToken(ADMIN, token.info().id()), Futures.VIRTUAL_THREADS);
+    List<CompletableFuture<Void>> revocations =
+        tokens.stream()
+            .map(
+                token ->
+                    CompletableFuture.runAsync(
+                        () -> node.revokeToken(ADMIN, token.info().id()), Futures.VIRTUAL_THREADS))
+            .toList();
     try {
-      TestCluster.waitUntil(() -> isRefused(other, token));
-      assertThat(revocation).isNotDone();
+      TestCluster.waitUntil(() -> tokens.stream().allMatch(token -> isRefused(other, token)));
+      assertThat(revocations).noneMatch(CompletableFuture::isDone);
     } finally {
       putGate.countDown();
     }
 
-    Futures.await(revocation);
+    revocations.forEach(CompletableFuture::join);
     assertThat(other.listTokens(ADMIN)).isEmpty();
   }
 
