@@ -30,14 +30,16 @@ final class DifferentialTest {
             ClusterOptions.DEFAULTS
                 .withProcessCounts(1, 1, 1)
                 .withNodeOptions(Map.of("disable", "warm_up")));
-    Multiset<Counter> counters;
+    DifferentialRun.Summary summary;
     try {
-      counters = run.runSeeds(directory, reproductions::add).counters();
+      summary = run.runSeeds(directory, reproductions::add);
     } finally {
       cluster.stopAll();
     }
 
+    Multiset<Counter> counters = summary.counters();
     assertThat(reproductions).isEmpty();
+    assertThat(summary.listExceededCounters()).isEmpty();
     assertThat(counters.count(Counter.COMPACTIONS)).isEqualTo(2 * SEED_COUNT);
     assertThat(counters.count(Counter.OLD_VERSION_READS)).isGreaterThan(5 * SEED_COUNT);
     assertThat(counters.count(Counter.NON_EMPTY_RESULTS)).isGreaterThan(80 * SEED_COUNT);

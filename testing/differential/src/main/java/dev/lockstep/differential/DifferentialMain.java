@@ -90,6 +90,7 @@ public final class DifferentialMain implements Callable<Integer> {
           Ascii.toLowerCase(counter.name()) + ": " + summary.counters().count(counter));
     }
     System.out.println("failed_seeds: " + summary.failedSeeds());
-    return summary.failedSeeds().isEmpty() ? 0 : 1;
+    System.out.println("exceeded_counters: " + summary.listExceededCounters());
+    return summary.failedSeeds().isEmpty() && summary.listExceededCounters().isEmpty() ? 0 : 1;
   }
 }

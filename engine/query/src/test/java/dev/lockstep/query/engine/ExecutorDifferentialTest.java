@@ -61,6 +61,7 @@ final class ExecutorDifferentialTest {
 
   private static final String EQUAL = "equal in Java";
   private static final String EQUAL_IN_DUCKDB = "equal in DuckDB";
+  private static final String REFUSED_JSON_ORDER = "refused order of JSON values";
   private static final String AVOIDED_ERROR = "error in the reference only";
 
   /** Forms that one round of generated statements is unlikely to reach. All are ordered. */
@@ -198,6 +199,8 @@ final class ExecutorDifferentialTest {
     assertThat(parallelOutcomes.count(EQUAL)).isGreaterThan(parallelOutcomes.size() * 99 / 100);
     assertThat(workerCheckpointCount).hasValueGreaterThan(parallelOutcomes.size());
     assertThat(outcomes.count(AVOIDED_ERROR)).isLessThan(outcomes.size() / 100);
+    assertThat(outcomes.count(REFUSED_JSON_ORDER)).isLessThan(outcomes.size() / 50);
+    assertThat(forcedOutcomes.count(REFUSED_JSON_ORDER)).isLessThan(forcedOutcomes.size() / 10);
     assertThat(forcedOutcomes.count(EQUAL_IN_DUCKDB)).isGreaterThan(forcedOutcomes.size() * 3 / 4);
   }
 
@@ -351,10 +354,13 @@ final class ExecutorDifferentialTest {
           ReferenceResults.formatResult(
               result.getColumns(), result.readAllRows(), statement.isOrdered);
     } catch (LockstepException e) {
-      // Only DuckDB reports errors in SQL, except for JSON values, which it would order as text.
+      // DuckDB would order JSON values as text. Only DuckDB reports other errors in SQL.
+      if (e.getMessage().startsWith("a JSON value has no order")
+          && reference.ordersJson(version, sql)) {
+        return REFUSED_JSON_ORDER;
+      }
       if (e.getCode() != ErrorCode.INVALID_SQL
           || !(ROW_ERROR.matcher(e.getMessage()).lookingAt()
-              || (sql.contains("json_") && e.getMessage().startsWith("a JSON value has no order"))
               || reference
                   .computeResult(version, sql, statement.isOrdered)
                   .getFirst()

@@ -8,6 +8,7 @@ import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Doubles;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.differential.engine.ReferencePlan;
 import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.duckdb.child.Jdbc;
 import dev.lockstep.duckdb.child.RowReader;
@@ -75,6 +76,14 @@ final class ReferenceResults implements AutoCloseable {
       return result;
     } catch (SQLException | LockstepException e) {
       return List.of(Ascii.truncate(e.getMessage(), 200, ""));
+    }
+  }
+
+  boolean ordersJson(int version, String sql) {
+    try {
+      return ReferencePlan.readPlan(getSession(version), sql).ordersJson();
+    } catch (SQLException e) {
+      throw new AssertionError("cannot plan sql=" + sql, e);
     }
   }
 

@@ -16,6 +16,8 @@ public enum Counter {
   SHARED_ERRORS,
   /** Statements that the cluster refused because they order JSON values. */
   JSON_ORDER_REFUSALS,
+  /** Statements that were not compared, because DuckDB rounds a decimal to a common type. */
+  ROUNDED_REFERENCES,
   /** Statements that the cluster refused, and that have an expression that fails on a live row. */
   ORDER_DEPENDENT_ERRORS
 }

@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Callable;
@@ -31,8 +32,34 @@ import org.jspecify.annotations.Nullable;
  */
 public record DifferentialRun(
     long firstSeed, long seedCount, Duration duration, int threadCount, Duration minimizeTimeout) {
+  private static final Map<Counter, Integer> MAX_PERCENTAGES =
+      Map.of(
+          Counter.JSON_ORDER_REFUSALS, 5,
+          Counter.ROUNDED_REFERENCES, 2,
+          Counter.ORDER_DEPENDENT_ERRORS, 5,
+          Counter.SHARED_ERRORS, 10);
+
+  /** One history can have a far larger share, so a shorter run has the limits of this many. */
+  private static final int MIN_STATEMENT_COUNT = 1_500;
+
   /** The seeds that showed a difference, and how much was compared. */
-  public record Summary(List<Long> failedSeeds, Multiset<Counter> counters) {}
+  public record Summary(List<Long> failedSeeds, Multiset<Counter> counters) {
+    /** Returns the counters of uncompared statements that exceed their share of all statements. */
+    public List<Counter> listExceededCounters() {
+      int total =
+          counters.count(Counter.EQUAL_RESULTS)
+              + counters.count(Counter.COMMITS)
+              + MAX_PERCENTAGES.keySet().stream().mapToInt(counters::count).sum();
+      return MAX_PERCENTAGES.entrySet().stream()
+          .filter(
+              limit ->
+                  100L * counters.count(limit.getKey())
+                      > (long) limit.getValue() * Math.max(total, MIN_STATEMENT_COUNT))
+          .map(Map.Entry::getKey)
+          .sorted()
+          .toList();
+    }
+  }
 
   /** Passes the reproduction of each difference to {@code reporter}, from any thread. */
   public Summary runSeeds(Path clusterDirectory, Consumer<String> reporter)

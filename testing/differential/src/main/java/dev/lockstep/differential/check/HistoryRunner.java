@@ -7,6 +7,7 @@ import dev.lockstep.differential.engine.ClusterClient;
 import dev.lockstep.differential.engine.ClusterDataset;
 import dev.lockstep.differential.engine.Outcome;
 import dev.lockstep.differential.engine.ReferenceDatabase;
+import dev.lockstep.differential.engine.ReferencePlan;
 import dev.lockstep.differential.history.Query;
 import dev.lockstep.differential.history.Statement;
 import dev.lockstep.differential.history.Step;
@@ -16,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,14 +32,13 @@ final class HistoryRunner {
   private record Expectation(
       Query query,
       Outcome outcome,
+      boolean ordersJson,
+      boolean roundsDecimal,
       boolean mayFail,
       List<String> constantErrors,
       Supplier<List<List<Object>>> unlimitedRows) {}
 
   private record PendingRead(int stepIndex, long version, Expectation expectation) {}
-
-  /** The grammar's names of JSON columns, and its JSON casts and functions. */
-  private static final Pattern JSON_VALUE = Pattern.compile("\\b(j|doc|JSON|json_extract)\\b");
 
   private final ClusterDataset dataset;
   private final ReferenceDatabase reference;
@@ -105,6 +104,8 @@ final class HistoryRunner {
                 new Expectation(
                     query,
                     current.outcome(),
+                    current.ordersJson(),
+                    current.roundsDecimal(),
                     current.mayFail(),
                     current.constantErrors(),
                     () -> rows)));
@@ -148,9 +149,12 @@ final class HistoryRunner {
   private Expectation createExpectation(Query query, String sql, boolean mayFail)
       throws SQLException {
     Outcome outcome = reference.runQuery(sql + query.limitClause());
+    ReferencePlan plan = reference.readPlan(sql);
     return new Expectation(
         query,
         outcome,
+        plan.ordersJson(),
+        plan.roundsDecimal(),
         mayFail,
         outcome instanceof Outcome.Rows ? reference.listConstantErrors(sql) : List.of(),
         () -> reference.runQuery(sql) instanceof Outcome.Rows result ? result.rows() : List.of());
@@ -172,8 +176,13 @@ final class HistoryRunner {
 
   private static Optional<Mismatch> compareOutcome(
       Expectation expectation, Outcome outcome, Multiset<Counter> counters) {
-    if (refusesJsonOrder(outcome) && hasJsonValue(expectation)) {
+    if (refusesJsonOrder(outcome) && expectation.ordersJson()) {
       counters.add(Counter.JSON_ORDER_REFUSALS);
+      return Optional.empty();
+    }
+    if (expectation.roundsDecimal()
+        && (outcome instanceof Outcome.Rows || refusesRounding(outcome))) {
+      counters.add(Counter.ROUNDED_REFERENCES);
       return Optional.empty();
     }
     if (isEvaluationError(outcome)
@@ -200,10 +209,19 @@ final class HistoryRunner {
   private Optional<Mismatch> checkWrite(Step.Write write)
       throws IOException, InterruptedException, SQLException {
     boolean mayFail = write.referenceStatements().stream().anyMatch(reference::hasFailingRow);
+    List<String> statements =
+        write.referenceStatements().stream()
+            .map(mayFail ? Statement::guardedSql : Statement::referenceSql)
+            .toList();
+    List<ReferencePlan> plans = reference.readPlans(statements);
+    if (plans.stream().anyMatch(ReferencePlan::roundsDecimal)) {
+      // Neither side applies it, so later statements on a view that it creates fail on both.
+      counters.add(Counter.ROUNDED_REFERENCES);
+      return Optional.empty();
+    }
     Outcome actual =
         dataset.commitOperations(write.operations().stream().map(this::addRestoreVersion).toList());
-    if (refusesJsonOrder(actual)
-        && write.referenceStatements().stream().anyMatch(HistoryRunner::namesJsonValue)) {
+    if (refusesJsonOrder(actual) && plans.stream().anyMatch(ReferencePlan::ordersJson)) {
       counters.add(Counter.JSON_ORDER_REFUSALS);
       return Optional.empty();
     }
@@ -212,13 +230,14 @@ final class HistoryRunner {
       return Optional.empty();
     }
     counters.add(Counter.COMMITS, actual instanceof Outcome.Committed ? 1 : 0);
-    return compareErrors(
-        reference.runTransaction(
-            write.referenceStatements().stream()
-                .map(mayFail ? Statement::guardedSql : Statement::referenceSql)
-                .toList()),
-        actual,
-        counters);
+    Outcome expected = reference.runTransaction(statements);
+    if (actual instanceof Outcome.Committed && expected instanceof Outcome.Failure failure) {
+      Optional<List<String>> guarded = reference.removeUnneededConstant(statements, failure);
+      if (guarded.isPresent()) {
+        expected = reference.runTransaction(guarded.get());
+      }
+    }
+    return compareErrors(expected, actual, counters);
   }
 
   private static Optional<Mismatch> compareErrors(
@@ -247,15 +266,10 @@ final class HistoryRunner {
         && (message.contains("Conversion Error") || message.contains("Out of Range Error"));
   }
 
-  /** A star can select a JSON column without naming it. */
-  private static boolean hasJsonValue(Expectation expectation) {
-    return namesJsonValue(expectation.query().getStatement())
-        || (expectation.outcome() instanceof Outcome.Rows rows
-            && rows.columns().stream().anyMatch(column -> column.type().equals("JSON")));
-  }
-
-  private static boolean namesJsonValue(Statement statement) {
-    return JSON_VALUE.matcher(statement.referenceSql()).find();
+  private static boolean refusesRounding(Outcome outcome) {
+    return outcome instanceof Outcome.Failure(String message, boolean isRefusal)
+        && isRefusal
+        && message.contains("cast both to one DECIMAL type");
   }
 
   /** DuckDB orders JSON values as text, which the cluster refuses on purpose. */

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -34,6 +35,8 @@ public final class ReferenceDatabase implements AutoCloseable {
       Pattern.compile("CAST\\('(?<text>[-.\\d]+)' AS (?<type>DECIMAL\\(\\d+,\\d+\\))\\)");
 
   private static final Pattern IN_PLACE_UPDATE = Pattern.compile("\\bUPDATE |OR REPLACE INTO ");
+  private static final String TABLES_QUERY =
+      "SELECT format('\"{}\".\"{}\"', schema_name, table_name) FROM duckdb_tables() ORDER BY 1";
   private static final String FLOAT_COLUMNS_QUERY =
       """
       SELECT format('"{}" ("{}")', table_name, column_name) FROM duckdb_columns()
@@ -70,18 +73,8 @@ public final class ReferenceDatabase implements AutoCloseable {
    * bounds of the type as the constant, returns {@code sql} with NULL.
    */
   public Optional<String> removeUnneededConstant(String sql, Outcome.Failure failure) {
-    Matcher overflow = DECIMAL_OVERFLOW.matcher(failure.message());
-    if (!overflow.lookingAt()) {
-      return Optional.empty();
-    }
-    String literal = "'" + overflow.group("text") + "'";
-    int precision = Integer.parseInt(requireNonNull(overflow.group("precision")));
-    int scale = Integer.parseInt(requireNonNull(overflow.group("scale")));
-    String maximum = new BigDecimal("9".repeat(precision)).movePointLeft(scale).toPlainString();
     List<String> variants =
-        Stream.of("NULL", "0", "'" + maximum + "'", "'-" + maximum + "'")
-            .map(value -> sql.replace(literal, value + "::" + overflow.group("type")))
-            .toList();
+        listSubstitutions(failure).stream().map(substitution -> substitution.apply(sql)).toList();
     Set<Multiset<List<Object>>> results = new HashSet<>();
     for (String variant : variants) {
       if (!(runQuery(variant) instanceof Outcome.Rows result)) {
@@ -90,6 +83,57 @@ public final class ReferenceDatabase implements AutoCloseable {
       results.add(HashMultiset.create(result.rows()));
     }
     return results.size() == 1 ? Optional.of(variants.getFirst()) : Optional.empty();
+  }
+
+  /** The same for a write, after which the tables must be equal. Changes nothing. */
+  public Optional<List<String>> removeUnneededConstant(
+      List<String> statements, Outcome.Failure failure) throws SQLException {
+    Set<List<Multiset<List<Object>>>> states = new HashSet<>();
+    List<List<String>> variants =
+        listSubstitutions(failure).stream()
+            .map(substitution -> statements.stream().map(substitution).toList())
+            .toList();
+    for (List<String> variant : variants) {
+      executeSql("BEGIN");
+      try {
+        for (String sql : variant) {
+          executeSql(sql);
+        }
+        states.add(readTables());
+      } catch (SQLException _) {
+        return Optional.empty();
+      } finally {
+        executeSql("ROLLBACK");
+      }
+    }
+    return states.size() == 1 ? Optional.of(variants.getFirst()) : Optional.empty();
+  }
+
+  /** A canonical text is a string literal. */
+  private List<Multiset<List<Object>>> readTables() {
+    return readRows(TABLES_QUERY).stream()
+        .<Multiset<List<Object>>>map(
+            row -> HashMultiset.create(readRows("FROM query_table(" + row.getFirst() + ")")))
+        .toList();
+  }
+
+  private List<List<Object>> readRows(String sql) {
+    return ((Outcome.Rows) runQuery(sql)).rows();
+  }
+
+  private static List<UnaryOperator<String>> listSubstitutions(Outcome.Failure failure) {
+    Matcher overflow = DECIMAL_OVERFLOW.matcher(failure.message());
+    if (!overflow.lookingAt()) {
+      return List.of();
+    }
+    String literal = "'" + overflow.group("text") + "'";
+    int precision = Integer.parseInt(requireNonNull(overflow.group("precision")));
+    int scale = Integer.parseInt(requireNonNull(overflow.group("scale")));
+    String maximum = new BigDecimal("9".repeat(precision)).movePointLeft(scale).toPlainString();
+    return Stream.of("NULL", "0", "'" + maximum + "'", "'-" + maximum + "'")
+        .<UnaryOperator<String>>map(
+            value -> sql -> sql.replace(literal, value + "::" + overflow.group("type")))
+        .toList();
   }
 
   /**
@@ -138,6 +182,31 @@ public final class ReferenceDatabase implements AutoCloseable {
     } catch (SQLException e) {
       return createFailure(e);
     }
+  }
+
+  public ReferencePlan readPlan(String sql) throws SQLException {
+    return ReferencePlan.readPlan(connection, sql);
+  }
+
+  /**
+   * Returns the plans of {@code statements}, each after the effects of those before it, and changes
+   * nothing.
+   */
+  public List<ReferencePlan> readPlans(List<String> statements) throws SQLException {
+    List<ReferencePlan> plans = new ArrayList<>();
+    executeSql("BEGIN");
+    try {
+      for (String sql : statements) {
+        plans.add(readPlan(sql));
+        if (plans.size() < statements.size()) {
+          executeSql(sql);
+        }
+      }
+    } catch (SQLException _) {
+      // No statement after a failed one runs.
+    }
+    executeSql("ROLLBACK");
+    return plans;
   }
 
   /** Shows which errors the optimizer can cause. Its rows are no reference. */
