@@ -26,4 +26,4 @@ Nine lines of `JsonComparisonTest`.
 ## Cost
 
 A statement that needs these casts, and compares text with a number, is planned up to twice more for each such number. Not measured.
-The check does not trace single columns; see [what remains](json-text-column-changes-comparison.md).
+The check did not trace single columns; see [the later fix](json-text-column-changes-comparison.md).

@@ -7,12 +7,17 @@
 
 ## Symptom
 
-A view with `1 / 3000000.0` gives 24 decimals on the PostgreSQL port, and that value rounded to 22 over HTTP.
+A view with `1 / 3000000.0` gives 24 decimals on the PostgreSQL port, and that value rounded to 22 over HTTP. At least 16 digits agree, since an inexact value below 1e-7 is an error.
 
 ## Cause
 
 PostgreSQL gives each quotient its own scale. A column of DuckDB has one scale and at most 38 digits, so the view's stored SQL casts to `DECIMAL(38,22)`.
-Equal values need a result type without a fixed scale in the HTTP API. Refusing such views over HTTP would stop every view with `avg`. Neither was attempted.
+No scale fits all rows: an average of 10^15 and this quotient need 40 digits in one column. Text would be exact, but a statement over the view could no longer compute with it.
+
+## Failed attempts
+
+`Numbers.storeNumeric` was made to fail for every inexact value. The tests of views passed, and the case above became an error. But so does an error rate of 1 in 30,000, and the product of two averages, depending on the rows of the day.
+A dashboard over HTTP would stop for a difference after the 16th digit, so the change was undone.
 
 ## Test
 

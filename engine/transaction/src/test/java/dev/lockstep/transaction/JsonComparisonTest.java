@@ -9,6 +9,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** DuckDB would round a JSON value that meets a number, or compare the two as text. */
@@ -149,14 +151,49 @@ class JsonComparisonTest extends WarehouseTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/json-text-column-changes-comparison.md",
-      withExceptions = AssertionError.class)
   void comparesPlainTextAsDuckDbDoesBesideAColumnOfJsonText() {
     assertThat(
             warehouse.query(
                 "SELECT id FROM (SELECT id, id || '.4' AS release, s ->> 't' AS t FROM d.r) WHERE release = 1"))
         .containsExactly("1");
+  }
+
+  /** Each query has the plain text {@code p} and the JSON text {@code t}. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FROM x",
+        "SELECT t, p, id FROM x ORDER BY id DESC LIMIT 5",
+        "SELECT DISTINCT t, id, p FROM x",
+        "SELECT max(t) AS t, p, max(id) AS id FROM x GROUP BY ROLLUP (p) HAVING grouping(p) = 0",
+        "SELECT id, max(p) OVER w AS p, max(t) OVER w AS t FROM x WINDOW w AS (PARTITION BY id)",
+        "SELECT id, unnest([t]) AS t, unnest([p]) AS p FROM x",
+        "SELECT a.id, a.p, b.t FROM x a FULL JOIN x b ON a.id = b.id",
+        "SELECT a.id, b.p, a.t FROM x a, x b WHERE a.id = b.id",
+        "SELECT a.id, b.p, b.t FROM x a ASOF JOIN x b ON a.id >= b.id",
+        "FROM x a WHERE id IN (SELECT id FROM x) AND EXISTS (FROM x WHERE id = a.id)",
+        "SELECT id, (SELECT t FROM x WHERE id = a.id) AS t, (SELECT a.p) AS p FROM x a",
+        "SELECT id, p, '7' AS t FROM x WHERE false UNION ALL FROM x"
+      })
+  void tracesEachColumnOfText(String query) {
+    String sql =
+        "WITH x AS (SELECT id, id || '.4' AS p, s ->> 't' AS t FROM d.r) SELECT id FROM (%s) WHERE "
+            .formatted(query);
+
+    assertThat(warehouse.query(sql + "p = 1 AND t <> 50")).containsExactly("1");
+    assertThat(warehouse.query(sql + "p = id")).hasSize(3);
+    assertRefused(query, () -> warehouse.query(sql + "t = id"));
+  }
+
+  @Test
+  void tracesEachSideOfAJoin() {
+    String sql =
+        "SELECT count(*) FROM d.r JOIN (SELECT id || '.4' AS p, s ->> 't' AS t FROM d.r) x ON ";
+
+    assertThat(warehouse.query(sql + "id = p")).containsExactly("3");
+    assertRefused("equality", () -> warehouse.query(sql + "id = t"));
+    assertRefused("disjunction", () -> warehouse.query(sql + "id = t OR id = p"));
+    assertRefused("residual", () -> warehouse.query(sql + "id = p AND id + length(p) = t"));
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.lockstep.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.outcome.Outcome;
@@ -26,7 +27,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After any DDL, a view means what it meant at its creation, or the DDL or the view fails. */
 class ViewSignatureTest extends EndpointTestBase {
@@ -238,15 +238,38 @@ class ViewSignatureTest extends EndpointTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/view-with-column-list-fails-after-rename.md",
-      withExceptions = LockstepException.class)
   void followsARenamedColumnThatItReadsByPosition() throws SQLException {
     createTables();
     executeInEngine("CREATE VIEW v(p, q) AS SELECT * FROM u");
     executeInEngine("ALTER TABLE u RENAME COLUMN n TO amount");
 
     assertThat(queryInEngine("SELECT sum(q) FROM v")).containsExactly("80");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE TABLE r AS SELECT 1 AS a, 3 AS c",
+        "ALTER TABLE r DROP COLUMN b; ALTER TABLE r ADD COLUMN c INTEGER"
+      })
+  void doesNotTakeAnotherColumnForARenamedOne(String ddl) {
+    executeInEngine("CREATE TABLE r AS SELECT 1 AS a, 2 AS b");
+    executeInEngine("CREATE VIEW v(p, q) AS SELECT * FROM r");
+    executeInEngine("ALTER TABLE r RENAME COLUMN b TO c");
+    assertThat(queryInEngine("SELECT q FROM v")).containsExactly("2");
+    executeInEngine("ALTER TABLE r RENAME COLUMN c TO b");
+    Splitter.on(';').split(ddl).forEach(this::executeInEngine);
+
+    assertThatThrownBy(() -> queryInEngine("SELECT q FROM v")).hasMessageContaining(LOST_MEANING);
+  }
+
+  @Test
+  void failsIfARenamedColumnCapturesAnAlias() {
+    executeInEngine("CREATE TABLE r AS SELECT 1 AS a, 2 AS b");
+    executeInEngine("CREATE VIEW v(p, q) AS SELECT *, a + 9 AS c FROM r WHERE c > 5");
+    executeInEngine("ALTER TABLE r RENAME COLUMN b TO c");
+
+    assertThatThrownBy(() -> queryInEngine("SELECT q FROM v")).hasMessageContaining(LOST_MEANING);
   }
 
   @Test

@@ -36,10 +36,14 @@ public record ViewSignature(List<Source> sources, boolean hasFixedTypes) {
    * A table or view that the text names.
    *
    * @param columns with {@link Usage#NAMES}, only those whose names occur in the text
+   * @param columnIds the ids of {@code columns} in the table {@code tableId}, if the view reads
+   *     that by position; otherwise empty
    */
-  public record Source(TableName name, List<Field> columns, Usage usage) {
+  public record Source(
+      TableName name, List<Field> columns, Usage usage, long tableId, List<Integer> columnIds) {
     public Source {
       columns = List.copyOf(columns);
+      columnIds = List.copyOf(columnIds);
     }
   }
 
@@ -55,6 +59,8 @@ public record ViewSignature(List<Source> sources, boolean hasFixedTypes) {
           .setName(source.name().toProto())
           .addAllColumnNames(Lists.transform(source.columns(), Field::name))
           .addAllColumnTypes(Lists.transform(source.columns(), Field::type))
+          .setTableId(source.tableId())
+          .addAllColumnIds(source.columnIds())
           .setUsage(SchemaProtos.ViewSignature.Usage.valueOf(source.usage().name()));
     }
     return proto.build();
@@ -74,6 +80,8 @@ public record ViewSignature(List<Source> sources, boolean hasFixedTypes) {
                 proto.getColumnTypesList().stream(),
                 Field::new)
             .toList(),
-        Usage.valueOf(proto.getUsage().name()));
+        Usage.valueOf(proto.getUsage().name()),
+        proto.getTableId(),
+        proto.getColumnIdsList());
   }
 }

@@ -52,6 +52,19 @@ public record BoundStatement(
     }
   }
 
+  BoundStatement withRenderer(Renderer newRenderer) {
+    return new BoundStatement(
+        newRenderer,
+        scans,
+        relationNames,
+        deterministic,
+        hasVolatileValue,
+        readsNow,
+        hasRandomFilter,
+        hasSortedWindow,
+        usesVariant);
+  }
+
   public List<TableScan> listTableScans() {
     return scans.stream().map(BoundScan::toTableScan).toList();
   }

@@ -1,19 +1,28 @@
 package dev.lockstep.query.bind;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Suppliers;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.SqlLiterals;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** The temporary relations of one connection that its statements may read. */
 final class ExposedRelations {
   private final Execution execution;
   private final Set<String> names = new HashSet<>();
+
+  /** Returns the columns for the text of each relation. */
+  private final Map<String, Supplier<List<ResultColumn>>> describers = new HashMap<>();
 
   ExposedRelations(Execution execution) {
     this.execution = execution;
@@ -21,6 +30,13 @@ final class ExposedRelations {
 
   void addName(String name) {
     names.add(Identifiers.normalize(name));
+    describers.put(renderName(name), () -> describeColumns(name));
+  }
+
+  /** Registers the subquery of a system table, whose scan DuckDB cannot serialize. */
+  void addRowSource(String subquery) {
+    describers.put(
+        subquery, Suppliers.memoize(() -> execution.describeColumns("FROM " + subquery)));
   }
 
   boolean containsName(String name) {
@@ -41,14 +57,20 @@ final class ExposedRelations {
 
   /** Returns {@code sql} with equal types, in a form that any connection can plan. */
   String replaceWithStubs(String sql) {
-    String result = sql;
-    for (String name : names) {
-      if (sql.contains(renderName(name))) {
-        String stub =
-            describeColumns(name).stream()
+    return replaceRelations(
+        sql,
+        relation ->
+            requireNonNull(describers.get(relation)).get().stream()
                 .map(ExposedRelations::renderNull)
-                .collect(joining(", ", "(SELECT ", ")"));
-        result = result.replace(renderName(name), stub);
+                .collect(joining(", ", "(SELECT ", ")")));
+  }
+
+  /** Replaces each relation in {@code sql} with what {@code renderer} returns for its text. */
+  String replaceRelations(String sql, UnaryOperator<String> renderer) {
+    String result = sql;
+    for (String relation : describers.keySet()) {
+      if (sql.contains(relation)) {
+        result = result.replace(relation, renderer.apply(relation));
       }
     }
     return result;

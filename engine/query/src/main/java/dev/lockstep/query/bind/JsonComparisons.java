@@ -1,23 +1,22 @@
 package dev.lockstep.query.bind;
 
+import static dev.lockstep.query.bind.SerializedPlans.getName;
+import static dev.lockstep.query.bind.SerializedPlans.getType;
+import static dev.lockstep.query.bind.SerializedPlans.listElementTypes;
 import static java.util.stream.Collectors.joining;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
-import dev.lockstep.duckdb.RowBatch;
-import dev.lockstep.executor.plan.Planner;
-import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.sql.json.JsonFunction;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -28,14 +27,6 @@ import java.util.stream.IntStream;
  * equals 50 and exceeds 100.8. Only the binder knows the types, so this inspects the bound plan.
  */
 final class JsonComparisons {
-  /** DuckDB limits the depth of a statement, and its plan has several levels for each of those. */
-  private static final ObjectMapper MAPPER =
-      new ObjectMapper(
-          JsonFactory.builder()
-              .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-              .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(2_500).build())
-              .build());
-
   private static final Pattern JSON_SYNTAX = Pattern.compile("(?i)json|->");
   private static final Pattern ROUNDING_TYPE =
       Pattern.compile("U?(TINY|SMALL|BIG|HUGE)?INT(EGER)?|BIGNUM|DECIMAL|FLOAT");
@@ -81,8 +72,10 @@ final class JsonComparisons {
   private boolean sortsJson;
   private boolean hasExtractedValue;
 
-  /** Whether an operator that was visited earlier, as inputs are, returns the text of a value. */
-  private boolean hasJsonTextColumn;
+  /** Decides for the columns that come from elsewhere in the plan, as in a recursive CTE. */
+  private boolean hasTextExtraction;
+
+  private final Map<Integer, JsonTextColumns> columnsByCte = new HashMap<>();
 
   private JsonComparisons(boolean hasSummary) {
     this.hasSummary = hasSummary;
@@ -91,16 +84,10 @@ final class JsonComparisons {
   /** {@code sql} must read no table, not even a temporary one. */
   static void checkStatement(Execution execution, String sql) {
     List<Token> tokens = JSON_SYNTAX.matcher(sql).find() ? Lexer.tokenize(sql) : List.of();
-    // A statement that still has parameters is only being described.
-    if (!hasJsonSyntax(tokens)
-        || tokens.stream().anyMatch(token -> token.kind() == Token.Kind.PARAMETER)) {
+    if (!hasJsonSyntax(tokens) || SerializedPlans.hasParameter(tokens)) {
       return;
     }
-    RowBatch result =
-        execution.queryAll(
-            "SELECT json_serialize_plan(%s, optimize := false, skip_default := true) AS plan"
-                .formatted(SqlLiterals.quote(JsonProbe.renderProbe(tokens))));
-    JsonNode plans = parsePlans(String.valueOf(result.getScalar()));
+    JsonNode plans = SerializedPlans.readPlans(execution, tokens);
     if (plans.isEmpty() && isValid(execution, sql)) {
       throw new LockstepException(
           ErrorCode.INVALID_SQL, "the statement uses syntax that is not supported beside JSON");
@@ -131,29 +118,107 @@ final class JsonComparisons {
     return JSON_SYNTAX.matcher(withoutStrings).find();
   }
 
-  private static JsonNode parsePlans(String json) {
-    try {
-      return MAPPER.readTree(Planner.normalizeNans(json)).path("plans");
-    } catch (JsonProcessingException e) {
-      throw new LockstepException(
-          ErrorCode.LIMIT_EXCEEDED, "the statement is nested too deeply", e);
-    }
-  }
-
   private void checkPlans(JsonNode plans) {
-    visitNode(plans, plans);
+    hasTextExtraction = readsJsonText(plans, JsonTextColumns.NONE);
+    plans.forEach(this::visitOperator);
     // Sorting whole documents only makes an order repeatable, as in ORDER BY ALL.
     if (sortsJson && hasExtractedValue) {
       throw createOrderError();
     }
   }
 
+  /** Checks {@code operator} and its inputs, and returns its columns. */
+  private JsonTextColumns visitOperator(JsonNode operator) {
+    String type = operator.path("type").asText().replace("LOGICAL_", "");
+    List<JsonTextColumns> inputs = visitInputs(operator, type);
+    JsonTextColumns scope =
+        inputs.stream().reduce(JsonTextColumns::appendColumns).orElse(JsonTextColumns.NONE);
+    boolean computesText = false;
+    for (Map.Entry<String, JsonNode> field : operator.properties()) {
+      if (field.getKey().equals("conditions") && inputs.size() == 2) {
+        field.getValue().forEach(condition -> visitCondition(condition, operator, inputs));
+      } else if (!field.getKey().equals("children")) {
+        visitNode(field.getValue(), operator, scope);
+        computesText |= readsJsonText(field.getValue(), JsonTextColumns.NONE);
+      }
+    }
+    JsonTextColumns computed = traceExpressions(operator.path("expressions"), scope);
+    JsonTextColumns unknown = JsonTextColumns.ofUnknown(scope.hasText() || computesText);
+    return switch (type) {
+      case "PROJECTION" -> computed;
+      case "FILTER", "LIMIT", "DISTINCT", "SAMPLE" ->
+          scope.selectColumns(operator.path("projection_map"));
+      case "ORDER_BY" -> scope.selectColumns(operator.path("projections"));
+      case "CROSS_PRODUCT" -> scope;
+      case "WINDOW", "UNNEST" -> scope.appendColumns(computed);
+      case "AGGREGATE_AND_GROUP_BY" ->
+          traceExpressions(operator.path("groups"), scope)
+              .appendColumns(computed)
+              .appendColumns(JsonTextColumns.ofPlain(operator.path("grouping_functions").size()));
+      case "UNION", "EXCEPT", "INTERSECT" ->
+          inputs.stream().reduce(JsonTextColumns::mergeColumns).orElse(unknown);
+      case "COMPARISON_JOIN", "ANY_JOIN", "ASOF_JOIN" ->
+          traceJoin(operator, inputs).orElse(unknown);
+      case "MATERIALIZED_CTE" -> inputs.getLast();
+      case "CTE_REF" ->
+          columnsByCte.getOrDefault(
+              operator.path("cte_index").asInt(), JsonTextColumns.ofUnknown(hasTextExtraction));
+      case "DUMMY_SCAN" -> JsonTextColumns.ofPlain(1);
+      case "DELIM_GET" -> JsonTextColumns.ofUnknown(hasTextExtraction);
+      default -> unknown;
+    };
+  }
+
+  private List<JsonTextColumns> visitInputs(JsonNode operator, String type) {
+    List<JsonTextColumns> inputs = new ArrayList<>();
+    for (JsonNode child : operator.path("children")) {
+      inputs.add(visitOperator(child));
+      if (inputs.size() == 1 && type.equals("MATERIALIZED_CTE")) {
+        columnsByCte.put(operator.path("table_index").asInt(), inputs.getFirst());
+      }
+    }
+    return inputs;
+  }
+
+  /** Each side of a join's comparison numbers the columns of its own input. */
+  private void visitCondition(JsonNode condition, JsonNode join, List<JsonTextColumns> inputs) {
+    String comparison = condition.path("comparison").asText();
+    JsonTextColumns left = inputs.getFirst();
+    JsonTextColumns right = inputs.getLast();
+    if (comparison.contains("THAN") && returnsJson(condition.path("left"))) {
+      throw createOrderError();
+    }
+    visitNode(
+        condition.path("left"),
+        join,
+        comparison.equals("INVALID") ? left.appendColumns(right) : left);
+    visitNode(condition.path("right"), join, right);
+  }
+
+  private static Optional<JsonTextColumns> traceJoin(JsonNode join, List<JsonTextColumns> inputs) {
+    JsonTextColumns left = inputs.getFirst().selectColumns(join.path("left_projection_map"));
+    return switch (join.path("join_type").asText()) {
+      case "SEMI", "ANTI" -> Optional.of(left);
+      case "MARK" -> Optional.of(left.appendColumns(JsonTextColumns.ofPlain(1)));
+      case "INNER", "LEFT", "RIGHT", "FULL", "SINGLE" ->
+          Optional.of(
+              left.appendColumns(
+                  inputs.getLast().selectColumns(join.path("right_projection_map"))));
+      default -> Optional.empty();
+    };
+  }
+
+  private static JsonTextColumns traceExpressions(JsonNode expressions, JsonTextColumns scope) {
+    return JsonTextColumns.of(
+        expressions.valueStream().map(expression -> mayBeJsonText(expression, scope)).toList());
+  }
+
   /** {@code consumer} is the nearest expression or operator above {@code node}. */
-  private void visitNode(JsonNode node, JsonNode consumer) {
+  private void visitNode(JsonNode node, JsonNode consumer, JsonTextColumns scope) {
     String name = getName(node);
     JsonNode arguments = node.path("children");
-    if (name.equals("__cast") && !node.at("/function_data/try_cast").asBoolean()) {
-      checkImplicitCast(node, consumer);
+    if (SerializedPlans.isImplicitCast(node)) {
+      checkImplicitCast(node, consumer, scope);
     } else if ((ORDERS_FIRST_ARGUMENT.matcher(name).matches() && returnsJson(arguments.path(0)))
         || (ORDERS_SECOND_ARGUMENT.matcher(name).matches() && returnsJson(arguments.path(1)))) {
       if (!hasSummary || !node.has("aggregate_type")) {
@@ -161,31 +226,27 @@ final class JsonComparisons {
       }
     } else if (node.has("null_order")) {
       sortsJson |= returnsJson(node.path("expression"));
-    } else if (node.path("comparison").asText().contains("THAN")
-        && returnsJson(node.path("left"))) {
-      throw createOrderError();
     } else if (EXTRACTIONS.contains(name)) {
       hasExtractedValue |= !consumer.has("return_type") || returnsJson(consumer);
     }
-    // The parameters of a lambda are references too, to the elements of its list.
-    hasJsonTextColumn |=
+    boolean isConsumer = node.has("expression_class") || node.has("null_order");
+    // The references of a lambda number its parameters and captures, not the operator's input.
+    JsonTextColumns innerScope =
         arguments.valueStream().anyMatch(argument -> argument.has("lambda_expr"))
-            && mayBeJsonText(arguments.path(0));
-    boolean isConsumer =
-        node.has("expression_class") || node.has("null_order") || name.startsWith("LOGICAL_");
+            ? JsonTextColumns.ofUnknown(scope.hasText() || readsJsonText(arguments, scope))
+            : scope;
     for (JsonNode child : node) {
       if (child.isContainerNode()) {
-        visitNode(child, isConsumer ? node : consumer);
+        visitNode(child, isConsumer ? node : consumer, innerScope);
       }
     }
-    hasJsonTextColumn |= getName(consumer).startsWith("LOGICAL_") && mayBeJsonText(node);
   }
 
-  private void checkImplicitCast(JsonNode cast, JsonNode consumer) {
+  private static void checkImplicitCast(JsonNode cast, JsonNode consumer, JsonTextColumns scope) {
     JsonNode operand = cast.path("children").path(0);
     JsonNode source = getType(operand);
     JsonNode target = getType(cast);
-    if ((isNumber(target, false) && mayBeJsonText(operand))
+    if ((isNumber(target, false) && mayBeJsonText(operand, scope))
         || pairsJsonWithNumber(source, target, false)
         || (pairsJsonWithNumber(target, source, true)
             && !ACCEPTS_CONVERTED_NUMBER.matcher(getName(consumer)).matches())) {
@@ -196,18 +257,19 @@ final class JsonComparisons {
   }
 
   /** Returns whether {@code expression} is or holds text that may come from {@code ->>}. */
-  private boolean mayBeJsonText(JsonNode expression) {
-    return containsType(JsonComparisons::isText, getType(expression)) && readsJsonText(expression);
+  private static boolean mayBeJsonText(JsonNode expression, JsonTextColumns scope) {
+    return containsType(JsonComparisons::isText, getType(expression))
+        && readsJsonText(expression, scope);
   }
 
   private static boolean isText(JsonNode type) {
     return type.path("id").asText().equals("VARCHAR");
   }
 
-  private boolean readsJsonText(JsonNode node) {
+  private static boolean readsJsonText(JsonNode node, JsonTextColumns scope) {
     return TEXT_EXTRACTIONS.contains(getName(node))
-        || (hasJsonTextColumn && getName(node).equals("BOUND_REF"))
-        || node.valueStream().anyMatch(this::readsJsonText);
+        || (getName(node).equals("BOUND_REF") && scope.isText(node.path("index").asInt()))
+        || node.valueStream().anyMatch(child -> readsJsonText(child, scope));
   }
 
   /** Returns whether {@code jsonType} has JSON in a position where {@code other} has a number. */
@@ -220,13 +282,6 @@ final class JsonComparisons {
     List<JsonNode> otherElements = listElementTypes(other);
     return IntStream.range(0, Math.min(elements.size(), otherElements.size()))
         .anyMatch(i -> pairsJsonWithNumber(elements.get(i), otherElements.get(i), includesDouble));
-  }
-
-  private static List<JsonNode> listElementTypes(JsonNode type) {
-    JsonNode info = type.path("type_info");
-    return info.has("child_type")
-        ? List.of(info.path("child_type"))
-        : info.path("child_types").valueStream().map(field -> field.path("second")).toList();
   }
 
   private static boolean isNumber(JsonNode type, boolean includesDouble) {
@@ -245,18 +300,6 @@ final class JsonComparisons {
 
   private static boolean returnsJson(JsonNode expression) {
     return containsType(JsonComparisons::isJson, getType(expression));
-  }
-
-  private static JsonNode getType(JsonNode expression) {
-    return expression.has("return_type")
-        ? expression.path("return_type")
-        : expression.at("/value/type");
-  }
-
-  /** Returns the name of a function, or else the type of the expression or operator. */
-  private static String getName(JsonNode node) {
-    JsonNode path = node.path("qname").path("path");
-    return path.isEmpty() ? node.path("type").asText() : path.path(path.size() - 1).asText();
   }
 
   private static LockstepException createOrderError() {

@@ -2,13 +2,14 @@ package dev.lockstep.query.bind;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.CharMatcher;
 import dev.lockstep.sql.lexer.Token;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
- * Renders a statement for {@link JsonComparisons}, which needs only its types. Every written cast
+ * Renders a statement for {@link SerializedPlans}, which needs only its types. Every written cast
  * becomes a TRY_CAST, which distinguishes it from the casts that DuckDB adds.
  */
 final class JsonProbe {
@@ -74,12 +75,16 @@ final class JsonProbe {
   }
 
   private static String createShape(List<Token> element) {
-    return element.stream()
-        .map(
-            token ->
-                token.isIdentifier() || token.kind() == Token.Kind.SYMBOL
-                    ? token.text()
-                    : token.kind().name())
-        .collect(joining(" "));
+    return element.stream().map(JsonProbe::getShape).collect(joining(" "));
+  }
+
+  /** The type of a number depends on how many digits it has on each side of the point. */
+  private static String getShape(Token token) {
+    if (token.kind() == Token.Kind.NUMBER) {
+      return CharMatcher.inRange('0', '9').replaceFrom(token.text(), '0');
+    }
+    return token.isIdentifier() || token.kind() == Token.Kind.SYMBOL
+        ? token.text()
+        : token.kind().name();
   }
 }

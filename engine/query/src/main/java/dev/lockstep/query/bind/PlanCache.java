@@ -179,6 +179,8 @@ public final class PlanCache {
       checkSupported(!binder.hasRewrittenCounts(), "correlated count beside a subquery");
       checkSupported(!binder.hasRewrittenRows(), "whole row of a renamed table");
       checkSupported(!binder.castsJsonNumbers(), "JSON value compared without a cast");
+      checkSupported(
+          !binder.hasWidenedDecimals(), "wide decimals of different scales without a cast");
       checkSupported(sql.length() <= MAX_EXPANDED_LENGTH, "long statement");
       return binder.hasNarrowedParameters()
           ? Optional.empty()

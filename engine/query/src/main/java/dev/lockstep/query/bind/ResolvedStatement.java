@@ -154,7 +154,12 @@ final class ResolvedStatement {
       shapeKey.add(
           signature
               .findSource(RelationResolver.qualifyName(scan, dataset))
-              .map(source -> List.of(source.usage(), source.columns())));
+              .map(
+                  source ->
+                      List.of(
+                          source.usage(),
+                          source.columns(),
+                          ViewColumns.countKeptColumns(source, resolver))));
     }
   }
 

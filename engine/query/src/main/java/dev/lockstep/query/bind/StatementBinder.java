@@ -62,6 +62,7 @@ public final class StatementBinder {
   private boolean hasRewrittenRows;
   private boolean hasNarrowedParameters;
   private boolean castsJsonNumbers;
+  private boolean hasWidenedDecimals;
 
   StatementBinder(Compiler compiler, Execution execution, QueryContext context) {
     this.compiler = compiler;
@@ -103,6 +104,19 @@ public final class StatementBinder {
 
   /** Binds a statement to {@code parameters}, which are SQL literals. */
   public BoundStatement bind(StatementParser.Parsed parsed, List<String> parameters) {
+    BoundStatement statement = bindValues(parsed, parameters);
+    Optional<BoundStatement.Renderer> widened =
+        DecimalScales.widenOperands(execution, exposedRelations, statement.renderer());
+    hasWidenedDecimals = widened.isPresent();
+    return widened.map(statement::withRenderer).orElse(statement);
+  }
+
+  /** Returns whether the last statement needed {@link DecimalScales}. */
+  boolean hasWidenedDecimals() {
+    return hasWidenedDecimals;
+  }
+
+  private BoundStatement bindValues(StatementParser.Parsed parsed, List<String> parameters) {
     castsJsonNumbers = false;
     BoundStatement statement = bindExactly(parsed, parameters);
     List<String> narrowed = IntegerParameters.narrowAll(parsed.template(), parameters);
@@ -340,6 +354,7 @@ public final class StatementBinder {
           (scan.describe() ? schema.describe(name) : schema.read(name, restriction))
               .render(execution);
       scan.checkShadowing(() -> execution.describeColumns("FROM " + sql));
+      exposedRelations.addRowSource(sql);
       return _ -> sql;
     }
     findings.names.add(name);
@@ -385,7 +400,7 @@ public final class StatementBinder {
       // Inside a statement, a column that the view's table has lost could bind to another table.
       List<ResultColumn> columns = describeSubquery(subquery);
       if (definition.signature() != null && !columnsByView.containsKey(name)) {
-        new ViewColumns(execution, name, parsed, this::findBoundColumns)
+        new ViewColumns(execution, name, parsed, resolver, this::findBoundColumns)
             .checkSignature(
                 definition.signature(),
                 stubs -> renderWithStubs(parsed, name.dataset(), stubs, findings));
@@ -446,7 +461,7 @@ public final class StatementBinder {
       return new ViewSignature(List.of(), hasFixedTypes);
     }
     resolver.prefetchTables(parsed.template(), view.dataset());
-    return new ViewColumns(execution, view, parsed, this::findColumns)
+    return new ViewColumns(execution, view, parsed, resolver, this::findColumns)
         .createSignature(hasFixedTypes);
   }
 

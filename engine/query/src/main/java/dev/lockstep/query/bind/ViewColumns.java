@@ -10,6 +10,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.duckdb.Execution;
+import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.ViewSignature;
@@ -31,8 +32,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Records the columns of a view's sources in its signature, and compares them with it later. */
 final class ViewColumns {
@@ -64,6 +67,7 @@ final class ViewColumns {
   private final TableName view;
   private final StatementParser.Parsed parsed;
   private final Function<TableName, Optional<List<ResultColumn>>> sourceDescriber;
+  private final RelationResolver resolver;
   private final Set<String> identifiers;
   private final Supplier<Boolean> hasJoin;
 
@@ -72,10 +76,12 @@ final class ViewColumns {
       Execution execution,
       TableName view,
       StatementParser.Parsed parsed,
+      RelationResolver resolver,
       Function<TableName, Optional<List<ResultColumn>>> sourceDescriber) {
     this.execution = execution;
     this.view = view;
     this.parsed = parsed;
+    this.resolver = resolver;
     this.sourceDescriber = sourceDescriber;
     this.hasJoin = Suppliers.memoize(() -> StarPositions.hasJoin(execution, parsed.sql()));
     this.identifiers =
@@ -102,9 +108,43 @@ final class ViewColumns {
         (name, isWhole) -> {
           Usage usage = isWhole ? starUsage : Usage.NAMES;
           findColumns(name, usage)
-              .ifPresent(columns -> sources.add(new Source(name, columns, usage)));
+              .ifPresent(columns -> sources.add(createSource(name, columns, usage)));
         });
     return new ViewSignature(sources, hasFixedTypes);
+  }
+
+  private Source createSource(TableName name, List<Field> columns, Usage usage) {
+    return resolver
+        .findTable(name)
+        .filter(_ -> usage == Usage.LEADING_POSITIONS || usage == Usage.ALL_POSITIONS)
+        .map(AuthorizedTable::table)
+        .map(
+            table ->
+                new Source(
+                    name,
+                    columns,
+                    usage,
+                    table.getId(),
+                    Lists.transform(table.getSchema().columns(), Column::id)))
+        .orElse(new Source(name, columns, usage, 0, List.of()));
+  }
+
+  /** Returns how many leading columns of {@code source} are still there, under any name. */
+  static int countKeptColumns(Source source, RelationResolver resolver) {
+    if (source.columnIds().isEmpty()) {
+      return 0;
+    }
+    List<Column> columns =
+        resolver
+            .findTable(source.name())
+            .map(AuthorizedTable::table)
+            .filter(table -> table.getId() == source.tableId())
+            .map(table -> table.getSchema().columns())
+            .orElse(List.of());
+    return (int)
+        IntStream.range(0, Math.min(columns.size(), source.columnIds().size()))
+            .takeWhile(index -> columns.get(index).id() == source.columnIds().get(index))
+            .count();
   }
 
   private Optional<List<Field>> findColumns(TableName source, Usage usage) {
@@ -165,10 +205,19 @@ final class ViewColumns {
                   ? commonCount
                   : Math.max(oldNames.size(), newNames.size());
         };
-    if (!oldNames.stream()
-        .limit(comparedCount)
-        .toList()
-        .equals(newNames.stream().limit(comparedCount).toList())) {
+    int keptCount = countKeptColumns(source, resolver);
+    IntPredicate isSameColumn =
+        index ->
+            index < commonCount
+                && (oldNames.get(index).equals(newNames.get(index))
+                    || (index < keptCount
+                        && (!signature.hasFixedTypes()
+                            || source
+                                .columns()
+                                .get(index)
+                                .type()
+                                .equals(current.get(index).type()))));
+    if (!IntStream.range(0, comparedCount).allMatch(isSameColumn)) {
       throw createError(
           "it reads the columns of %s by position, and those have changed"
               .formatted(source.name()));

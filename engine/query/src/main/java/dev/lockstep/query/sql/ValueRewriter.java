@@ -33,11 +33,7 @@ public final class ValueRewriter {
     }
     ObjectNode query = Ast.parse(execution, sql);
     JsonNode original = query.deepCopy();
-    IdentityHashMap<ObjectNode, JsonNode> unnamedItems = new IdentityHashMap<>();
-    Ast.listNodes(query).stream()
-        .flatMap(ValueRewriter::streamNamedItems)
-        .filter(TemplateCompiler::isNamedByExpression)
-        .forEach(item -> unnamedItems.put((ObjectNode) item, item.deepCopy()));
+    Runnable nameRestorer = recordColumnNames(execution, query);
     if (hasLongDecimal) {
       LongDecimals.rewriteQuery(query);
     }
@@ -45,13 +41,26 @@ public final class ValueRewriter {
       CorrelatedCounts.rewriteQuery(query);
     }
     ConditionSimplifier.simplifyQuery(execution, query);
+    SharedCrossProducts.rewriteQuery(execution, query);
     if (query.equals(original)) {
       return template.body();
     }
-    unnamedItems.entrySet().removeIf(entry -> entry.getKey().equals(entry.getValue()));
-    unnamedItems.forEach(
-        (item, originalItem) -> item.put("alias", Ast.formatExpression(execution, originalItem)));
+    nameRestorer.run();
     return slots.split(Ast.formatQuery(execution, query));
+  }
+
+  /** Returns an action that gives each column of {@code query} the name that it has now. */
+  static Runnable recordColumnNames(Execution execution, JsonNode query) {
+    IdentityHashMap<ObjectNode, JsonNode> unnamedItems = new IdentityHashMap<>();
+    Ast.listNodes(query).stream()
+        .flatMap(ValueRewriter::streamNamedItems)
+        .filter(TemplateCompiler::isNamedByExpression)
+        .forEach(item -> unnamedItems.put((ObjectNode) item, item.deepCopy()));
+    return () -> {
+      unnamedItems.entrySet().removeIf(entry -> entry.getKey().equals(entry.getValue()));
+      unnamedItems.forEach(
+          (item, originalItem) -> item.put("alias", Ast.formatExpression(execution, originalItem)));
+    };
   }
 
   /** The aggregate of a PIVOT is part of a column's name only if there are several. */

@@ -34,7 +34,6 @@ final class ValidJoinTest extends EngineTestBase {
   }
 
   @Test
-  @ExpectedToFail(value = JOURNAL_FILE, withExceptions = LockstepException.class)
   void joinsOnACorrelatedSubqueryBesideAJsonColumn() {
     assertThat(
             query(

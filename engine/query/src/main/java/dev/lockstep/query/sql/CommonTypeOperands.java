@@ -1,0 +1,226 @@
+package dev.lockstep.query.sql;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
+import dev.lockstep.duckdb.ErrorTranslator;
+import dev.lockstep.duckdb.Execution;
+import dev.lockstep.format.schema.Identifiers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds the operands that DuckDB converts to a common type, as the branches of a CASE or a UNION,
+ * and casts them explicitly. A probe statement marks each operand, so that its plan has their
+ * types.
+ */
+public final class CommonTypeOperands {
+  /** Starts the string in the condition of a CASE whose ELSE is an operand. */
+  public static final String MARKER_PREFIX = ErrorTranslator.INTERNAL_PREFIX + "operand_";
+
+  private static final Set<String> FUNCTIONS = Set.of("greatest", "least", "list_value");
+
+  /** These take their type from the other operands, which a marker would prevent. */
+  private static final Set<String> UNTYPED_LITERALS = Set.of("STRING", "INTEGER");
+
+  /** An expression, which has an empty name, or a column of a query. */
+  public record Column(String name, JsonNode type) {}
+
+  private record Operand(ObjectNode node, String marker, boolean isQuery) {}
+
+  private record Group(List<Operand> operands, boolean isByName) {}
+
+  private final Execution execution;
+  private final ObjectNode query;
+  private final List<Group> groups = new ArrayList<>();
+  private final Map<List<Object>, Integer> groupIds = new HashMap<>();
+  private final Map<String, JsonNode> templates = new HashMap<>();
+
+  /** {@code sql} must have its values inline. An instance renders one statement. */
+  public CommonTypeOperands(Execution execution, String sql) {
+    this.execution = execution;
+    this.query = Ast.parse(execution, sql);
+    collectGroups(query, 0);
+  }
+
+  private void collectGroups(JsonNode node, int outerQueryId) {
+    int queryId = node.has("cte_map") ? getGroupId(List.of(groupIds.size())) : outerQueryId;
+    node.forEach(child -> collectGroups(child, queryId));
+    for (List<JsonNode> operands : listOperandLists(node)) {
+      // An expression that GROUP BY repeats must stay equal to it.
+      int id =
+          getGroupId(
+              node.has("class")
+                  ? List.of(queryId, Lists.transform(operands, Ast::listScalars).toString())
+                  : List.of(groupIds.size()));
+      groups.add(
+          new Group(
+              IntStream.range(0, operands.size())
+                  .mapToObj(
+                      index ->
+                          new Operand(
+                              (ObjectNode) operands.get(index),
+                              MARKER_PREFIX + id + "_" + index,
+                              !operands.get(index).has("class")))
+                  .toList(),
+              Ast.getText(node, "setop_type").equals("UNION_BY_NAME")));
+    }
+  }
+
+  private int getGroupId(List<Object> key) {
+    return groupIds.computeIfAbsent(key, _ -> groupIds.size() + 1);
+  }
+
+  private static List<List<JsonNode>> listOperandLists(JsonNode node) {
+    List<JsonNode> arguments =
+        node.path("arguments").valueStream().map(argument -> argument.path("expression")).toList();
+    JsonNode rows = node.path("values");
+    return switch (Ast.getText(node, "type")) {
+      case "OPERATOR_COALESCE", "ARRAY_CONSTRUCTOR", "SET_OPERATION_NODE" ->
+          List.of(node.path("children").valueStream().toList());
+      case "CASE_EXPR" ->
+          List.of(
+              Stream.concat(
+                      node.path("case_checks").valueStream().map(check -> check.path("then_expr")),
+                      Stream.of(node.path("else_expr")))
+                  .toList());
+      case "FUNCTION" -> {
+        String name = Ast.getFunctionName(node);
+        if (name.equals("if")) {
+          yield List.of(arguments.stream().skip(1).toList());
+        }
+        yield FUNCTIONS.contains(name) ? List.of(arguments) : List.of();
+      }
+      case "SUBQUERY" ->
+          Ast.getText(node, "subquery_type").equals("ANY")
+              ? List.of(List.of(node.path("child"), node.at("/subquery/node")))
+              : List.of();
+      case "EXPRESSION_LIST" ->
+          IntStream.range(0, rows.path(0).size())
+              .mapToObj(index -> rows.valueStream().map(row -> row.path(index)).toList())
+              .toList();
+      default -> List.of();
+    };
+  }
+
+  private void markOperand(Operand operand) {
+    ObjectNode node = operand.node;
+    if (operand.isQuery) {
+      markExpression(
+          (ObjectNode) wrapQuery(node, "COLUMNS(*)").at("/select_list/0"), operand.marker);
+    } else if (!UNTYPED_LITERALS.contains(node.at("/literal/kind").asText())
+        && !Ast.getFunctionName(node).equals("row")) {
+      markExpression(node, operand.marker);
+    }
+  }
+
+  private void markExpression(ObjectNode node, String marker) {
+    ObjectNode marked = parseExpression("CASE WHEN '' IS NULL THEN NULL END");
+    marked.withObject("/case_checks/0/when_expr/children/0/literal").put("text", marker);
+    wrapExpression(node, marked, "else_expr");
+  }
+
+  /**
+   * Returns the statement with casts.
+   *
+   * @param columnsByMarker what the plan of a probe has for each operand
+   * @param typeChooser returns the type for operands of the given types, or "" for no cast
+   * @param isProbe whether a marked CASE returns each operand to its cast
+   */
+  public String renderCasts(
+      Map<String, List<Column>> columnsByMarker,
+      Function<List<JsonNode>, String> typeChooser,
+      boolean isProbe) {
+    Runnable nameRestorer = ValueRewriter.recordColumnNames(execution, query);
+    for (Group group : groups) {
+      Map<Object, List<JsonNode>> typesByKey = new HashMap<>();
+      for (Operand operand : group.operands) {
+        indexColumns(group, operand, columnsByMarker)
+            .forEach(
+                (key, column) ->
+                    typesByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(column.type));
+      }
+      Map<Object, String> targets = new HashMap<>();
+      typesByKey.forEach((key, types) -> targets.put(key, typeChooser.apply(types)));
+      targets.values().removeIf(String::isEmpty);
+      for (Operand operand : group.operands) {
+        if (isProbe) {
+          markOperand(operand);
+        }
+        castOperand(operand, indexColumns(group, operand, columnsByMarker), targets);
+      }
+    }
+    nameRestorer.run();
+    return Ast.formatQuery(execution, query);
+  }
+
+  /** Returns the columns of {@code operand} by the name or the position that matches them. */
+  private static Map<Object, Column> indexColumns(
+      Group group, Operand operand, Map<String, List<Column>> columnsByMarker) {
+    List<Column> columns = columnsByMarker.getOrDefault(operand.marker, List.of());
+    if (!operand.isQuery) {
+      // With COLUMNS, one expression has several types.
+      return columns.stream().map(Column::type).distinct().count() == 1
+          ? Map.of(0, columns.getFirst())
+          : Map.of();
+    }
+    Map<Object, Column> indexed = new HashMap<>();
+    for (Column column : columns) {
+      indexed.put(group.isByName ? Identifiers.normalize(column.name) : indexed.size(), column);
+    }
+    return indexed;
+  }
+
+  private void castOperand(
+      Operand operand, Map<Object, Column> columns, Map<Object, String> targets) {
+    List<Object> keys = columns.keySet().stream().filter(targets::containsKey).toList();
+    if (keys.isEmpty()) {
+      return;
+    }
+    if (!operand.isQuery) {
+      wrapExpression(operand.node, parseExpression("CAST(0 AS " + targets.get(0) + ")"), "child");
+      return;
+    }
+    var _ =
+        wrapQuery(
+            operand.node,
+            columns.entrySet().stream()
+                .filter(entry -> keys.contains(entry.getKey()))
+                .map(
+                    entry ->
+                        "CAST(%1$s AS %2$s) AS %1$s"
+                            .formatted(
+                                Identifiers.quote(entry.getValue().name),
+                                targets.get(entry.getKey())))
+                .collect(Collectors.joining(", ", "* REPLACE (", ")")));
+  }
+
+  /** Turns {@code node} into {@code wrapper}, whose {@code field} gets the former content. */
+  private static void wrapExpression(ObjectNode node, ObjectNode wrapper, String field) {
+    wrapper.remove("alias");
+    wrapper.set(field, node.objectNode().<ObjectNode>setAll(node).put("alias", ""));
+    Ast.replaceExpression(node, wrapper);
+  }
+
+  /** Turns {@code node} into a query that selects {@code item} from the former content. */
+  private ObjectNode wrapQuery(ObjectNode node, String item) {
+    ObjectNode select = parseTemplate("SELECT " + item + " FROM (SELECT 1)");
+    select.withObject("/from_table/subquery").set("node", node.objectNode().setAll(node));
+    return node.removeAll().setAll(select);
+  }
+
+  private ObjectNode parseExpression(String sql) {
+    return (ObjectNode) parseTemplate("SELECT " + sql).at("/select_list/0");
+  }
+
+  private ObjectNode parseTemplate(String sql) {
+    return templates.computeIfAbsent(sql, _ -> Ast.parse(execution, sql)).deepCopy();
+  }
+}
