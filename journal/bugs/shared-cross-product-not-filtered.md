@@ -1,14 +1,14 @@
-# A cross product in a CTE with two readers is computed in full
+# A cross product in a CTE with two readers was computed in full
 
-- Status: open
+- Status: fixed
 - Ids: K36
 - Rank: 2
 - Found by: an independent tester (a model), testing the fixes of SQL answers
 
 ## Symptom
 
-`WITH p AS (FROM a, b) FROM p WHERE k = j AND ... UNION ALL FROM p WHERE k = j AND ...` stores every pair. The answer is right.
-So does a comma join in a statement that has `random()` in an `ON` condition, which [turns the optimizer off](joins-compare-all-pairs.md).
+`WITH p AS (FROM a, b) FROM p WHERE k = j AND ... UNION ALL FROM p WHERE k = j AND ...` stored every pair. The answer was right.
+So did a comma join in a statement with `random()` in an `ON` condition, which [turned the optimizer off](joins-compare-all-pairs.md).
 
 ## Cause
 
@@ -16,7 +16,8 @@ So does a comma join in a statement that has `random()` in an `ON` condition, wh
 
 ## Fix
 
-Inlining the CTE would give each reader its own join. But `a` or `b` may be a view with `random()` or a `LIMIT`, which must be evaluated once, and a template does not know what its names denote.
+`a` or `b` may be a view with `random()` or a `LIMIT`, which must be evaluated once. So `SharedCrossProducts` stores the operands in CTEs of their own, and inlines only the product.
+`RandomFilters` treats the `ON` of an inner join with a named table like a `WHERE`, and the optimizer stays on. [Some forms remain](random-outer-join-disables-optimizer.md).
 
 ## Failed attempts
 
@@ -24,8 +25,8 @@ None.
 
 ## Cost
 
-None.
+Such a statement is parsed again for each run in DuckDB.
 
 ## Tests
 
-`JoinPlanTest.hashesTheCrossProductOfACteThatTwoReadersFilter` and `hashesAJoinBesideARandomJoinCondition` are expected to fail.
+`JoinPlanTest.hashesTheCrossProductOfACteThatTwoReadersFilter` and `hashesAJoinBesideARandomJoinCondition` failed without the fix. `evaluatesTheOperandsOfASharedCrossProductOnce` and `evaluatesARandomJoinConditionForEachPair` check the rows.

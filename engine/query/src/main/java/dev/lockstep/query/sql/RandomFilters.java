@@ -15,16 +15,29 @@ final class RandomFilters {
   private RandomFilters() {}
 
   static boolean appliesTo(JsonNode node) {
-    return FIELDS.stream().anyMatch(field -> isRandom(node.path(field)));
+    return listFilters(node).stream().anyMatch(RandomFilters::isRandom);
   }
 
   static void rewriteFilters(ObjectNode node) {
-    FIELDS.forEach(field -> rewriteFilter(node.path(field)));
+    listFilters(node).forEach(RandomFilters::rewriteFilter);
   }
 
-  /** The ON of an outer join cannot be rewritten, so its statement runs without the optimizer. */
+  private static List<JsonNode> listFilters(JsonNode node) {
+    return isFilteringJoin(node)
+        ? List.of(node.path("condition"))
+        : FIELDS.stream().map(node::path).toList();
+  }
+
+  /** A lateral join, which a named right operand rules out, accepts no subquery in its ON. */
+  private static boolean isFilteringJoin(JsonNode node) {
+    return Ast.getText(node, "join_type").equals("INNER")
+        && Ast.getText(node, "ref_type").equals("REGULAR")
+        && Ast.hasType(node.path("right"), "BASE_TABLE");
+  }
+
+  /** The ON of any other join cannot be rewritten, so its statement runs without the optimizer. */
   static boolean hasRandomJoinCondition(JsonNode node) {
-    return isRandom(node.path("condition"));
+    return !isFilteringJoin(node) && isRandom(node.path("condition"));
   }
 
   private static boolean isRandom(JsonNode condition) {

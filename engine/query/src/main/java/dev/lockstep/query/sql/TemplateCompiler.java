@@ -85,7 +85,8 @@ final class TemplateCompiler {
         Ast.containsNode(query, SortedWindows::appliesTo),
         Ast.containsNode(query, TemplateCompiler::usesVariant),
         Ast.containsNode(query, TemplateCompiler::isAliasedSeries),
-        Ast.containsNode(query, ConditionSimplifier::appliesTo),
+        Ast.containsNode(query, ConditionSimplifier::appliesTo)
+            || Ast.containsNode(query, SharedCrossProducts::mayApplyTo),
         CorrelatedCounts.mayApplyTo(query),
         RepeatedTotals.formatProbe(execution, query).map(slots::split),
         keywords,

@@ -1,5 +1,6 @@
 package dev.lockstep.query.engine;
 
+import static dev.lockstep.query.engine.TestWarehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
@@ -166,9 +167,6 @@ final class JoinPlanTest extends EngineTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/shared-cross-product-not-filtered.md",
-      withExceptions = AssertionError.class)
   void hashesTheCrossProductOfACteThatTwoReadersFilter() {
     String join =
         "(WITH p AS (SELECT a.k, b.k AS j FROM a, b) FROM p WHERE k = j AND k < 3 UNION ALL FROM p WHERE k = j AND k > 2)";
@@ -177,13 +175,45 @@ final class JoinPlanTest extends EngineTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/shared-cross-product-not-filtered.md",
-      withExceptions = AssertionError.class)
   void hashesAJoinBesideARandomJoinCondition() {
     String join = "a JOIN b ON a.k = b.k AND random() < 2, a AS c WHERE c.k = a.k";
 
     assertThat(explainJoin(join, 1000)).doesNotContainPattern(ALL_PAIRS_OPERATOR);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/random-outer-join-disables-optimizer.md",
+      withExceptions = AssertionError.class)
+  void hashesAJoinBesideARandomOuterJoinCondition() {
+    String join = "a LEFT JOIN b ON a.k = b.k AND random() < 2, a AS c WHERE c.k = a.k";
+
+    assertThat(explainJoin(join, 1000)).doesNotContainPattern(ALL_PAIRS_OPERATOR);
+  }
+
+  @Test
+  void evaluatesARandomJoinConditionForEachPair() {
+    // Either side alone would pass or fail for all 1,000 of its pairs.
+    assertThat(
+            query(
+                QUERY
+                    + "(SELECT count(*) AS n FROM (FROM a WHERE k < 20) x JOIN b ON b.k > 0 AND random() + 0 * x.k < 0.5"
+                    + " GROUP BY x.k) WHERE n BETWEEN 1 AND 999"))
+        .isEqualTo("19");
+  }
+
+  @Test
+  void evaluatesTheOperandsOfASharedCrossProductOnce() {
+    warehouse.createTable("f.keys", "k INTEGER");
+    warehouse.insert("f.keys", row(1), row(2), row(3));
+    warehouse.createView("f.drawn", "SELECT k, random() AS r FROM f.keys");
+
+    assertThat(
+            query(
+                """
+                WITH p AS (SELECT drawn.*, f.keys.k AS j FROM f.drawn, f.keys)
+                SELECT count(*), count(DISTINCT r) FROM (FROM p WHERE k = j UNION ALL FROM p WHERE k = j + 1)"""))
+        .isEqualTo(query("SELECT 5, 3"));
   }
 
   private String explainJoin(String join, int expectedRowCount) {
