@@ -7,8 +7,10 @@
 
 **Symptom.** A session describes a table, copies into it, and creates it again with another type. Its next binary `COPY` is refused until it describes the table again or reconnects. Release 0.3.0 accepts it.
 
-**Cause.** The description that [guards a binary COPY](binary-copy-reinterprets-values.md) outlives that COPY and the session's own DDL. The guard stays, because the bug that it fixed stored wrong values.
+**Cause.** The description that [guards a binary COPY](binary-copy-reinterprets-values.md) outlived that COPY and the session's own DDL.
 
-**Fix left to try.** Discard the description after the session's own DDL. A driver may reuse a cached one, so a finished COPY is not enough.
+**Fix.** The session's own DDL on the table discards the description, unless its statement is still prepared under a name. A described type of another fixed length, as `integer` is for `bigint`, no longer refuses the COPY, since the decoder rejects such a value.
 
-**Test.** `ConcurrentCopyTest.ignoresADescriptionFromBeforeTheSessionsOwnDdl` is expected to fail.
+**What remains.** With that statement still prepared and a type of equal or variable length, no fix is possible. A driver that encodes with its cached description sends the same messages as a client that knows the new type, and accepting them stores 1500 as 4654311885213007872.
+
+**Tests.** `ConcurrentCopyTest.ignoresAClosedDescriptionFromBeforeTheSessionsOwnDdl` and `ignoresADescribedTypeOfAnotherLength`. `ignoresADescriptionFromBeforeTheSessionsOwnDdl` is expected to fail, because pgjdbc keeps the statement; `keepsTheDescriptionOfAStatementThatTheDriverCaches` is its counterpart.

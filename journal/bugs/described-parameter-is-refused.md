@@ -1,13 +1,13 @@
-# Some queries are refused for drivers that describe a statement first
+# Some queries were refused for drivers that describe a statement first
 
-- Status: open
+- Status: fixed
 - Ids: drivers-4
 - Rank: 3
 - Found by: an independent tester (a model), testing drivers of the PostgreSQL port
 
 ## Symptom
 
-With asyncpg, pgx or lib/pq, a `LATERAL` subquery with `LIMIT $1`, `jsonb_array_elements($1)` and `percentile_cont(ARRAY[0.5, $1])` fail with class 42. psycopg, which sends the values first, gets the rows. The tester also saw it once each for `json_each($1)` and for `ts BETWEEN $1 AND $1 + interval '1 day'`.
+With asyncpg, pgx or lib/pq, a `LATERAL` subquery with `LIMIT $1`, `jsonb_array_elements($1)` and `percentile_cont(ARRAY[0.5, $1])` failed with class 42. psycopg, which sends the values first, got the rows.
 
 ## Cause
 
@@ -15,16 +15,16 @@ A Describe has DuckDB bind the translation with unbound parameters, where these 
 
 ## Fix
 
-Open. Once the types are known, a second translation could put a sample constant in the place of each parameter. A sample must be valid wherever the parameter occurs, and must not change the type of the result.
+If that fails, the statement is translated again with 1 for each number and `[]` for each JSON value, in the types that the first translation inferred. A statement that is invalid anyway gets the error of this second form.
 
 ## Failed attempts
 
 None.
 
-## Tests
-
-The three `describes` tests of `ParameterTypeTest` are expected failures.
-
 ## Cost
 
-None yet.
+A second translation, only where the Describe failed before.
+
+## Tests
+
+The three `describes` tests of `ParameterTypeTest`, and five cases of `describesAParameterThatMustBeConstant`, failed without the fix.

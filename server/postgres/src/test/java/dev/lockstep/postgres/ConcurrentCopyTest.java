@@ -1,6 +1,7 @@
 package dev.lockstep.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
+import org.postgresql.PGStatement;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
 
@@ -65,6 +67,31 @@ class ConcurrentCopyTest extends EndpointTestBase {
   }
 
   @Test
+  void ignoresAClosedDescriptionFromBeforeTheSessionsOwnDdl() throws Exception {
+    execute("CREATE TABLE t (amount float8)");
+    describeTable();
+    execute("DEALLOCATE ALL");
+    copyValue("1500::float8");
+    execute("CREATE OR REPLACE TABLE t (amount bigint)");
+
+    copyValue("1500::bigint");
+
+    assertThat(query("TABLE t")).containsExactly("1500");
+  }
+
+  @Test
+  void ignoresADescribedTypeOfAnotherLength() throws Exception {
+    execute("CREATE TABLE t (amount int)");
+    describeTable();
+    execute("CREATE OR REPLACE TABLE t (amount bigint)");
+
+    assertThatThrownBy(() -> copyValue("7::int")).isInstanceOf(SQLException.class);
+    copyValue("1500::bigint");
+
+    assertThat(query("TABLE t")).containsExactly("1500");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/binary-copy-stays-refused.md",
       withExceptions = SQLException.class)
@@ -77,6 +104,31 @@ class ConcurrentCopyTest extends EndpointTestBase {
     copyValue("1500::bigint");
 
     assertThat(query("TABLE t")).containsExactly("1500");
+  }
+
+  @Test
+  void keepsTheDescriptionAfterDdlOnAnotherTable() throws Exception {
+    execute("CREATE TABLE t (amount float8)");
+    describeTable();
+    execute("DEALLOCATE ALL");
+    execute("CREATE TABLE u (n int)");
+    try (Connection other = connect("")) {
+      execute(other, "CREATE OR REPLACE TABLE t (amount bigint)");
+    }
+
+    assertSqlState("40001", () -> copyValue("1500::float8"));
+  }
+
+  @Test
+  void keepsTheDescriptionOfAStatementThatTheDriverCaches() throws Exception {
+    execute("CREATE TABLE t (amount float8)");
+    try (PreparedStatement cached = connection.prepareStatement("SELECT amount FROM t")) {
+      cached.unwrap(PGStatement.class).setPrepareThreshold(-1);
+      assertThat(cached.getMetaData().getColumnCount()).isOne();
+      execute("CREATE OR REPLACE TABLE t (amount bigint)");
+
+      assertSqlState("40001", () -> copyValue("1500::float8"));
+    }
   }
 
   private void describeTable() throws SQLException {

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Expressions keep PostgreSQL's meaning in and above the syntax that only DuckDB has. */
 class EngineSyntaxTest extends EndpointTestBase {
@@ -182,9 +181,6 @@ class EngineSyntaxTest extends EndpointTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/rare-engine-syntax-is-refused.md",
-      withExceptions = SQLException.class)
   void unpivotsACastOfColumns() throws SQLException {
     assertThat(
             query("SELECT count(*) FROM (UNPIVOT (SELECT id, kind FROM t) ON COLUMNS(*)::text) u"))
@@ -192,14 +188,35 @@ class EngineSyntaxTest extends EndpointTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/rare-engine-syntax-is-refused.md",
-      withExceptions = SQLException.class)
   void excludesAQualifiedColumnOfUsing() throws SQLException {
     assertThat(
             query(
                 "SELECT count(*) FROM (SELECT * EXCLUDE (a.id) FROM t a JOIN (SELECT id FROM t) b USING (id)) j"))
         .containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a.id, 2|5|null", "b.id, 2|5|null", "'a.id, b.id', 5|null", "'b.id, x', 2|null"})
+  void keepsAColumnOfUsingUntilBothSidesAreExcluded(String names, String row) throws SQLException {
+    assertThat(
+            query(
+                "SELECT * EXCLUDE (%s) FROM (SELECT 2 id, 5 x) a LEFT JOIN (SELECT 1 id, 3 y) b USING (id)"
+                    .formatted(names)))
+        .containsExactly(row);
+  }
+
+  @Test
+  void unpivotsAnExpressionOfColumnsWithTheMeaningOfPostgresql() throws SQLException {
+    assertThat(query("UNPIVOT (SELECT 1 k, 7 a, 9 b) ON COLUMNS('a|b') / 2"))
+        .containsExactlyInAnyOrder("1|a|3", "1|b|4");
+  }
+
+  @Test
+  void numbersACellThatHasTheNameOfAKey() throws SQLException {
+    assertThat(
+            query(
+                "SELECT k, k_1 FROM (PIVOT (SELECT 'a' k, 1 v, 'k' c) ON c IN ('k') USING sum(v)) p"))
+        .containsExactly("a|1");
   }
 
   @Test

@@ -10,23 +10,35 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Numbers that need more digits than a DECIMAL or a numeric key has. */
 class NumericLimitsTest extends EndpointTestBase {
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/common-type-drops-decimals.md",
-      withExceptions = AssertionError.class)
   void keepsTheDecimalsOfAValueBesideAWideDecimalOverHttp() {
     assertThat(queryInEngine("SELECT coalesce(NULL::DECIMAL(38,2), 0.001) > 0"))
         .containsExactly("true");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/common-type-drops-decimals.md",
-      withExceptions = AssertionError.class)
   void distinguishesNumbersThatDifferAfterThe64thDecimal() throws SQLException {
     String prefix = "0." + "1".repeat(70);
 
     assertThat(query("SELECT ? < ?", new BigDecimal(prefix + "1"), new BigDecimal(prefix + "2")))
         .containsExactly("t");
+    assertThat(query("SELECT %1$s1 = %1$s2, %1$s1 = %1$s10, %1$s1 >= %1$s2".formatted(prefix)))
+        .containsExactly("f|t|f");
+    assertThat(
+            query(
+                "SELECT n / 3.0 + 1e-70 > n / 3.0, n / 2.0 = 2 * n / 4.00, n / 2.0 <= n / 3.0 FROM (VALUES (1), (NULL)) v(n)"))
+        .containsExactlyInAnyOrder("t|t|f", "null|null|null");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/numeric-key-has-64-decimals.md",
+      withExceptions = AssertionError.class)
+  void groupsNumbersThatDifferAfterThe64thDecimalApart() throws SQLException {
+    assertThat(
+            query(
+                "SELECT count(DISTINCT x) FROM (VALUES (%1$s1), (%1$s2)) v(x)"
+                    .formatted("0." + "1".repeat(70))))
+        .containsExactly("2");
   }
 
   @Test

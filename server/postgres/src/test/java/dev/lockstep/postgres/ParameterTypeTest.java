@@ -10,7 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.util.PGobject;
 
 /** The types that parameters take from their declaration or their context. */
@@ -82,29 +82,35 @@ class ParameterTypeTest extends EndpointTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/described-parameter-is-refused.md",
-      withExceptions = SQLException.class)
   void describesALateralLimitParameter() throws Exception {
     assertDescribesOneColumn(
         "SELECT s.n FROM t a, LATERAL (SELECT n FROM t WHERE n > a.n ORDER BY n LIMIT ?) s");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/described-parameter-is-refused.md",
-      withExceptions = SQLException.class)
   void describesAJsonArrayParameter() throws Exception {
     assertDescribesOneColumn("SELECT value FROM jsonb_array_elements(?)");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/described-parameter-is-refused.md",
-      withExceptions = SQLException.class)
   void describesAPercentileParameter() throws Exception {
     assertDescribesOneColumn(
         "SELECT percentile_cont(ARRAY[0.5, ?]) WITHIN GROUP (ORDER BY n) FROM t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT key FROM json_each(?)",
+        "SELECT jsonb_array_elements_text(?)",
+        "SELECT jsonb_object_keys(?)",
+        "SELECT s.n FROM t a, LATERAL (SELECT n FROM t WHERE n > a.n LIMIT ?::int OFFSET ?) s",
+        "SELECT (SELECT n FROM t WHERE n > a.n ORDER BY n LIMIT 1 OFFSET ? - 1) FROM t a",
+        "SELECT percentile_disc(?::float8) WITHIN GROUP (ORDER BY n) FROM t",
+        "SELECT percentile_cont(? / 100.0) WITHIN GROUP (ORDER BY n) FROM t"
+      })
+  void describesAParameterThatMustBeConstant(String sql) throws Exception {
+    assertDescribesOneColumn(sql);
   }
 
   private void assertDescribesOneColumn(String sql) throws SQLException {

@@ -90,7 +90,10 @@ final class Comparisons {
       Expression isEqual = context.callFunction("jsonb_eq", left, right);
       return operator.equals("=") ? isEqual : negateCondition(isEqual);
     }
-    List<Expression> operands = coerceOperands(context, List.of(left, right));
+    Optional<List<Expression>> exact =
+        Numerics.findExactOperands(context, left, right, ORDER_OPERATORS.contains(operator));
+    List<Expression> operands =
+        exact.isPresent() ? exact.get() : coerceOperands(context, List.of(left, right));
     if (ORDER_OPERATORS.contains(operator)) {
       operands = Lists.transform(operands, value -> OidAliases.convertSortKey(context, value));
     }

@@ -1,5 +1,6 @@
 package dev.lockstep.sql.postgres;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,20 @@ final class ItemExpansion {
 
   ItemExpansion(Cursor cursor) {
     this.cursor = cursor;
+  }
+
+  /** Reads the item at the cursor with {@code reader}, once for each column or else just once. */
+  List<Expression> readValues(Scope scope, Supplier<Expression> reader) {
+    int start = cursor.getPosition();
+    List<Expression> values = new ArrayList<>();
+    scope.setItemExpansion(this);
+    do {
+      cursor.setPosition(start);
+      index = values.size();
+      values.add(reader.get());
+    } while (values.size() < columns.size());
+    scope.setItemExpansion(null);
+    return values;
   }
 
   /** Returns the current one of the columns that {@code reader} reads at the cursor. */
@@ -49,9 +64,5 @@ final class ItemExpansion {
 
   String getSourceSql() {
     return sourceSql;
-  }
-
-  void setIndex(int newIndex) {
-    index = newIndex;
   }
 }

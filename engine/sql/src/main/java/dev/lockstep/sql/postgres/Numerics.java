@@ -149,6 +149,32 @@ public final class Numerics {
         : result;
   }
 
+  /**
+   * Returns operands that compare as two numerics do with all their digits, if those are known.
+   * Their keys can be equal although the numbers differ after the last decimal of a key.
+   */
+  static Optional<List<Expression>> findExactOperands(
+      Context context, Expression left, Expression right, boolean isOrdered) {
+    if (!left.getType().isUnscaled() || !right.getType().isUnscaled()) {
+      return Optional.empty();
+    }
+    List<Expression> texts = toTexts(context, List.of(left, right));
+    if (texts.stream().anyMatch(text -> text.getSql().contains(KEY_SHIFT))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        isOrdered
+            ? List.of(
+                fromText(
+                    renderCall(
+                        NumericFunction.SIGN,
+                        List.of(renderCall(NumericFunction.SUBTRACT, texts)))),
+                fromText(Expression.ofString("0").withType(SqlType.TEXT)))
+            : texts.stream()
+                .map(text -> renderCall(NumericFunction.TRIM_SCALE, List.of(text)))
+                .toList());
+  }
+
   /** Casts a numeric without a fixed scale to another number type. */
   static Expression castValue(Context context, Expression value, SqlType target) {
     Expression text = toText(context, value);

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.List;
@@ -216,8 +217,19 @@ final class PivotParser {
     keys.forEach(Comparisons::checkGroupable);
     keys.forEach(context::addGroupKey);
     List<Expression> items = new ArrayList<>(keys);
-    items.addAll(cells);
+    // DuckDB numbers a cell that has the name of an earlier column.
+    for (Expression cell : cells) {
+      String name = cell.getLabel();
+      for (int number = 1; hasLabel(items, name); number++) {
+        name = cell.getLabel() + "_" + number;
+      }
+      items.add(name.equals(cell.getLabel()) ? cell : cell.withLabel(name));
+    }
     return createQuery(items, keys.isEmpty() ? "" : " GROUP BY " + Expression.joinSql(keys), "");
+  }
+
+  private static boolean hasLabel(List<Expression> items, String name) {
+    return items.stream().anyMatch(item -> Ascii.equalsIgnoreCase(item.getLabel(), name));
   }
 
   private Expression getColumn(String name) {
@@ -268,14 +280,24 @@ final class PivotParser {
 
   private List<Entry> readUnpivotItem() {
     StarParser stars = new StarParser(cursor, context, scope);
-    if (cursor.isAt("columns", "(") || stars.findStarDistance() >= 0) {
-      List<Expression> columns =
-          cursor.isAt("columns", "(") ? stars.readColumns() : stars.readStar();
+    if (stars.findStarDistance() >= 0) {
+      List<Expression> columns = stars.readStar();
       columns.forEach(column -> inputs.addReference(column.getLabel()));
       return columns.stream().map(column -> new Entry(column.getLabel(), List.of(column))).toList();
     }
     int startIndex = inputs.getReferences().size();
-    Expression value = expressions.readExpression();
+    ItemExpansion expansion = new ItemExpansion(cursor);
+    List<Expression> expanded = expansion.readValues(scope, expressions::readExpression);
+    if (!expansion.getColumns().isEmpty()) {
+      Optional<String> alias = readAlias();
+      expansion.getColumns().forEach(column -> inputs.addReference(column.getLabel()));
+      return Streams.zip(
+              expansion.getColumns().stream(),
+              expanded.stream(),
+              (column, value) -> new Entry(alias.orElse(column.getLabel()), List.of(value)))
+          .toList();
+    }
+    Expression value = expanded.getFirst();
     List<Expression> operands = value.isRow() ? value.getElements() : List.of(value);
     List<Expression> values = operands.stream().map(this::resolveColumnName).toList();
     List<String> names =

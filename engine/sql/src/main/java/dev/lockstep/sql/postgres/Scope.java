@@ -80,6 +80,10 @@ final class Scope {
     return extracted;
   }
 
+  List<Relation> getRelations() {
+    return List.copyOf(relations);
+  }
+
   int getRelationCount() {
     return relations.size();
   }

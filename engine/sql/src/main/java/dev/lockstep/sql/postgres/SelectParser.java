@@ -201,17 +201,9 @@ final class SelectParser {
       alias = cursor.readName();
       cursor.expect(":");
     }
-    int start = cursor.getPosition();
     int setFunctionCount = scope.getCallCounts().getSetFunctionCount();
     ItemExpansion expansion = new ItemExpansion(cursor);
-    List<Expression> values = new ArrayList<>();
-    scope.setItemExpansion(expansion);
-    do {
-      cursor.setPosition(start);
-      expansion.setIndex(values.size());
-      values.add(readValue());
-    } while (values.size() < expansion.getColumns().size());
-    scope.setItemExpansion(null);
+    List<Expression> values = expansion.readValues(scope, this::readValue);
     if (cursor.accept("as") || cursor.isAtName()) {
       alias =
           cursor.peekToken(0).kind() == Token.Kind.STRING

@@ -49,8 +49,9 @@ record StarParser(Cursor cursor, Context context, Scope scope) {
     cursor.setPosition(end);
     checkKnown(columns);
     if (cursor.accept("exclude")) {
-      readEntries(() -> listIndexes(columns, cursor.readQualifiedName())).stream()
-          .flatMap(List::stream)
+      List<List<String>> paths = readEntries(cursor::readQualifiedName);
+      paths.stream()
+          .flatMap(path -> listExcludedIndexes(columns, path, paths).stream())
           .map(columns::get)
           .toList()
           .forEach(columns::remove);
@@ -71,6 +72,33 @@ record StarParser(Cursor cursor, Context context, Scope scope) {
             + cursor.copyOptional("to")
             + cursor.copyItem();
     return selectColumns(columns, "*" + pattern);
+  }
+
+  /** A column of USING stays until {@code paths} has it for every relation that it merges. */
+  private List<Integer> listExcludedIndexes(
+      List<Expression> columns, List<String> path, List<List<String>> paths) {
+    String name = path.getLast();
+    List<Integer> mergedIndexes = findIndexes(columns, List.of(name));
+    List<String> owners = new ArrayList<>();
+    for (Relation relation :
+        scope.hasMergedColumns() ? scope.getRelations() : List.<Relation>of()) {
+      List<Integer> ownIndexes = findIndexes(columns, List.of(relation.name(), name));
+      mergedIndexes.removeAll(ownIndexes);
+      if (ownIndexes.isEmpty() && !findIndexes(relation.columns().get(), List.of(name)).isEmpty()) {
+        owners.add(relation.name());
+      }
+    }
+    if (owners.stream().noneMatch(owner -> namesColumn(path, owner, name))) {
+      return listIndexes(columns, path);
+    }
+    owners.removeIf(owner -> paths.stream().anyMatch(other -> namesColumn(other, owner, name)));
+    return owners.isEmpty() ? mergedIndexes : List.of();
+  }
+
+  private static boolean namesColumn(List<String> path, String relation, String column) {
+    return path.size() > 1
+        && Ascii.equalsIgnoreCase(path.get(path.size() - 2), relation)
+        && Ascii.equalsIgnoreCase(path.getLast(), column);
   }
 
   private List<Expression> readStructFields() {
@@ -180,6 +208,14 @@ record StarParser(Cursor cursor, Context context, Scope scope) {
 
   /** Returns the indexes of the columns that {@code path} names, or throws if there is none. */
   private static List<Integer> listIndexes(List<Expression> columns, List<String> path) {
+    List<Integer> indexes = findIndexes(columns, path);
+    if (indexes.isEmpty()) {
+      throw Scope.createMissingColumnError(path);
+    }
+    return indexes;
+  }
+
+  private static List<Integer> findIndexes(List<Expression> columns, List<String> path) {
     String prefix =
         path.size() == 1
             ? ""
@@ -191,9 +227,6 @@ record StarParser(Cursor cursor, Context context, Scope scope) {
           && Ascii.toLowerCase(column.getSql()).startsWith(prefix)) {
         indexes.add(index);
       }
-    }
-    if (indexes.isEmpty()) {
-      throw Scope.createMissingColumnError(path);
     }
     return indexes;
   }

@@ -13,6 +13,7 @@ import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,17 @@ public final class Constants {
   /** Returns the constant for a {@code value} that a decoder has produced for {@code type}. */
   public static Expression createParameter(@Nullable Object value, SqlType type) {
     return createConstant(value, type, Expression::ofNumericParameter);
+  }
+
+  /** Returns a value of {@code type} that is valid as a row count, a fraction or a JSON array. */
+  public static Optional<Expression> findSample(SqlType type) {
+    if (!type.isNumber() && !type.isJson()) {
+      return Optional.empty();
+    }
+    PostgresType wireType = PostgresType.fromEngineName(getWireTypeName(type.engineName()));
+    return Optional.of(
+        createParameter(
+            TextDecoder.decode(wireType, type.isJson() ? "[]" : "1", ZoneOffset.UTC), type));
   }
 
   private static Expression createConstant(

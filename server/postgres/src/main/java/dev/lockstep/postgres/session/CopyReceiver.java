@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs COPY FROM STDIN: spools the data to a file, then loads it as one operation. */
@@ -133,16 +134,29 @@ record CopyReceiver(
 
   /** A binary value does not tell its type, and the bytes of one type can be valid for another. */
   private static void checkTypes(
-      List<String> columnNames, @Nullable TableSchema clientSchema, Target current) {
+      List<String> columnNames,
+      @Nullable TableSchema clientSchema,
+      Target current,
+      BiPredicate<ScalarType, ScalarType> isRefused) {
     for (String name : columnNames) {
       Optional<ScalarType> before = findWireType(clientSchema, name);
       Optional<ScalarType> after = findWireType(current.schema(), name);
-      if (before.isPresent() && after.isPresent() && !before.equals(after)) {
+      if (before.isPresent()
+          && after.isPresent()
+          && !before.equals(after)
+          && isRefused.test(before.get(), after.get())) {
         throw SqlState.SERIALIZATION_FAILURE.createError(
             "the type of column %s of %s has changed since the client last saw it; describe the table again, and repeat the binary COPY",
             name, current.name());
       }
     }
+  }
+
+  /** The decoder refuses a value of another length, so a description can only matter otherwise. */
+  private static boolean mayHaveEqualLength(ScalarType first, ScalarType second) {
+    return first.getLength() < 0
+        || second.getLength() < 0
+        || first.getLength() == second.getLength();
   }
 
   private static Optional<ScalarType> findWireType(
@@ -158,10 +172,16 @@ record CopyReceiver(
     QueryContext context = queries.openContext(cancellation);
     Target target = resolveTarget(copy, context);
     if (copy.isBinary() && !block.skipsWrites()) {
-      checkTypes(requested.columnNames(), requested.schema(), target);
+      checkTypes(requested.columnNames(), requested.schema(), target, (_, _) -> true);
       queries
           .findDescribedSchema(target.name())
-          .ifPresent(described -> checkTypes(requested.columnNames(), described, target));
+          .ifPresent(
+              described ->
+                  checkTypes(
+                      requested.columnNames(),
+                      described,
+                      target,
+                      CopyReceiver::mayHaveEqualLength));
     }
     TableSchema schema = target.schema();
     ZoneId zone = settings.getTimeZone();

@@ -55,6 +55,12 @@ final class NamedObjects {
     return entry.value();
   }
 
+  boolean hasNamedStatement(String sql) {
+    return statements.entrySet().stream()
+        .anyMatch(
+            entry -> !entry.getKey().isEmpty() && entry.getValue().value().getSql().equals(sql));
+  }
+
   void removeStatement(String name) {
     Entry<ParsedStatement> entry = statements.remove(name);
     if (entry != null) {

@@ -28,9 +28,11 @@ import dev.lockstep.transaction.sql.SqlStatements;
 import dev.lockstep.transaction.sql.StatementKind;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -242,6 +244,16 @@ final class ParsedStatement {
                 markDeclaredText(
                     index, Expression.ofUnboundParameter(index + 1, getParameterType(index))))
         .toList();
+  }
+
+  /** Like {@link #listUnboundParameters}, with a constant for each number and JSON value. */
+  List<Expression> listSampleParameters(Map<Integer, SqlType> inferredTypes) {
+    List<Expression> parameters = new ArrayList<>(listUnboundParameters());
+    for (int index = 0; index < parameters.size(); index++) {
+      SqlType type = inferredTypes.getOrDefault(index + 1, getParameterType(index));
+      parameters.set(index, Constants.findSample(type).orElse(parameters.get(index)));
+    }
+    return parameters;
   }
 
   private SqlType getParameterType(int index) {

@@ -1,8 +1,10 @@
 package dev.lockstep.postgres.session;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.schema.TableName;
@@ -27,6 +29,8 @@ import dev.lockstep.server.query.QueryRequest;
 import dev.lockstep.server.query.ReadSource;
 import dev.lockstep.server.query.SnapshotSource.OpenSnapshot;
 import dev.lockstep.server.query.SqlStatement;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.SessionInput;
@@ -109,6 +113,23 @@ final class QueryRunner {
 
   private void recordDescription(String sql, Table table) {
     describedTable = new DescribedTable(sql, table.getName(), table.getSchema());
+  }
+
+  /**
+   * The client knows the types of a table that it has defined itself. But a driver that keeps the
+   * described statement reuses its description, whatever the session has done since.
+   */
+  void discardDescriptionAfterDdl(String ddl) {
+    DescribedTable described = describedTable;
+    if (described != null
+        && !objects.hasNamedStatement(described.sql())
+        && Lexer.tokenize(ddl).stream()
+            .filter(Token::isIdentifier)
+            .anyMatch(
+                token ->
+                    Ascii.equalsIgnoreCase(token.getUnquotedText(), described.name().name()))) {
+      describedTable = null;
+    }
   }
 
   private void discardDescription(String executedSql) {
@@ -359,7 +380,7 @@ final class QueryRunner {
             createStatement(statement.getSql(), statement.listUnboundParameters()), context);
     StatementDescription bound =
         statement.getCommand() instanceof Command.Query
-            ? services.engine().describe(context, translation.sql())
+            ? describeQuery(statement, translation, context)
             : new StatementDescription(List.of(), List.of(), Set.of());
     if (bound.tables().size() == 1 && statement.getParameterCount() == 0) {
       context
@@ -371,6 +392,24 @@ final class QueryRunner {
         listParameterTypes(statement, bound.parameterTypes(), translation);
     return new StatementDescription(
         Rows.restoreColumns(bound.columns(), translation), parameterTypes, bound.tables());
+  }
+
+  /** Some arguments must be constants for DuckDB, as they are once the values are bound. */
+  private StatementDescription describeQuery(
+      ParsedStatement statement, Translation translation, QueryContext context) {
+    try {
+      return services.engine().describe(context, translation.sql());
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.INVALID_SQL || statement.getParameterCount() == 0) {
+        throw e;
+      }
+      List<Expression> samples = statement.listSampleParameters(translation.parameterTypes());
+      return services
+          .engine()
+          .describe(
+              context,
+              dialect.translate(createStatement(statement.getSql(), samples), context).sql());
+    }
   }
 
   private StatementDescription describeInContext(

@@ -73,6 +73,9 @@ record WriteRunner(
                 return applyStatement(statement, parameters, cancellation);
               }
             });
+    if (command.kind().getKeywords().matches("(CREATE|ALTER|DROP) TABLE")) {
+      queries.discardDescriptionAfterDdl(statement.getSql());
+    }
     return switch (command.kind()) {
       case INSERT -> "INSERT 0 " + rowCount.orElse(0);
       case UPDATE, DELETE, MERGE -> command.kind().getKeywords() + " " + rowCount.orElse(0);

@@ -1,0 +1,23 @@
+# Numerics that differ after the 64th decimal form one group
+
+- Status: open
+- Ids: K20 (the PostgreSQL port)
+- Rank: 2
+- Found by: a model, testing the PostgreSQL dialect
+
+## Symptom
+
+Two numerics that first differ after the 64th decimal are equal in `GROUP BY`, `DISTINCT`, `ORDER BY`, `IN` and `BETWEEN`, and after a subquery. They also were for the comparison operators.
+
+## Cause
+
+The [key](../postgres-numeric.md) of a numeric has 64 decimals.
+
+## Fix
+
+An operator now compares the texts of two such values, if neither has passed through a key. The rest needs one key that is exact, ordered and summable. Any fixed scale only moves the limit, and the limit of 1,000 decimals would make every key 415 bytes long.
+An error for an inexact key would stop a product of four quotients, which has 80 decimals and is right in its first 64, and the comparison of a long parameter with a column, which is exact.
+
+## Test
+
+`NumericLimitsTest.distinguishesNumbersThatDifferAfterThe64thDecimal` failed without the fix. `groupsNumbersThatDifferAfterThe64thDecimalApart` is expected to fail.
