@@ -23,13 +23,14 @@ They are then cast to 38 digits with the largest scale, so a value is exact or a
 - A refusal alone would stop `CASE WHEN ... THEN sum(x) * 1.1 ELSE sum(x) END`.
 - The plan's positions in the text cannot find the operands: a reference to an aggregate has none.
 - One pass of casts rounded `least(coalesce(wide, fine), 1.0)` explicitly, since the outer operand had the rounded type. The passes now repeat on the original text until the types are stable.
+- Pruning and stored deletes evaluate constants on their own, and still rounded them. Such a constant now counts as unknown.
 - DuckDB cannot serialize the scan of a system table, so the check missed those statements. They now get a stub.
 
 ## Cost
 
 A statement with a decimal is planned once more: per shape if Java runs it, else each time. One that needs the casts runs in DuckDB, reads no partial aggregates, and cannot define a materialized view.
-`information_schema.columns` shows DuckDB's scale for such a column of a view. A statement that has no serialized plan for another reason is not checked; none is known.
+`information_schema.columns` shows DuckDB's scale for such a column of a view. A statement that has no serialized plan for another reason is not checked; none is known. Neither are constants that are evaluated before the plan exists: a branch of an `OR` that reads no column, and the constant list of `contains`, if they have a 38-digit constant.
 
 ## Test
 
-`CommonDecimalTypeTest`. `NumericLimitsTest.keepsTheDecimalsOfAValueBesideAWideDecimalOverHttp` failed without the fix. The other half of K20 is [the key of a numeric](numeric-key-has-64-decimals.md).
+`CommonDecimalTypeTest`. `NumericLimitsTest.keepsTheDecimalsOfAValueBesideAWideDecimalOverHttp` failed without the fix. `ConditionMeaningTest.deletesTheRowsThatAListOfDecimalsSelects` had expected `v IN [0.001, 7]` to delete the row with 0. The other half of K20 is [the key of a numeric](numeric-key-has-64-decimals.md).

@@ -1,9 +1,11 @@
 package dev.lockstep.transaction;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.common.LockstepException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +62,7 @@ class CommonDecimalTypeTest extends WarehouseTestBase {
         SELECT count(*) FROM d.t WHERE wide IN (SELECT fine FROM d.t) => [0]
         SELECT count(*) FROM d.t a WHERE fine IN (SELECT wide FROM d.t b WHERE a.id = b.id) => [0]
         SELECT count(*) FROM d.t WHERE wide = ANY ([1.251]) => [0]
+        SELECT wide IN [1.251, 7], list_contains([fine, 1.25], wide) FROM d.t WHERE id = 1 => [false|true]
         """);
   }
 
@@ -87,6 +90,29 @@ class CommonDecimalTypeTest extends WarehouseTestBase {
         SELECT x FROM d.c ORDER BY id => [1.250, 0.001]
         SELECT x FROM d.v ORDER BY id => [1.250, 0.003]
         """);
+  }
+
+  @Test
+  void prunesAndDeletesByTheExactValueOfAConstant() {
+    String condition = "fine = greatest(0::DECIMAL(38,2), 0.001)";
+
+    assertThat(warehouse.query("SELECT id FROM d.t WHERE " + condition)).containsExactly("2");
+    warehouse.execute("DELETE FROM d.t WHERE " + condition);
+    assertThat(warehouse.query("SELECT id FROM d.t")).containsExactly("1");
+  }
+
+  @Test
+  void findsALargerScaleInTheLastOfManyRows() {
+    String rows =
+        IntStream.range(0, 3_000)
+            .mapToObj(id -> "(%d, %d.25, %s)".formatted(id, id, id % 3 == 0 ? "NULL" : "'a'"))
+            .collect(joining(", "));
+
+    assertThat(
+            warehouse.query(
+                "SELECT min(coalesce(wide, x)) FROM d.t, (VALUES %s, (0, 0.001, NULL)) v(k, x, s)"
+                    .formatted(rows)))
+        .containsExactly("0.001");
   }
 
   @Test

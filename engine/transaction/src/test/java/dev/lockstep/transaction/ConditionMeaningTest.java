@@ -115,6 +115,6 @@ class ConditionMeaningTest extends WarehouseTestBase {
 
     warehouse.execute("DELETE FROM fleet.amounts WHERE v IN [0.001, 7]");
 
-    assertThat(readTable("fleet.amounts")).isEqualTo(kept).containsExactly("5.00");
+    assertThat(readTable("fleet.amounts")).isEqualTo(kept).containsExactly("0.00", "5.00");
   }
 }

@@ -22,7 +22,7 @@ public final class Compiler {
 
   private final PlanCache plans = new PlanCache(this);
   private final StatementParser parser = new StatementParser();
-  final ConstantEvaluator constants = new ConstantEvaluator();
+  final ConstantEvaluator constants = new ConstantEvaluator(DecimalScales::roundsValue);
   final IntegerParameters integerParameters = new IntegerParameters();
   private final InstantSource clock;
   final boolean pruningEnabled;

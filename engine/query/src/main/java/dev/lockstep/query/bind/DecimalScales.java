@@ -62,6 +62,12 @@ final class DecimalScales {
     return new DecimalScales(execution, exposedRelations).rewriteStatement(statement);
   }
 
+  /** Returns whether {@code sql}, which reads no table, needs {@link #widenOperands}. */
+  static boolean roundsValue(Execution execution, String sql) {
+    DecimalScales scales = new DecimalScales(execution, new ExposedRelations(execution));
+    return findLoss(scales.readPlans(_ -> sql)).isPresent();
+  }
+
   private Optional<BoundStatement.Renderer> rewriteStatement(BoundStatement.Renderer statement) {
     Optional<String> loss = findLoss(readPlans(statement));
     if (loss.isEmpty()) {

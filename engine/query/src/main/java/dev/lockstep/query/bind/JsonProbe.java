@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.CharMatcher;
 import dev.lockstep.sql.lexer.Token;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,19 +33,41 @@ final class JsonProbe {
   }
 
   private void appendList(boolean holdsData) {
+    boolean hasRows = isAt(index, "VALUES");
     Set<String> shapes = new HashSet<>();
     for (int elementCount = 0; !isAtListEnd(); elementCount++) {
       int startIndex = index;
       int startLength = sql.length();
+      int termCount = 0;
       do {
         appendTerm();
+        termCount++;
       } while (!isAtListEnd() && !isAt(index, ","));
-      if (holdsData
-          && elementCount >= MIN_ELEMENT_COUNT
-          && !shapes.add(createShape(tokens.subList(startIndex, index)))) {
+      List<Token> element = tokens.subList(startIndex, index);
+      // A row follows VALUES or a comma. Its columns get their types independently.
+      boolean isRedundant =
+          hasRows && termCount == 2 && isAt(startIndex + 1, "(")
+              ? !shapes.addAll(listCellShapes(element.subList(2, element.size() - 1)))
+              : holdsData && elementCount >= MIN_ELEMENT_COUNT && !shapes.add(createShape(element));
+      if (isRedundant) {
         sql.setLength(startLength);
       }
     }
+  }
+
+  private static List<String> listCellShapes(List<Token> row) {
+    List<String> shapes = new ArrayList<>();
+    int startIndex = 0;
+    int depth = 0;
+    for (int end = 0; end <= row.size(); end++) {
+      if (end == row.size() || (depth == 0 && row.get(end).matches(","))) {
+        shapes.add(shapes.size() + ": " + createShape(row.subList(startIndex, end)));
+        startIndex = end + 1;
+      } else {
+        depth += row.get(end).getNestingChange();
+      }
+    }
+    return shapes;
   }
 
   /** Appends one token, and everything that it encloses. */
@@ -55,8 +78,7 @@ final class JsonProbe {
       appendList(
           isAt(startIndex, "[")
               || isAt(startIndex - 1, "IN")
-              || isAt(startIndex - 1, "list_value")
-              || isAt(startIndex + 1, "VALUES"));
+              || isAt(startIndex - 1, "list_value"));
       appendToken();
     }
   }
@@ -75,16 +97,18 @@ final class JsonProbe {
   }
 
   private static String createShape(List<Token> element) {
-    return element.stream().map(JsonProbe::getShape).collect(joining(" "));
+    boolean hasDecimalType = element.stream().anyMatch(token -> token.matches("DECIMAL"));
+    return element.stream().map(token -> getShape(token, hasDecimalType)).collect(joining(" "));
   }
 
-  /** The type of a number depends on how many digits it has on each side of the point. */
-  private static String getShape(Token token) {
+  /** A type depends on the digits on each side of a point, and on a precision and a scale. */
+  private static String getShape(Token token, boolean hasDecimalType) {
+    String text = token.text();
     if (token.kind() == Token.Kind.NUMBER) {
-      return CharMatcher.inRange('0', '9').replaceFrom(token.text(), '0');
+      return hasDecimalType && text.length() <= 2
+          ? text
+          : CharMatcher.inRange('0', '9').replaceFrom(text, '0');
     }
-    return token.isIdentifier() || token.kind() == Token.Kind.SYMBOL
-        ? token.text()
-        : token.kind().name();
+    return token.isIdentifier() || token.kind() == Token.Kind.SYMBOL ? text : token.kind().name();
   }
 }

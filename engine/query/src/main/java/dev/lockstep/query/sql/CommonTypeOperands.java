@@ -27,13 +27,17 @@ public final class CommonTypeOperands {
 
   private static final Set<String> FUNCTIONS = Set.of("greatest", "least", "list_value");
 
+  /** The first is also {@code value IN [...]}. */
+  private static final Set<String> MEMBERSHIP_FUNCTIONS =
+      Set.of("contains", "list_contains", "list_has", "array_contains", "array_has");
+
   /** These take their type from the other operands, which a marker would prevent. */
   private static final Set<String> UNTYPED_LITERALS = Set.of("STRING", "INTEGER");
 
   /** An expression, which has an empty name, or a column of a query. */
   public record Column(String name, JsonNode type) {}
 
-  private record Operand(ObjectNode node, String marker, boolean isQuery) {}
+  private record Operand(ObjectNode node, String marker, boolean isQuery, boolean isList) {}
 
   private record Group(List<Operand> operands, boolean isByName) {}
 
@@ -68,7 +72,9 @@ public final class CommonTypeOperands {
                           new Operand(
                               (ObjectNode) operands.get(index),
                               MARKER_PREFIX + id + "_" + index,
-                              !operands.get(index).has("class")))
+                              !operands.get(index).has("class"),
+                              index == 0
+                                  && MEMBERSHIP_FUNCTIONS.contains(Ast.getFunctionName(node))))
                   .toList(),
               Ast.getText(node, "setop_type").equals("UNION_BY_NAME")));
     }
@@ -96,7 +102,9 @@ public final class CommonTypeOperands {
         if (name.equals("if")) {
           yield List.of(arguments.stream().skip(1).toList());
         }
-        yield FUNCTIONS.contains(name) ? List.of(arguments) : List.of();
+        yield FUNCTIONS.contains(name) || MEMBERSHIP_FUNCTIONS.contains(name)
+            ? List.of(arguments)
+            : List.of();
       }
       case "SUBQUERY" ->
           Ast.getText(node, "subquery_type").equals("ANY")
@@ -113,17 +121,19 @@ public final class CommonTypeOperands {
   private void markOperand(Operand operand) {
     ObjectNode node = operand.node;
     if (operand.isQuery) {
-      markExpression(
-          (ObjectNode) wrapQuery(node, "COLUMNS(*)").at("/select_list/0"), operand.marker);
+      markExpression((ObjectNode) wrapQuery(node, "COLUMNS(*)").at("/select_list/0"), operand);
     } else if (!UNTYPED_LITERALS.contains(node.at("/literal/kind").asText())
         && !Ast.getFunctionName(node).equals("row")) {
-      markExpression(node, operand.marker);
+      markExpression(node, operand);
     }
   }
 
-  private void markExpression(ObjectNode node, String marker) {
-    ObjectNode marked = parseExpression("CASE WHEN '' IS NULL THEN NULL END");
-    marked.withObject("/case_checks/0/when_expr/children/0/literal").put("text", marker);
+  private void markExpression(ObjectNode node, Operand operand) {
+    // The binder would fold a constant list with its marker, unless that is volatile.
+    ObjectNode marked =
+        parseExpression(
+            "CASE WHEN '' IS NULL THEN %s END".formatted(operand.isList ? "error('')" : "NULL"));
+    marked.withObject("/case_checks/0/when_expr/children/0/literal").put("text", operand.marker);
     wrapExpression(node, marked, "else_expr");
   }
 
@@ -145,7 +155,12 @@ public final class CommonTypeOperands {
         indexColumns(group, operand, columnsByMarker)
             .forEach(
                 (key, column) ->
-                    typesByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(column.type));
+                    typesByKey
+                        .computeIfAbsent(key, _ -> new ArrayList<>())
+                        .add(
+                            operand.isList
+                                ? column.type.at("/type_info/child_type")
+                                : column.type));
       }
       Map<Object, String> targets = new HashMap<>();
       typesByKey.forEach((key, types) -> targets.put(key, typeChooser.apply(types)));
@@ -185,7 +200,10 @@ public final class CommonTypeOperands {
       return;
     }
     if (!operand.isQuery) {
-      wrapExpression(operand.node, parseExpression("CAST(0 AS " + targets.get(0) + ")"), "child");
+      wrapExpression(
+          operand.node,
+          parseExpression("CAST(0 AS %s%s)".formatted(targets.get(0), operand.isList ? "[]" : "")),
+          "child");
       return;
     }
     var _ =

@@ -23,6 +23,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BiPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -50,6 +51,13 @@ public final class ConstantEvaluator {
           .maximumWeight(MAX_CACHED_CHARACTERS)
           .weigher((String sql, Constant _) -> sql.length())
           .build();
+
+  private final BiPredicate<Execution, String> isRounded;
+
+  /** {@code isRounded} tests for a query that DuckDB computes with fewer decimals than Lockstep. */
+  public ConstantEvaluator(BiPredicate<Execution, String> isRounded) {
+    this.isRounded = isRounded;
+  }
 
   /** Returns the value of {@code sql} if that needs no DuckDB call. */
   Optional<Constant> findValue(String sql) {
@@ -137,7 +145,7 @@ public final class ConstantEvaluator {
       RowBatch result = execution.queryAll("SELECT first(" + sql + ") AS result");
       Optional<ColumnType> type = result.columns().getFirst().findColumnType();
       Object value = result.getScalar();
-      if (type.isPresent() && value != null) {
+      if (type.isPresent() && value != null && !isRounded.test(execution, "SELECT " + sql)) {
         constant = Constant.of(type.get().kind(), value);
       }
     } catch (LockstepException e) {

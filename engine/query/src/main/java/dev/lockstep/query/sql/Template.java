@@ -14,8 +14,8 @@ import java.util.Optional;
  * @param hasSortedWindow whether it has one of the {@link SortedWindows}
  * @param usesVariant whether it names the type VARIANT or one of its functions
  * @param hasAliasedSeries whether the alias of a table function also names its column
- * @param hasSimplifiableCondition whether {@link ConditionSimplifier} or {@link
- *     SharedCrossProducts} may change it
+ * @param hasSimplifiableCondition whether {@link ConditionSimplifier}, {@link SharedCrossProducts}
+ *     or {@link CastKeyFilters} may change it
  * @param hasCountBesideSubquery whether it may need {@link CorrelatedCounts}
  * @param correlationProbe the statement that {@link RepeatedTotals} binds, with the same scans
  */

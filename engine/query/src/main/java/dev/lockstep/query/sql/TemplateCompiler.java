@@ -86,7 +86,8 @@ final class TemplateCompiler {
         Ast.containsNode(query, TemplateCompiler::usesVariant),
         Ast.containsNode(query, TemplateCompiler::isAliasedSeries),
         Ast.containsNode(query, ConditionSimplifier::appliesTo)
-            || Ast.containsNode(query, SharedCrossProducts::mayApplyTo),
+            || Ast.containsNode(query, SharedCrossProducts::mayApplyTo)
+            || CastKeyFilters.occursIn(query),
         CorrelatedCounts.mayApplyTo(query),
         RepeatedTotals.formatProbe(execution, query).map(slots::split),
         keywords,

@@ -42,6 +42,7 @@ public final class ValueRewriter {
     }
     ConditionSimplifier.simplifyQuery(execution, query);
     SharedCrossProducts.rewriteQuery(execution, query);
+    CastKeyFilters.rewriteQuery(query);
     if (query.equals(original)) {
       return template.body();
     }

@@ -3,15 +3,13 @@ package dev.lockstep.query.engine;
 import static dev.lockstep.query.engine.TestWarehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.common.LockstepException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Joins that plain DuckDB answers. */
 final class ValidJoinTest extends EngineTestBase {
-  private static final String JOURNAL_FILE = "journal/bugs/errors-differ-from-duckdb.md";
-
   @BeforeEach
   void createTables() {
     warehouse.createTable("f.numbers", "code VARCHAR");
@@ -23,14 +21,17 @@ final class ValidJoinTest extends EngineTestBase {
     warehouse.createView("f.first", "SELECT COLUMNS(*) FROM f.documents ORDER BY id LIMIT 12");
   }
 
-  @Test
-  @ExpectedToFail(value = JOURNAL_FILE, withExceptions = LockstepException.class)
-  void castsOnlyTheKeysOfTheFilteredTable() {
-    assertThat(
-            query(
-                "SELECT count(*) FROM f.numbers a JOIN f.codes b ON a.code = b.code"
-                    + " WHERE a.code::INTEGER = 1"))
-        .isEqualTo("1");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "JOIN f.codes b ON a.code = b.code WHERE a.code::INTEGER = 1",
+        "LEFT JOIN f.codes b ON a.code = b.code WHERE a.code::INTEGER BETWEEN 1 AND 2",
+        "JOIN f.codes b ON a.code = b.code AND 0 < trim(a.code)::INTEGER",
+        "JOIN f.codes b USING (code) WHERE a.code::INTEGER = 1",
+        ", f.codes b WHERE a.code = b.code AND a.code::INTEGER = 1"
+      })
+  void castsOnlyTheKeysOfTheFilteredTable(String join) {
+    assertThat(query("SELECT count(*) FROM f.numbers a " + join)).isEqualTo("1");
   }
 
   @Test
