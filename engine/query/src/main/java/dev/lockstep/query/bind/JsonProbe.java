@@ -45,8 +45,9 @@ final class JsonProbe {
       } while (!isAtListEnd() && !isAt(index, ","));
       List<Token> element = tokens.subList(startIndex, index);
       // A row follows VALUES or a comma. Its columns get their types independently.
+      boolean isRow = hasRows && termCount == 2 && isAt(startIndex + 1, "(");
       boolean isRedundant =
-          hasRows && termCount == 2 && isAt(startIndex + 1, "(")
+          isRow
               ? !shapes.addAll(listCellShapes(element.subList(2, element.size() - 1)))
               : holdsData && elementCount >= MIN_ELEMENT_COUNT && !shapes.add(createShape(element));
       if (isRedundant) {
