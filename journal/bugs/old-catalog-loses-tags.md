@@ -18,7 +18,7 @@ Only packs and the access log were compared with the store. `tags/` was read onl
 On each new catalog connection, before it reads or changes the settings or expires a version, a node compares them with the newest copy in the store, and adopts a newer one. The period of every version then restarts.
 A change that collided with a stored copy was never acknowledged, and gives way to it.
 
-A pin that the old disk lacks is [still lost](old-catalog-loses-pins.md) if the settings have not changed since.
+Pins have [their own copies](old-catalog-loses-pins.md).
 
 ## Failed attempts
 

@@ -71,6 +71,12 @@ public final class Retention {
   /** The catalog connection whose settings were last found to be no older than the store's. */
   private volatile OptionalLong checkedConnectionId = OptionalLong.empty();
 
+  /** Likewise for the pins, which only a rotation relies on. */
+  private volatile OptionalLong pinsCheckedConnectionId = OptionalLong.empty();
+
+  /** A record whose open generation has no pin that the store lacks. */
+  private volatile @Nullable RetentionRecord backedUpPins;
+
   private Retention(
       Catalog catalog,
       ObjectStore store,
@@ -209,6 +215,12 @@ public final class Retention {
     return requireNonNull(confirmed).record.uses().containsAll(versions, periodCount);
   }
 
+  /** Like {@link #pin}, and stores the pin at once, instead of with the next rotation check. */
+  void pinDurably(VersionSet versions) {
+    RetentionRecord record = update(current -> current.pin(versions));
+    PinBackups.writeBackups(store, record.rotationCount(), versions);
+  }
+
   private boolean isConfirmed(Predicate<RetentionRecord> condition) {
     Confirmed cached = confirmed;
     return cached != null
@@ -239,16 +251,16 @@ public final class Retention {
    * earlier processes have recorded. Any node may call it.
    */
   public void rotateIfDue() {
-    RetentionRecord current = update(adoptStoredSettings());
+    RetentionRecord current = update(adoptStoredState());
     // Otherwise a restore could bring back a deleted tag whose version has expired.
     backUpSettings(current.settings());
+    backUpPins(current);
     Observation seen = observation;
     if (seen != null && seen.rotationCount == current.rotationCount()) {
       Duration openDuration = scheduler.getElapsedSince(seen.nanos);
       if (openDuration.compareTo(current.getMinOpenDuration(getPolicy(current))) >= 0) {
         current =
-            update(
-                adoptStoredSettings().andThen(record -> rotateRecord(record, seen.rotationCount)));
+            update(adoptStoredState().andThen(record -> rotateRecord(record, seen.rotationCount)));
       } else if (openDuration.minus(current.getOpenDuration()).compareTo(MAX_UNRECORDED_DURATION)
           >= 0) {
         current = update(record -> record.recordOpenDuration(seen.rotationCount, openDuration));
@@ -260,6 +272,9 @@ public final class Retention {
               current.rotationCount(), scheduler.getNanos() - current.getOpenDuration().toNanos());
     }
     backUpRetained(current.retained());
+    if (seen != null && seen.rotationCount != current.rotationCount()) {
+      PinBackups.deleteObsoleteBackups(store, () -> update(adoptStoredState()));
+    }
   }
 
   private RetentionRecord rotateRecord(RetentionRecord record, long dueRotationCount) {
@@ -270,11 +285,14 @@ public final class Retention {
       return record;
     }
     long latestVersion = heads.readFromCatalog().version();
-    return record.rotate(
-        policy,
-        Intents.listIntents(catalog).stream()
-            .mapToLong(Intent::baseVersion)
-            .reduce(latestVersion, Math::min));
+    RetentionRecord rotated =
+        record.rotate(
+            policy,
+            Intents.listIntents(catalog).stream()
+                .mapToLong(Intent::baseVersion)
+                .reduce(latestVersion, Math::min));
+    backedUpPins = rotated;
+    return rotated;
   }
 
   /** Throws {@code DATA_CORRUPTED} if a catalog restore would not find the current settings. */
@@ -354,6 +372,37 @@ public final class Retention {
       }
       return record.adoptSettings(stored.get(), createInitialRecord().retained());
     };
+  }
+
+  /** Like {@link #adoptStoredSettings}, and also pins again what the record has lost. */
+  private Function<RetentionRecord, RetentionRecord> adoptStoredState() {
+    OptionalLong connectionId = OptionalLong.of(catalog.getConnectionId());
+    return adoptStoredSettings()
+        .andThen(
+            record -> {
+              if (pinsCheckedConnectionId.equals(OptionalLong.of(catalog.getConnectionId()))) {
+                return record;
+              }
+              VersionSet lostPins = PinBackups.findLostPins(store, record);
+              if (record.isPinned(lostPins)) {
+                pinsCheckedConnectionId = connectionId;
+              }
+              return record.pin(lostPins);
+            });
+  }
+
+  /** Stores the pins of reads and leases, which must not wait for the store themselves. */
+  private void backUpPins(RetentionRecord record) {
+    // An only generation holds every retained version.
+    if (record.generations().size() > 1) {
+      RetentionRecord earlier = backedUpPins;
+      VersionSet versions = record.generations().getLast().versions();
+      if (earlier != null && earlier.rotationCount() == record.rotationCount()) {
+        versions = versions.subtract(earlier.generations().getLast().versions());
+      }
+      PinBackups.writeBackups(store, record.rotationCount(), versions);
+    }
+    backedUpPins = record;
   }
 
   /** Any node completes the backup, because the node that made the change may have failed. */

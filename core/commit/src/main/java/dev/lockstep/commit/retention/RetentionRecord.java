@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -113,6 +114,21 @@ record RetentionRecord(
   /** Returns whether {@code versions} stay readable for the period plus the slack from now. */
   boolean isPinned(VersionSet versions) {
     return retained.containsAll(versions) && generations.getLast().versions.containsAll(versions);
+  }
+
+  /** Returns the generation that opened with {@code rotation}, unless it is dropped or future. */
+  Optional<Generation> findGeneration(long rotation) {
+    long age = rotationCount - rotation;
+    return age >= 0 && age < generations.size()
+        ? Optional.of(generations.reversed().get((int) age))
+        : Optional.empty();
+  }
+
+  /** Returns whether this record misses a pin of {@code versions} from the given generation. */
+  boolean lacksPin(long rotation, VersionSet versions) {
+    return findGeneration(rotation)
+        .map(generation -> !generation.versions.containsAll(versions))
+        .orElse(rotation > rotationCount);
   }
 
   RetentionRecord recordUse(VersionSet versions) {

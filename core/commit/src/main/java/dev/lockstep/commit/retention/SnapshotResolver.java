@@ -201,8 +201,13 @@ public final class SnapshotResolver implements AutoCloseable {
    * is refused a period earlier than {@link #openSnapshot(VersionSelector, ReadRights)}.
    */
   public Pin createPin(VersionSelector selector, ReadRights rights) {
-    return new Pin(
-        pinForCaller(findVersion(selector), rights, RecentUses.PIN_PERIOD_COUNT).getVersion());
+    long version =
+        pinForCaller(findVersion(selector), rights, RecentUses.PIN_PERIOD_COUNT).getVersion();
+    // Any earlier state of the catalog keeps the latest version for a period from its restart.
+    if (!(selector instanceof VersionSelector.Latest)) {
+      retention.pinDurably(VersionSet.of(version));
+    }
+    return new Pin(version);
   }
 
   private Snapshot pinForCaller(long version, ReadRights rights, int periodCount) {

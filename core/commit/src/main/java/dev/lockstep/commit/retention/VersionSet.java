@@ -62,6 +62,10 @@ public record VersionSet(ImmutableRangeSet<Long> ranges) {
     return new VersionSet(ranges.intersection(other.ranges));
   }
 
+  VersionSet subtract(VersionSet other) {
+    return new VersionSet(ranges.difference(other.ranges));
+  }
+
   public boolean contains(long version) {
     return ranges.contains(version);
   }

@@ -403,21 +403,71 @@ class RetentionTest {
     assertThat(isRetained(version)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void keepsAPinThatAnOldCatalogLacks(int lostRotationCount) {
+    loseCatalogWrites(
+        () -> {
+          warehouse.passTime(
+              RetentionPolicy.DEFAULT.getRotationInterval().multipliedBy(lostRotationCount));
+          var _ =
+              context.snapshots().createPin(new VersionSelector.Exact(oldVersion), ReadRights.ALL);
+        });
+
+    assertThat(isRetained(oldVersion)).isTrue();
+    warehouse.passTime(RETENTION);
+    assertThat(isRetained(oldVersion)).isFalse();
+    assertThat(warehouse.listKeys("pins/")).isEmpty();
+  }
+
+  @Test
+  void keepsTheVersionOfAReadThatAnOldCatalogLacks() {
+    loseCatalogWrites(
+        () -> {
+          readOldVersion();
+          context.retention().rotateIfDue();
+        });
+
+    assertThat(isRetained(oldVersion)).isTrue();
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bugs/old-catalog-loses-pins.md",
       withExceptions = AssertionError.class)
-  void keepsAPinThatAnOldCatalogLacks() {
+  void keepsTheVersionOfAReadJustBeforeTheCatalogIsLost() {
+    loseCatalogWrites(this::readOldVersion);
+
+    assertThat(isRetained(oldVersion)).isTrue();
+  }
+
+  @Test
+  void expiresAPinnedVersionWhileTheCatalogConnectionKeepsChanging() {
+    warehouse.passTime(RETENTION.dividedBy(2));
+    var _ = context.snapshots().createPin(new VersionSelector.Exact(oldVersion), ReadRights.ALL);
+
+    for (int step = 0; step < 6; step++) {
+      ((InMemoryCatalog) context.catalog()).reconnect();
+      warehouse.passTime(RETENTION.dividedBy(4));
+    }
+
+    assertThat(isRetained(oldVersion)).isFalse();
+  }
+
+  private void readOldVersion() {
+    context.snapshots().openSnapshot(new VersionSelector.Exact(oldVersion)).close();
+  }
+
+  /** Undoes the catalog writes of {@code action}, and then lets one period pass. */
+  private void loseCatalogWrites(Runnable action) {
     warehouse.passTime(RETENTION.dividedBy(2));
     ByteString oldRecord = context.catalog().read(Retention.PATH).orElseThrow().value();
-    var _ = context.snapshots().createPin(new VersionSelector.Exact(oldVersion), ReadRights.ALL);
+    action.run();
 
     deleteRecord();
     context.catalog().transact(new Operation.Create(Retention.PATH, oldRecord));
     ((InMemoryCatalog) context.catalog()).reconnect();
     warehouse.passTime(RETENTION);
-
-    assertThat(isRetained(oldVersion)).isTrue();
   }
 
   @Test
