@@ -15,7 +15,7 @@ The store had one object for the current settings, and nothing else named it.
 
 ## Fix
 
-Each change also stores `tags-copy/COUNT`, and a restore uses whichever of the two is intact. Settings from before the upgrade get theirs with the next change. A store that loses both equals one that never had the change; see [the limit](store-rollback-with-lost-catalog.md).
+Each change also stores `tags-copy/COUNT`, and a restore uses whichever of the two is intact. Settings from before the upgrade get theirs with the next rotation of the retention record, a twelfth of the period later. A store that loses both equals one that never had the change; see [the limit](store-rollback-with-lost-catalog.md).
 
 ## Failed attempts
 
@@ -23,8 +23,8 @@ None.
 
 ## Tests
 
-`RetentionTest.keepsTagsWhenTheCatalogAndTheirNewestObjectAreLost` failed without the fix.
+`RetentionTest.keepsTagsWhenTheCatalogAndTheirNewestObjectAreLost` and `addsTheSecondCopyToTheSettingsOfAnEarlierRelease` failed without the fix.
 
 ## Cost
 
-One more PUT for each change of the tags or the period.
+One more PUT for each change of the tags or the period, and one HEAD for each rotation.

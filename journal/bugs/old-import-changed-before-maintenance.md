@@ -25,7 +25,7 @@ the collector starts and then every 15 minutes. A file that only versions inside
 
 ## Failed attempts
 
-None.
+None was built. The object's modification time would show an overwrite, but no damage, and every copy or move of the bucket changes it too, so intact files would be refused.
 
 ## Cost
 

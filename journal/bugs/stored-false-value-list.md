@@ -23,7 +23,9 @@ To decode those too, every process would read all of a bulk load again, unless t
 
 ## Failed attempts
 
-None beyond that check.
+None was built beyond that check. Correct answers before it need every query to distrust the bounds and row counts of unchecked files. No entry records which release described it,
+and the summaries of the file index and the `count(*)` from metadata derive from the same values. So every table with a file that compaction has not written would be read whole, also in new warehouses.
+A format feature that marks checked entries would confine that to upgraded tables until their first check. It is possible, and was not attempted.
 
 ## Cost
 

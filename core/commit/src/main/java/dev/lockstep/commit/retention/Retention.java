@@ -273,6 +273,7 @@ public final class Retention {
     }
     backUpRetained(current.retained());
     if (seen != null && seen.rotationCount != current.rotationCount()) {
+      SettingsBackups.ensureSecondCopy(store, current.settings());
       PinBackups.deleteObsoleteBackups(store, () -> update(adoptStoredState()));
     }
   }

@@ -66,6 +66,14 @@ public final class SettingsBackups {
     store.putIfAbsent(formatKey(SECOND_PREFIX, settings.changeCount()), content);
   }
 
+  /** Release 0.3.0 stored no second copy. */
+  static void ensureSecondCopy(ObjectStore store, RetentionSettings settings) {
+    String key = formatKey(SECOND_PREFIX, settings.changeCount());
+    if (settings.changeCount() > 0 && settings.isBackedUp() && store.findSize(key).isEmpty()) {
+      store.putIfAbsent(key, PackTrailer.encode(encodePayload(settings)));
+    }
+  }
+
   /** Stores what the first node of a restored warehouse builds its retention record from. */
   public static void writeRestored(
       ObjectStore store,

@@ -471,6 +471,18 @@ class RetentionTest {
   }
 
   @Test
+  void addsTheSecondCopyToTheSettingsOfAnEarlierRelease() {
+    context.retention().createTag("audit", oldVersion);
+    warehouse.objects.deleteObjects(warehouse.listKeys("tags-copy/"));
+    warehouse.passTime(RetentionPolicy.DEFAULT.getRotationInterval().multipliedBy(2));
+
+    warehouse.objects.deleteObjects(warehouse.listKeys("tags/"));
+    deleteRecord();
+
+    assertThat(startNode(null).listTags()).containsOnlyKeys("audit");
+  }
+
+  @Test
   void startsAfterAnOldCatalogHasReusedTheNumberOfABackup() throws Exception {
     ByteString oldRecord = context.catalog().read(Retention.PATH).orElseThrow().value();
     context.retention().createTag("audit", 1);
