@@ -70,7 +70,7 @@ final class PinBackups {
         .map(
             key ->
                 new PinBackup(
-                    key.group(),
+                    requireNonNull(key.group()),
                     parseGroup(key, 1),
                     VersionSet.fromEndpoints(List.of(parseGroup(key, 2), parseGroup(key, 3)))))
         .toList();
