@@ -177,6 +177,10 @@ public final class CatalogRestore {
     if (foreignPack.isPresent()) {
       throw createForeignRestoreRefusal(store, foreignPack.get().getObjectKey());
     }
+    Optional<String> foreignKey = ForkMarker.findForeignKey(store);
+    if (foreignKey.isPresent()) {
+      throw createForeignRestoreRefusal(store, foreignKey.get());
+    }
   }
 
   /** A copy and a node that outlived the backup restore can leave the same packs. */

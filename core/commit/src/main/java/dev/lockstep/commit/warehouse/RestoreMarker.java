@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
  * @param highestVersion the highest version that the previous history had assigned
  */
 record RestoreMarker(long fencedEpoch, long restoredEpoch, long highestVersion) {
-  private static final String ROOT = "restores/";
+  static final String ROOT = "restores/";
   private static final Pattern KEY_PATTERN =
       Pattern.compile(ROOT + "([0-9a-f]{16})-([0-9a-f]{16})-([0-9]{1,18})");
 

@@ -161,6 +161,12 @@ final class StoredPacks {
     return Optional.empty();
   }
 
+  boolean isDescendant(PackId pack, PackId ancestor) {
+    return findAncestor(readSummary(pack), ancestor.sequence())
+        .filter(summary -> summary.pointer().head().pack().equals(ancestor))
+        .isPresent();
+  }
+
   /** The ledger throws {@link ObjectNotFoundException} if one of its own nodes is missing. */
   ObjectLedger openLedger(RootPointer root) {
     NodeReader reader = new NodeFetcher(this::readRange);

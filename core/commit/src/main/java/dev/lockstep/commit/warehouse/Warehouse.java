@@ -185,16 +185,19 @@ public final class Warehouse {
           "%s lacks the last published pack; repeat the copy while the nodes are stopped"
               .formatted(store.getLocation()));
     }
-    long epoch = RootEntry.readLatest(catalog).pointer().head().pack().epoch();
+    PackId published = RootEntry.readLatest(catalog).pointer().head().pack();
     for (RestoreMarker marker : RestoreMarker.listMarkers(store)) {
-      if (marker.restoredEpoch() > epoch) {
+      if (marker.restoredEpoch() > published.epoch()) {
         throw CatalogRestore.createForeignRestoreRefusal(store, marker.getObjectKey());
       }
     }
-    // A backup restore leaves no marker.
+    // The restores of earlier releases left no marker. A catalog that has restarted from old disks
+    // also lacks later epochs, but those continue its root.
     StoredPacks packs = new StoredPacks(store);
     PackId newest = packs.listCandidates().getFirst();
-    if (CatalogRestore.isRestoredEpoch(newest.epoch(), Lease.readLatest(catalog).epoch())) {
+    long leaseEpoch = Lease.readLatest(catalog).epoch();
+    if (CatalogRestore.isRestoredEpoch(newest.epoch(), leaseEpoch)
+        || (newest.epoch() > leaseEpoch && !packs.isDescendant(newest, published))) {
       throw CatalogRestore.createForeignRestoreRefusal(store, newest.getObjectKey());
     }
     CatalogRestore.checkSingleHistory(store, packs);

@@ -17,6 +17,7 @@ import dev.lockstep.storage.ConditionalPutProbe;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -143,10 +144,21 @@ public final class WarehouseFork {
         Instant.ofEpochMilli(claim.getCreatedAtMillis()));
     editor.setPublishedVersion(claim.getVersion());
     SealedPack pack = editor.seal();
+    writeMarker();
     pack.encodeObjects().forEach(store::putIfAbsent);
     store.putIfAbsent(Warehouse.MARKER_KEY, claim.getWarehouseId().getBytes(UTF_8));
     checkUnused();
     CatalogRestore.bindCatalog(catalog, store, claim.getWarehouseId(), pack.getPointer());
+  }
+
+  private void writeMarker() {
+    String key = ForkMarker.formatKey(claim.getWarehouseId());
+    store.putIfAbsent(key, new byte[0]);
+    // The prefix may have been emptied for another restore while this run was paused.
+    if (!hasOwnId()) {
+      var _ = store.deleteObjects(List.of(key));
+      throw createUsedRefusal(store);
+    }
   }
 
   private static LockstepException createUsedRefusal(ObjectStore store) {

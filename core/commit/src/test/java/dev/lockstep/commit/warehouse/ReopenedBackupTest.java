@@ -3,6 +3,7 @@ package dev.lockstep.commit.warehouse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.format.change.Change;
@@ -189,6 +190,25 @@ class ReopenedBackupTest {
     assertThat(restoreBackup().version()).isEqualTo(forkRoot.version());
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-1_000, 0, 1_000})
+  void refusesCopyOfABackupRestoreOverASecondOne(long delayMillis) {
+    Catalog liveCatalog = copyForkOverSecondFork(delayMillis);
+
+    assertThatThrownBy(() -> Warehouse.checkCurrentStore(liveCatalog, backup))
+        .hasMessageContaining("two histories");
+    assertThatThrownBy(this::restoreBackup).hasMessageContaining("two histories");
+  }
+
+  @Test
+  void refusesAMoveOverASecondBackupRestoreWithoutAMarker() {
+    Catalog liveCatalog = copyForkOverSecondFork(/* delayMillis= */ 1_000);
+    backup.deleteObjects(backup.streamObjects("restores/").map(ObjectSummary::key).toList());
+
+    assertThatThrownBy(() -> Warehouse.checkCurrentStore(liveCatalog, backup))
+        .hasMessageContaining("two histories");
+  }
+
   @Test
   void ignoresAnUnreadableClaim() {
     backup.putIfAbsent(CLAIM_KEY, new byte[1]);
@@ -198,27 +218,52 @@ class ReopenedBackupTest {
 
   /** Replaces the copy with a backup restore. Those of release 0.3.0 left no claim. */
   private RootPointer forkBackup(boolean hasClaim) {
-    backup.deleteObjects(backup.streamObjects("").map(ObjectSummary::key).toList());
-    WarehouseFork fork =
-        WarehouseFork.claimStore(backup, "backup", copiedRoot, 1L << 32, Instant.EPOCH);
-    original
-        .streamObjects(PackId.ROOT)
-        .forEach(object -> backup.putIfAbsent(object.key(), original.getObject(object.key())));
-    InMemoryCatalog forkCatalog = new InMemoryCatalog();
-    fork.publishWarehouse(forkCatalog, copiedRoot);
+    Catalog forkCatalog = forkInto(backup, Instant.EPOCH);
     if (!hasClaim) {
       backup.deleteObjects(List.of(CLAIM_KEY));
+      backup.deleteObjects(backup.streamObjects("restores/").map(ObjectSummary::key).toList());
     }
     return RootEntry.readLatest(forkCatalog).pointer();
   }
 
-  private void copyObjects() {
+  private Catalog forkInto(ObjectStore target, Instant time) {
+    target.deleteObjects(target.streamObjects("").map(ObjectSummary::key).toList());
+    WarehouseFork fork =
+        WarehouseFork.claimStore(
+            target, "backup", copiedRoot, (1L << 32) + time.toEpochMilli(), time);
     original
+        .streamObjects(PackId.ROOT)
+        .forEach(object -> target.putIfAbsent(object.key(), original.getObject(object.key())));
+    Catalog forkCatalog = new InMemoryCatalog();
+    fork.publishWarehouse(forkCatalog, copiedRoot);
+    return forkCatalog;
+  }
+
+  /** Returns the catalog of the copied fork, which lacks the later epochs of its store. */
+  private Catalog copyForkOverSecondFork(long delayMillis) {
+    Instant time = Instant.ofEpochSecond(10);
+    ObjectStore live = new InMemoryObjectStore();
+    Catalog liveCatalog = forkInto(live, time);
+    RootPointer root = RootEntry.readLatest(liveCatalog).pointer();
+    long epoch = root.head().pack().epoch();
+    writePacks(live, writePacks(live, root, epoch + 1, 3), epoch + 2, 3);
+    Warehouse.checkCurrentStore(liveCatalog, live);
+    forkInto(backup, time.plusMillis(delayMillis));
+    copyObjects(live);
+    return liveCatalog;
+  }
+
+  private void copyObjects() {
+    copyObjects(original);
+  }
+
+  private void copyObjects(ObjectStore source) {
+    source
         .streamObjects("")
         .forEach(
             object -> {
               backup.deleteObjects(List.of(object.key()));
-              backup.putIfAbsent(object.key(), original.getObject(object.key()));
+              backup.putIfAbsent(object.key(), source.getObject(object.key()));
             });
   }
 
