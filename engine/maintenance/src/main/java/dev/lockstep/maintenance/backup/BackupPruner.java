@@ -7,7 +7,9 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Range;
 import dev.lockstep.commit.runtime.ConcurrentRangeReader;
 import dev.lockstep.commit.warehouse.Warehouse;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.NodeFetcher;
+import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.cleanup.LedgerKeys;
 import dev.lockstep.maintenance.proto.BackupIndex;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +31,10 @@ import java.util.stream.Stream;
  *   <li>Swap the index. No such backup can be added afterwards.
  *   <li>Delete the copies that no remaining backup needs.
  * </ol>
+ *
+ * <p>A full location refuses the swap. The pruner then first makes a pass whose step 2 keeps the
+ * objects of every unlisted manifest instead: a backup stores its manifest before it checks that
+ * its versions are retained.
  *
  * <p>It takes the location one range of keys at a time, and repeats the steps for each batch of
  * copies, so its memory does not grow with the location.
@@ -76,6 +83,32 @@ final class BackupPruner {
     LedgerKeys ledgerKeys = new LedgerKeys(context);
     var _ = ledgerKeys.updateKeys();
     long deletedCount = 0;
+    try {
+      checkIndexWritable();
+    } catch (LockstepException _) {
+      deletedCount += pruneRanges(minId, ledgerKeys, /* swapsIndex= */ false);
+      checkIndexWritable();
+    }
+    deletedCount += pruneRanges(minId, ledgerKeys, /* swapsIndex= */ true);
+    var _ = removeBackups(minId);
+    return new PruneReport(minId - backups.getFirst().getId(), deletedCount);
+  }
+
+  private void checkIndexWritable() {
+    try {
+      repository.updateIndex(UnaryOperator.identity());
+    } catch (LockstepException e) {
+      throw new LockstepException(
+          e.getCode(),
+          "the expired backups stay listed, and may lack objects, because %s refuses writes; if it is full, prune again once the store has counted the freed space, or raise its quota: %s"
+              .formatted(repository.getStore().getLocation(), e.getMessage()),
+          e);
+    }
+  }
+
+  /** Returns the number of deleted objects. A failed delete is left to the next run. */
+  private long pruneRanges(long minId, LedgerKeys ledgerKeys, boolean swapsIndex) {
+    long deletedCount = 0;
     String lastKey = ATTACHMENT_PREFIX;
     int keyCount;
     do {
@@ -86,24 +119,21 @@ final class BackupPruner {
       }
       if (keyCount > 0) {
         deletedCount +=
-            pruneRange(Range.openClosed(startAfter, lastKey), keyCount, minId, ledgerKeys);
+            pruneRange(
+                Range.openClosed(startAfter, lastKey), keyCount, minId, ledgerKeys, swapsIndex);
       }
     } while (keyCount == keysPerRange);
-    var _ = removeBackups(minId);
-    return new PruneReport(minId - backups.getFirst().getId(), deletedCount);
+    return deletedCount;
   }
 
-  /** Returns the number of deleted objects. A failed delete is left to the next run. */
-  private long pruneRange(Range<String> range, int keyCount, long minId, LedgerKeys ledgerKeys) {
-    NeededKeys neededKeys =
-        new NeededKeys(
-            repository,
-            new NodeFetcher(
-                new ConcurrentRangeReader(repository.getObjects()::getRange, context.scheduler())),
-            range,
-            keyCount,
-            minId);
-    neededKeys.addBackups(repository.readIndex());
+  private long pruneRange(
+      Range<String> range, int keyCount, long minId, LedgerKeys ledgerKeys, boolean swapsIndex) {
+    NodeReader reader =
+        new NodeFetcher(
+            new ConcurrentRangeReader(repository.getObjects()::getRange, context.scheduler()));
+    NeededKeys neededKeys = new NeededKeys(repository, reader, range, keyCount, minId);
+    BackupIndex index = repository.readIndex();
+    neededKeys.addBackups(index);
     Iterator<List<String>> batches =
         Iterators.partition(
             streamDeletableKeys(range.lowerEndpoint(), minId)
@@ -116,9 +146,15 @@ final class BackupPruner {
       List<String> batch = batches.next();
       // The listing may have objects that are newer than the last read of the ledger.
       var _ = ledgerKeys.updateKeys();
-      neededKeys.addBackups(removeBackups(minId));
+      if (swapsIndex) {
+        neededKeys.addBackups(removeBackups(minId));
+      } else {
+        neededKeys.addUnlistedBackups(index);
+      }
       List<String> keys =
           batch.stream()
+              // Without the swap, a backup that builds on an expired one can still be added.
+              .filter(key -> swapsIndex || key.startsWith(OBJECT_PREFIX))
               .filter(key -> !neededKeys.mayContain(key) && !isInLedger(key, ledgerKeys))
               .toList();
       deletedCount += keys.size() - repository.getStore().deleteObjects(keys).size();

@@ -33,6 +33,8 @@ public final class BackupRepository implements AutoCloseable {
    */
   static final String ATTACHMENT_PREFIX = "attachments/";
 
+  static final String MANIFEST_SUFFIX = ".manifest";
+
   /** The copies of the warehouse's objects. */
   static final String OBJECT_PREFIX = "objects/";
 
@@ -134,7 +136,7 @@ public final class BackupRepository implements AutoCloseable {
     while (true) {
       StoredRegister.Revision current = index.readLatest();
       BackupIndex next = change.apply(Messages.parse(BackupIndex.parser(), current.value()));
-      if (index.tryReplace(current, next.toByteString())) {
+      if (index.tryReplace(current.number(), next.toByteString())) {
         return next;
       }
     }
@@ -185,7 +187,10 @@ public final class BackupRepository implements AutoCloseable {
   }
 
   Backup readBackup(IndexedBackup backup) {
-    String key = backup.getManifestKey();
+    return readBackup(backup.getManifestKey());
+  }
+
+  Backup readBackup(String key) {
     return new Backup(
         Messages.parse(BackupManifest.parser(), PackTrailer.read(key, store.getObject(key))));
   }

@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.format.Messages;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.proto.BackupIndex;
 import dev.lockstep.maintenance.proto.BackupSchedule;
@@ -40,7 +39,7 @@ public final class BackupService {
   private final Supplier<ByteString> accessReader;
   private final Supplier<Optional<String>> copyIdReader;
   private final Path scratchDirectory;
-  private final StoredRegister scheduleRegister;
+  private final StoredSchedule storedSchedule;
   private volatile @Nullable BackupSchedule lastSchedule;
   private volatile long lastBackupMillis;
   private volatile long lastPruneCheckMillis;
@@ -60,7 +59,7 @@ public final class BackupService {
     this.accessReader = accessReader;
     this.copyIdReader = copyIdReader;
     this.scratchDirectory = scratchDirectory;
-    this.scheduleRegister = new StoredRegister(context.store(), "backup-schedule/");
+    this.storedSchedule = new StoredSchedule(context.store());
   }
 
   public BackupProgress createBackup(String uri, Consumer<BackupProgress> progressListener) {
@@ -93,7 +92,8 @@ public final class BackupService {
    * backups that were created after it was sent.
    */
   public PruneReport pruneBackups(String uri, Duration keepDuration, long maxBackupId) {
-    try (BackupRepository repository = openRepository(uri)) {
+    // The location may be full.
+    try (BackupRepository repository = openForReading(uri)) {
       List<IndexedBackup> backups =
           bindRepository(repository).stream()
               .filter(backup -> backup.getId() <= maxBackupId)
@@ -104,9 +104,7 @@ public final class BackupService {
   }
 
   public Optional<BackupSchedule> findSchedule() {
-    return Optional.of(
-            Messages.parse(BackupSchedule.parser(), scheduleRegister.readLatest().value()))
-        .filter(schedule -> !schedule.getUri().isEmpty());
+    return storedSchedule.findSchedule();
   }
 
   /** Replaces the schedule, once its location is known to accept this warehouse's backups. */
@@ -120,11 +118,11 @@ public final class BackupService {
     try (BackupRepository repository = openRepository(schedule.getUri())) {
       var _ = bindRepository(repository);
     }
-    writeSchedule(schedule);
+    storedSchedule.writeSchedule(schedule);
   }
 
   public void deleteSchedule() {
-    writeSchedule(BackupSchedule.getDefaultInstance());
+    storedSchedule.writeSchedule(BackupSchedule.getDefaultInstance());
   }
 
   /** Creates and prunes backups if the schedule says so. Any number of nodes may call it. */
@@ -187,13 +185,6 @@ public final class BackupService {
   private boolean isDue(BackupSchedule schedule, long nowMillis) {
     return Math.abs(nowMillis - lastBackupMillis) + POLL_INTERVAL.toMillis()
         >= schedule.getIntervalMillis();
-  }
-
-  private void writeSchedule(BackupSchedule schedule) {
-    if (!scheduleRegister.tryReplace(scheduleRegister.readLatest(), schedule.toByteString())) {
-      throw new LockstepException(
-          ErrorCode.CONFLICT, "another request changed the backup schedule at the same time");
-    }
   }
 
   /** Returns the backups. A copy of the prefix has its original's warehouse id and schedule. */

@@ -93,7 +93,8 @@ final class BackupWriter {
           keys -> copier.copyMissingObjects(context.store(), repository.getObjects(), keys));
       manifest.addAllImports(copyImports(listImports(backup, copier), copier));
       String manifestKey =
-          BackupRepository.formatAttachmentKey(baseId, UUID.randomUUID() + ".manifest");
+          BackupRepository.formatAttachmentKey(
+              baseId, UUID.randomUUID() + BackupRepository.MANIFEST_SUFFIX);
       repository
           .getStore()
           .putIfAbsent(manifestKey, PackTrailer.encode(manifest.build().toByteString()));

@@ -32,9 +32,7 @@ final class StoredRegister {
     }
     String key = keys.getLast();
     try {
-      return new Revision(
-          HexFormat.fromHexDigitsToLong(key.substring(prefix.length())),
-          PackTrailer.read(key, store.getObject(key)));
+      return new Revision(parseNumber(key), PackTrailer.read(key, store.getObject(key)));
     } catch (ObjectNotFoundException e) {
       if (listKeys().equals(keys)) {
         throw e;
@@ -43,12 +41,17 @@ final class StoredRegister {
     }
   }
 
+  long readLatestNumber() {
+    List<String> keys = listKeys();
+    return keys.isEmpty() ? 0 : parseNumber(keys.getLast());
+  }
+
   /**
-   * Returns true only if {@code value} directly succeeded {@code expected}. After false it may have
-   * too, so the caller's change must be idempotent.
+   * Returns true only if {@code value} directly succeeded {@code expectedNumber}. After false it
+   * may have too, so the caller's change must be idempotent.
    */
-  boolean tryReplace(Revision expected, ByteString value) {
-    String key = prefix + HexFormat.of().toHexDigits(expected.number + 1);
+  boolean tryReplace(long expectedNumber, ByteString value) {
+    String key = prefix + HexFormat.of().toHexDigits(expectedNumber + 1);
     try {
       store.putIfAbsent(key, PackTrailer.encode(value));
     } catch (ObjectAlreadyExistsException _) {
@@ -61,6 +64,10 @@ final class StoredRegister {
     }
     var _ = store.deleteObjects(keys.subList(0, keys.size() - 1));
     return true;
+  }
+
+  private long parseNumber(String key) {
+    return HexFormat.fromHexDigitsToLong(key.substring(prefix.length()));
   }
 
   private List<String> listKeys() {

@@ -24,6 +24,7 @@ import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.maintenance.MaintenanceContext;
+import dev.lockstep.maintenance.backup.StoredSchedule;
 import dev.lockstep.scan.file.RestoredContents;
 import dev.lockstep.storage.ObjectStore;
 import java.util.ArrayList;
@@ -137,6 +138,7 @@ public final class Verifier {
           latest, () -> Warehouse.verifyMarker(context.catalog(), context.store()));
       verifier.checkReference(latest, context.retention()::verifyBackup);
       verifier.checkReference(latest, context.retention()::verifyRetainedBackup);
+      verifier.checkReference(latest, new StoredSchedule(context.store())::findSchedule);
       List.of(extraChecks).forEach(check -> verifier.checkReference(latest, check));
       verifier.verifyVersions(Map.of(pointer, retained));
       if (!context.retention().readRetainedVersions().contains(pointer.version())) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.maintenance.proto.BackupSchedule;
 import dev.lockstep.maintenance.proto.IndexedBackup;
 import dev.lockstep.maintenance.verification.VerificationReport;
@@ -12,6 +14,7 @@ import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,6 +142,136 @@ class BackupPruningTest extends BackupFixture {
     }
 
     assertThat(listIds()).containsExactly(2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void prunesBesideAnUnreadableKeptBackup(boolean isManifestLost) {
+    createReplacedBackups();
+    deleteMetadata(/* backupIndex= */ 2, isManifestLost);
+
+    PruneReport report = backups.pruneBackups(LOCATION, Duration.ofHours(36));
+
+    assertThat(report.deletedObjectCount()).isPositive();
+    assertThat(listIds()).containsExactly(3L, 4L);
+    assertRestoredRowCount(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsEarlierBackupsWhileTheNewestIsUnreadable(boolean isManifestLost) {
+    createReplacedBackups();
+    deleteMetadata(/* backupIndex= */ 3, isManifestLost);
+    List<String> keys = listKeys(openRepository().getObjects());
+
+    assertThatThrownBy(() -> backups.pruneBackups(LOCATION, Duration.ofHours(1)))
+        .hasMessageContaining("does not exist");
+
+    assertThat(listIds()).containsExactly(1L, 2L, 3L, 4L);
+    assertThat(listKeys(openRepository().getObjects())).isEqualTo(keys);
+  }
+
+  @Test
+  void prunesALocationThatRefusesWritesUntilSpaceIsFree() {
+    createReplacedBackups();
+    ObjectStore objects = openRepository().getObjects();
+    int fullCount = listKeys(objects).size();
+    refuseWritesWhile(() -> listKeys(objects).size() >= fullCount - 3);
+
+    PruneReport report = backups.pruneBackups(LOCATION, Duration.ofHours(1));
+
+    assertThat(listIds()).containsExactly(4L);
+    int manifestCount = 3;
+    assertThat(report.deletedObjectCount())
+        .isEqualTo(fullCount - listKeys(objects).size() + manifestCount);
+    assertThat(listProblems()).isEmpty();
+    assertRestoredRowCount(4);
+  }
+
+  @Test
+  void completesPruningOnceAFullLocationAcceptsWrites() {
+    createReplacedBackups();
+    refuseWritesWhile(() -> true);
+    assertThatThrownBy(() -> backups.pruneBackups(LOCATION, Duration.ofHours(36)))
+        .hasMessageContaining("raise its quota");
+    refuseWritesWhile(() -> false);
+
+    var _ = backups.pruneBackups(LOCATION, Duration.ofHours(36));
+
+    assertThat(listIds()).containsExactly(3L, 4L);
+    assertThat(listProblems()).isEmpty();
+  }
+
+  /** The pruner of a full location cannot make the swap of the paused backup fail. */
+  @Test
+  void keepsTheObjectsOfAPausedBackupAtAFullLocation() {
+    long taggedVersion = writeRow(0);
+    warehouse.context.retention().createTag("old", taggedVersion);
+    createBackup();
+    writeRow(1);
+    warehouse.compactFully();
+    warehouse.passTime(RETENTION.multipliedBy(2));
+    warehouse.context.retention().deleteTag("old");
+    createBackupAfter(Duration.ofDays(1));
+    warehouse.context.retention().createTag("again", taggedVersion);
+    putListener =
+        key -> {
+          if (key.startsWith("backup-index/")) {
+            refuseWritesWhile(() -> true);
+            warehouse.context.retention().deleteTag("again");
+            warehouse.passTime(RETENTION.multipliedBy(4));
+            assertThatThrownBy(() -> backups.pruneBackups(LOCATION, Duration.ofHours(1)))
+                .hasMessageContaining("raise its quota");
+            refuseWritesWhile(() -> false);
+          }
+        };
+
+    createBackup();
+
+    var _ = backups.pruneBackups(LOCATION, Duration.ofHours(1));
+    assertThat(listIds()).containsExactly(2L, 3L);
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsAndReplacesADamagedSchedule(boolean isDeleted) {
+    setSchedule(Duration.ofMinutes(5));
+    warehouse.objects.overwriteObject("backup-schedule/0000000000000001", new byte[40]);
+    assertThat(warehouse.verify().problems())
+        .singleElement()
+        .asString()
+        .contains("backup schedule");
+
+    if (isDeleted) {
+      backups.deleteSchedule();
+    } else {
+      setSchedule(Duration.ofMinutes(5));
+    }
+    backups.runSchedule();
+
+    assertThat(warehouse.verify().problems()).isEmpty();
+    assertThat(listIds()).hasSize(isDeleted ? 0 : 1);
+  }
+
+  private void refuseWritesWhile(BooleanSupplier isFull) {
+    putListener =
+        _ -> {
+          if (isFull.getAsBoolean()) {
+            throw new LockstepException(ErrorCode.INTERNAL, "quota exceeded");
+          }
+        };
+  }
+
+  /** Deletes the manifest of a backup, or the pack with the head of its ledger. */
+  private void deleteMetadata(int backupIndex, boolean isManifest) {
+    BackupRepository repository = openRepository();
+    IndexedBackup backup = backups.listBackups(LOCATION).get(backupIndex);
+    String packKey = repository.readBackup(backup).getPointer().head().pack().getObjectKey();
+    var _ =
+        repository
+            .getStore()
+            .deleteObjects(List.of(isManifest ? backup.getManifestKey() : "objects/" + packKey));
   }
 
   /** Creates four backups, a day apart, of which no two share a data file. */
