@@ -58,6 +58,8 @@ public final class Admission {
             .get()
             .map(caller -> requestCounts.isWithinShare(caller, freeCount))
             .orElse(requestCounts.countUnreserved(freeCount) > 0)) {
+      // awaitRequests takes all permits, which is no overload.
+      checkNotDraining();
       throw new LockstepException(
           ErrorCode.OVERLOADED,
           "this caller has its share of the MAX_CONCURRENT_REQUESTS=%d requests in progress"
