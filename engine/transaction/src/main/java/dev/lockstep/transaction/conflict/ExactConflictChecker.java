@@ -166,7 +166,7 @@ public final class ExactConflictChecker implements ConflictChecker {
         QueryContext.of(snapshot, AccessPolicy.ALLOW_ALL)
             .withLocalFiles(location -> Optional.ofNullable(ownFiles.get(location)));
     try (InternalSession session = engine.openSession(context)) {
-      TableCheck check = new TableCheck(session, table.getSchema(), read, writes, laterEntries);
+      TableCheck check = new TableCheck(session, table.getSchema(), read, changeSet, laterEntries);
       return check
           .findConflictInFiles()
           .or(() -> checkRemovedRows(check, read, validatedVersion))

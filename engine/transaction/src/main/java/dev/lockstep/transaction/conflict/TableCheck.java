@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.Filter;
@@ -41,6 +42,10 @@ final class TableCheck {
   private final InternalSession session;
   private final TableSchema schema;
   private final List<RowPredicate> predicates;
+
+  /** The commit can have widened them, and written keys that the published types cannot hold. */
+  private final List<Column> ownKeyColumns;
+
   private final List<FileEntry> ownKeyFiles = new ArrayList<>();
   private final List<FileEntry> laterRows = new ArrayList<>();
   private final List<FileEntry> laterTombstones = new ArrayList<>();
@@ -52,13 +57,15 @@ final class TableCheck {
       InternalSession session,
       TableSchema currentSchema,
       TableRead read,
-      List<Change.WriteRows> writes,
+      ChangeSet changeSet,
       List<FileEntry> laterEntries) {
     this.session = session;
     this.predicates = read.predicates();
     this.schema = addPendingColumns(currentSchema, predicates);
+    long tableId = read.target().tableId();
+    this.ownKeyColumns = findLastSchema(changeSet, tableId).orElse(schema).getKeyColumns();
     if (read.readsWrittenKeys() && schema.hasPrimaryKey()) {
-      writes.stream()
+      changeSet.listWrites(tableId).stream()
           .flatMap(write -> write.contents().stream())
           .filter(content -> content.findFile().isPresent())
           .forEach(content -> ownKeyFiles.add(new FileEntry(0, 0, 0, 0, content)));
@@ -74,6 +81,16 @@ final class TableCheck {
         case EntryContent.PredicateDelete _ -> laterTombstones.add(entry);
       }
     }
+  }
+
+  private static Optional<TableSchema> findLastSchema(ChangeSet changeSet, long tableId) {
+    for (Change change : changeSet.changes().reversed()) {
+      if (change instanceof Change.AlterTable(var target, var altered)
+          && target.tableId() == tableId) {
+        return Optional.of(altered);
+      }
+    }
+    return Optional.empty();
   }
 
   private void addRemoval(List<Integer> columnIds, FileEntry entry) {
@@ -182,8 +199,8 @@ final class TableCheck {
   }
 
   private String keepOwnKeys(String rows) {
-    List<Column> keyColumns = schema.getKeyColumns();
-    return SqlText.renderSemiJoin(rows, session.bindFiles(keyColumns, ownKeyFiles), keyColumns);
+    return SqlText.renderSemiJoin(
+        rows, session.bindFiles(ownKeyColumns, ownKeyFiles), ownKeyColumns);
   }
 
   private String keepMatchingRows(String rows) {
