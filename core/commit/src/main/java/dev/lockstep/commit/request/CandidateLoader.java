@@ -8,6 +8,7 @@ import dev.lockstep.format.change.ReadDigest;
 import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.table.Table;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -70,9 +71,9 @@ public record CandidateLoader(ConflictIndex index, ChangeHistory history, Schedu
    * ChangeHistory#findInWindows}.
    */
   public <T> Optional<T> findInCandidates(
-      Search search, Deadline deadline, Function<List<RecordedChange>, Optional<T>> finder) {
+      Search search, Duration timeout, Function<List<RecordedChange>, Optional<T>> finder) {
     return history.findInWindows(
-        search.published, search.table, listRanges(search, () -> {}), deadline, finder);
+        search.published, search.table, listRanges(search, () -> {}), timeout, finder);
   }
 
   private List<Candidates> listRanges(Search search, Runnable cancellationCheck) {

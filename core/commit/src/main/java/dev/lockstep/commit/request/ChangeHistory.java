@@ -2,6 +2,8 @@ package dev.lockstep.commit.request;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
@@ -19,6 +21,7 @@ import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.storage.ObjectStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -99,6 +102,8 @@ public final class ChangeHistory {
   /** {@code result} is empty if {@code span} has too many changes or bytes. */
   private record Load(Span span, CompletableFuture<Optional<Segment>> result) {}
 
+  private record WindowResult<T>(boolean fits, Optional<T> match) {}
+
   private final HistoryReader reader;
   private final Scheduler scheduler;
   private final ConcurrencyLimiter longLoads;
@@ -110,7 +115,12 @@ public final class ChangeHistory {
   /** The pool of all other loads. Decoding multiplies the bytes, by up to ten for a list. */
   private final Semaphore freeBytes;
 
-  private final ConcurrencyLimiter windowedSearches;
+  /** One window is in memory at a time. */
+  private final ConcurrencyLimiter windows;
+
+  /** By table id. The searches of one table take at most one position in the queue of windows. */
+  private final LoadingCache<Long, ConcurrencyLimiter> windowedSearches;
+
   private final Map<Key, Load> runningLoads = new ConcurrentHashMap<>();
 
   public ChangeHistory(
@@ -119,7 +129,11 @@ public final class ChangeHistory {
     this.scheduler = scheduler;
     this.maxWindowBytes = Math.clamp(maxHeapBytes / 8, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     this.freeBytes = new Semaphore(4 * maxWindowBytes);
-    this.windowedSearches = new ConcurrencyLimiter(1, scheduler);
+    this.windows = new ConcurrencyLimiter(1, scheduler);
+    this.windowedSearches =
+        CacheBuilder.newBuilder()
+            .weakValues()
+            .build(CacheLoader.from(() -> new ConcurrencyLimiter(1, scheduler)));
     this.longLoads =
         new ConcurrencyLimiter(
             Math.clamp(maxHeapBytes / CACHE_BYTES_PER_LOADING_VERSION, 1, Integer.MAX_VALUE),
@@ -184,18 +198,24 @@ public final class ChangeHistory {
 
   /**
    * Passes the changes in {@code ranges} to {@code finder}, oldest first, in windows of bounded
-   * size, and returns its first result. One search runs at a time.
+   * size, and returns its first result. One search of a table runs at a time, and those of
+   * different tables alternate by window.
    *
-   * @throws LockstepException with {@code OVERLOADED} if others last beyond {@code deadline}
+   * @throws LockstepException with {@code OVERLOADED} if one wait for others exceeds {@code
+   *     timeout}
    */
   <T> Optional<T> findInWindows(
       RootPointer published,
       Table table,
       List<Candidates> ranges,
-      Deadline deadline,
+      Duration timeout,
       Function<List<RecordedChange>, Optional<T>> finder) {
     return windowedSearches
-        .tryCall(1, deadline, () -> bisectRanges(published, table, ranges, finder))
+        .getUnchecked(table.getId())
+        .tryCall(
+            1,
+            Deadline.createAfter(scheduler, timeout),
+            () -> bisectRanges(published, table, ranges, timeout, finder))
         .orElseThrow(() -> createTimeoutError(table));
   }
 
@@ -203,6 +223,7 @@ public final class ChangeHistory {
       RootPointer published,
       Table table,
       List<Candidates> ranges,
+      Duration timeout,
       Function<List<RecordedChange>, Optional<T>> finder) {
     if (ranges.isEmpty()) {
       return Optional.empty();
@@ -211,14 +232,24 @@ public final class ChangeHistory {
     long end = ranges.getLast().endVersion();
     // The limit on a commit's metadata bounds a single version.
     Semaphore windowBytes = new Semaphore(end - start > 1 ? maxWindowBytes : Integer.MAX_VALUE);
-    Optional<List<RecordedChange>> window =
-        readRanges(published, table, ranges, windowBytes, () -> {});
-    if (window.isPresent() || end - start <= 1) {
-      return finder.apply(window.orElseThrow());
+    WindowResult<T> window =
+        windows
+            .tryCall(
+                1,
+                Deadline.createAfter(scheduler, timeout),
+                () -> {
+                  var changes = readRanges(published, table, ranges, windowBytes, () -> {});
+                  return changes.isPresent() || end - start <= 1
+                      ? new WindowResult<>(/* fits= */ true, finder.apply(changes.orElseThrow()))
+                      : new WindowResult<T>(/* fits= */ false, Optional.empty());
+                })
+            .orElseThrow(() -> createTimeoutError(table));
+    if (window.fits) {
+      return window.match;
     }
     long middle = start + (end - start) / 2;
-    return bisectRanges(published, table, clipRanges(ranges, start, middle), finder)
-        .or(() -> bisectRanges(published, table, clipRanges(ranges, middle, end), finder));
+    return bisectRanges(published, table, clipRanges(ranges, start, middle), timeout, finder)
+        .or(() -> bisectRanges(published, table, clipRanges(ranges, middle, end), timeout, finder));
   }
 
   /** Returns the parts of {@code ranges} in (start, end]. Their change counts are upper bounds. */

@@ -187,7 +187,7 @@ public final class SnapshotResolver implements AutoCloseable {
       Function<List<TableChange>, Optional<T>> finder) {
     return candidateLoader.findInCandidates(
         createSearch(table, read, version),
-        Deadline.createAfter(scheduler, timeout),
+        timeout,
         changes -> finder.apply(Lists.transform(changes, RecordedChange::getChange)));
   }
 
