@@ -56,8 +56,11 @@ public final class DatasetCompactor {
   private final MisdescribedFiles misdescribedFiles;
   private final Executor minorPool;
 
-  /** The ids of the tables in which a recent check found no replaced rows due. */
-  private final Cache<Long, Boolean> erasureChecks;
+  /** A dropped column stays in {@code rewriteColumnIds} while a delete compares it. */
+  private record ErasureCheck(long tableId, int schemaId, List<Integer> rewriteColumnIds) {}
+
+  /** The recent checks that found no replaced rows or bounds of dropped columns due. */
+  private final Cache<ErasureCheck, Boolean> erasureChecks;
 
   /** The ids of the tables in which a recent search found no file without block checksums. */
   private final Cache<Long, Boolean> checksumChecks;
@@ -250,13 +253,17 @@ public final class DatasetCompactor {
   }
 
   private Optional<CompactionPlan> findErasurePlan(MajorPlanner planner) {
-    long tableId = planner.table().getId();
-    if (erasureChecks.getIfPresent(tableId) != null) {
+    Table table = planner.table();
+    ErasureCheck check =
+        new ErasureCheck(
+            table.getId(), table.getSchema().id(), table.getRewriteSchema().getColumnIds());
+    if (erasureChecks.getIfPresent(check) != null) {
       return Optional.empty();
     }
     Optional<CompactionPlan> plan = planner.findErasurePlan(scheduler.getWallTime());
-    if (plan.isEmpty()) {
-      erasureChecks.put(tableId, true);
+    // The plan omits the imports that another step has claimed.
+    if (plan.isEmpty() && ImportBounds.listOutdatedFiles(table, _ -> true).isEmpty()) {
+      erasureChecks.put(check, true);
     }
     return plan;
   }

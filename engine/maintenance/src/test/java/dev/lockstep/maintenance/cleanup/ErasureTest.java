@@ -210,6 +210,8 @@ class ErasureTest {
   @Test
   void erasesBoundsOfDroppedColumnOfImportedFile(@TempDir Path directory) throws Exception {
     TableName table = importFileWithSecret(directory);
+    // This check finds nothing to erase, which must not postpone the next one.
+    warehouse.compactFully();
     Table imported = warehouse.getTable(table);
     TableSchema schema =
         imported.getSchema().evolve(imported.getSchema().columns().subList(0, 2), List.of());
