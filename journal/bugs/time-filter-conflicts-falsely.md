@@ -23,8 +23,8 @@ The executor's filters were not reused: they need a plan, which statements on te
 
 ## Cost
 
-In another zone than UTC, the range has a margin of one day for each change of zone. `year` and `time_bucket` still cover the whole table.
-So does the PostgreSQL port's `date_trunc` of a `timestamptz` to an hour or less in another zone than UTC, which it translates to a subtraction.
+In another zone than UTC, the range has a margin of one day for each change of zone. `year` and `time_bucket` [followed later](wide-reads-conflict-falsely.md).
+The PostgreSQL port's `date_trunc` of a `timestamptz` to an hour or less in another zone than UTC covers the whole table, because it is translated to a subtraction.
 
 ## Tests
 

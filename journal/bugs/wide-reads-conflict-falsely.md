@@ -1,14 +1,20 @@
 # Some reads cover a whole table, and conflict with unrelated rows
 
-- Status: open
+- Status: open for subqueries and catalog queries; fixed for `year`, `time_bucket` and rolled-back writes
 - Ids: K62
 - Rank: 3
 - Found by: the developers (models), in reviews and measurements
 
-**Symptom.** A commit gets `CONFLICT` for a row that its result does not depend on. That takes a filter with `year`, `time_bucket` or a subquery, or a rollback to a savepoint. A catalog query without a scope likewise conflicts with unrelated DDL. No wrong commit is accepted.
+**Symptom.** A commit gets `CONFLICT` for a row that its result does not depend on, if its filter has a subquery. A catalog query without a scope likewise conflicts with unrelated DDL. So did a filter with `year` or `time_bucket`, and any rollback to a savepoint. No wrong commit is accepted.
 
-**Cause.** A read is the scan's comparisons with constants. `TimeConversion` inverts only casts, `date_trunc` and changes of zone. An undone write leaves no keys, so `ReadTracker.widenReads` covers its table.
+**Cause.** A read is the scan's comparisons with constants. `TimeConversion` inverted only casts, `date_trunc` and changes of zone. An undone write leaves no keys, so a rollback covered every table that the transaction had used.
 
-**Fix.** None was attempted. The two functions could be inverted as [the others are](time-filter-conflicts-falsely.md). An exact read of a subquery would have to run the statement again at each later version. For catalogs, see [their revalidation](../postgres-catalog-conflicts.md).
+**Fix.**
+- `year(column)`, its `extract` and `date_part` forms, and `time_bucket` with two arguments become exact ranges, as [the others do](time-filter-conflicts-falsely.md). A bucket with an origin, offset or zone still covers the table.
+- A rollback of row changes records the bounds of their keys as a read. The whole tables still count after a failed statement, which records no scans, and after undone DDL.
 
-**Tests.** The four tests of `ConflictLimitTest` whose names start with `ignores` are expected to fail.
+**Not attempted.** An exact read of a subquery would have to run the statement again at each later version. For catalogs, see [their revalidation](../postgres-catalog-conflicts.md).
+
+**Tests.** `TimeFilterTest` compares the ranges with DuckDB's evaluation. `ConflictModeTest` now expects the same verdict with rolled-back writes as without, and `ConflictLimitTest` a conflict for what they have read. Its `ignoresARowOutsideASubquery` is expected to fail.
+
+**Cost.** DuckDB evaluates each new bucket width once.

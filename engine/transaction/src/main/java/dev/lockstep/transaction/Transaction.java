@@ -202,9 +202,8 @@ public final class Transaction implements AutoCloseable {
   public void rollBackTo(Savepoint savepoint) {
     if (operationCount > savepoint.operationCount()) {
       operationCount = savepoint.operationCount();
-      workspace.discardChanges(savepoint.changeCount());
+      workspace.rollBackChanges(savepoint.changeCount());
       workspace.discardVolatileMarks(savepoint.volatileTableCount());
-      workspace.getReads().widenReads(workspace.getSnapshot());
     }
   }
 

@@ -3,11 +3,16 @@ package dev.lockstep.transaction;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Conflict checks that cover more rows, or read more, than their commits need. */
@@ -15,17 +20,11 @@ class ConflictLimitTest extends WarehouseTestBase {
   private final Random random = new Random(1);
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/wide-reads-conflict-falsely.md",
-      withExceptions = AssertionError.class)
   void ignoresARowOutsideAYear() {
     assertNoConflict("year(ts) = 2026");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/wide-reads-conflict-falsely.md",
-      withExceptions = AssertionError.class)
   void ignoresARowOutsideABucket() {
     assertNoConflict("time_bucket(INTERVAL 1 DAY, ts) = TIMESTAMP '2026-12-31'");
   }
@@ -52,9 +51,6 @@ class ConflictLimitTest extends WarehouseTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/wide-reads-conflict-falsely.md",
-      withExceptions = AssertionError.class)
   void ignoresAnotherKeyThanThatOfARolledBackInsert() {
     try (Transaction transaction = warehouse.begin()) {
       transaction.apply(Operation.Sql.of("INSERT INTO fleet.vehicles (id) VALUES (4)"));
@@ -63,6 +59,37 @@ class ConflictLimitTest extends WarehouseTestBase {
       warehouse.execute("INSERT INTO fleet.vehicles (id) VALUES (5)");
 
       assertThatCode(() -> transaction.commit("")).doesNotThrowAnyException();
+    }
+  }
+
+  /** The client has seen that each undone script succeeds, or fails, without the key 4. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO fleet.vehicles (id) VALUES (4)",
+        "INSERT INTO fleet.vehicles (id) VALUES (2); INSERT INTO fleet.vehicles (id) VALUES (4), (7)",
+        "INSERT INTO fleet.vehicles (id) VALUES (4) ON CONFLICT DO NOTHING",
+        "UPDATE fleet.vehicles SET id = 4 WHERE id = 3",
+        "DELETE FROM fleet.vehicles WHERE id = 4",
+        "INSERT INTO fleet.events SELECT id, 1 FROM fleet.vehicles WHERE id = 4",
+        "CREATE TABLE fleet.x AS FROM fleet.vehicles WHERE id = 4",
+        "ALTER TABLE fleet.vehicles RENAME TO x; INSERT INTO fleet.x (id) VALUES (4)",
+        "INSERT INTO fleet.events (id) SELECT if(count(*) = 0, error('absent'), 1) FROM fleet.vehicles WHERE id = 4"
+      })
+  void conflictsWithAKeyThatARolledBackStatementHasRead(String script) {
+    try (Transaction transaction = warehouse.begin()) {
+      Throwable failure =
+          catchThrowable(
+              () ->
+                  Stream.of(script.split(";", -1))
+                      .map(Operation.Sql::of)
+                      .forEach(transaction::apply));
+      assertThat(failure != null).as("%s", failure).isEqualTo(script.contains("error("));
+      transaction.rollBackTo(Transaction.Savepoint.START);
+      transaction.apply(TestWarehouse.createAppend(EVENTS, "{'id':2}"));
+      warehouse.execute("INSERT INTO fleet.vehicles (id) VALUES (4)");
+
+      warehouse.assertRefused(ErrorCode.CONFLICT, () -> transaction.commit(""));
     }
   }
 

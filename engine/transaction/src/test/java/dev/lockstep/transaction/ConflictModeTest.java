@@ -85,11 +85,9 @@ class ConflictModeTest extends WarehouseTestBase {
                   .as("the state after: %s", concurrentCommit)
                   .isEqualTo(runSerially(concurrentCommit, commit)));
       for (Mode mode : Mode.values()) {
-        Optional<List<String>> actual = runPair(concurrentCommit, commit, mode);
-        // A rollback widens the reads to whole tables, which can only add conflicts.
-        if (mode != Mode.ROLLED_BACK_WRITES || actual.isPresent()) {
-          assertThat(actual).as("mode=%s after: %s", mode, concurrentCommit).isEqualTo(expected);
-        }
+        assertThat(runPair(concurrentCommit, commit, mode))
+            .as("mode=%s after: %s", mode, concurrentCommit)
+            .isEqualTo(expected);
       }
     }
   }

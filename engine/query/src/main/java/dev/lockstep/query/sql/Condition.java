@@ -42,6 +42,11 @@ public sealed interface Condition {
     record Truncation(Fragment unit) implements Conversion {}
 
     record ZoneChange(Fragment zone) implements Conversion {}
+
+    record Bucket(Fragment width) implements Conversion {}
+
+    /** Only the outermost conversion can be this one, since it gives a number. */
+    record Year() implements Conversion {}
   }
 
   /** Compares the result of applying {@code conversions}, in their order, to {@code column}. */

@@ -76,7 +76,7 @@ final class ConditionParser {
 
   private Condition parseComparison(JsonNode input, Operator operator, List<JsonNode> operands) {
     List<Conversion> conversions = new ArrayList<>();
-    Optional<ColumnName> column = findColumn(removeConversions(input, conversions));
+    Optional<ColumnName> column = findColumn(removeYear(input, conversions));
     if (column.isEmpty()
         || operands.size() > MAX_IN_LIST_SIZE
         || !operands.stream().allMatch(ConditionParser::isConstant)) {
@@ -93,6 +93,24 @@ final class ConditionParser {
     return new Condition.Comparison(column.get(), conversions, operator, constants);
   }
 
+  /** Like {@link #removeConversions}, for an {@code expression} that may also extract the year. */
+  private JsonNode removeYear(JsonNode expression, List<Conversion> conversions) {
+    String function = Ast.getFunctionName(expression);
+    int argumentCount = expression.path("arguments").size();
+    boolean isYear =
+        (function.equals("year") && argumentCount == 1)
+            || (Set.of("date_part", "datepart").contains(function)
+                && argumentCount == 2
+                && formatSimpleConstant(getArgument(expression, 0))
+                    .filter("'year'"::equalsIgnoreCase)
+                    .isPresent());
+    if (!isYear) {
+      return removeConversions(expression, conversions);
+    }
+    conversions.add(new Conversion.Year());
+    return removeConversions(getArgument(expression, argumentCount - 1), conversions);
+  }
+
   /** Returns the innermost operand, and adds the conversions around it to {@code conversions}. */
   private JsonNode removeConversions(JsonNode expression, List<Conversion> conversions) {
     JsonNode type = expression.path("type_expr");
@@ -102,7 +120,14 @@ final class ConditionParser {
       return removeConversions(expression.path("child"), conversions);
     }
     String function = Ast.getFunctionName(expression);
-    Optional<String> option = formatSimpleConstant(expression.at("/arguments/0/expression"));
+    if (function.equals("time_bucket")
+        && expression.path("arguments").size() == 2
+        && isConstant(getArgument(expression, 0))
+        && ++computedConstantCount <= MAX_COMPUTED_CONSTANTS) {
+      conversions.addFirst(new Conversion.Bucket(formatConstant(getArgument(expression, 0))));
+      return removeConversions(getArgument(expression, 1), conversions);
+    }
+    Optional<String> option = formatSimpleConstant(getArgument(expression, 0));
     if (!Set.of("date_trunc", "datetrunc", "timezone").contains(function)
         || option.isEmpty()
         || expression.path("arguments").size() != 2) {
@@ -113,7 +138,11 @@ final class ConditionParser {
         function.equals("timezone")
             ? new Conversion.ZoneChange(text)
             : new Conversion.Truncation(text));
-    return removeConversions(expression.at("/arguments/1/expression"), conversions);
+    return removeConversions(getArgument(expression, 1), conversions);
+  }
+
+  private static JsonNode getArgument(JsonNode call, int index) {
+    return call.path("arguments").path(index).path("expression");
   }
 
   static Optional<ColumnName> findColumn(JsonNode expression) {

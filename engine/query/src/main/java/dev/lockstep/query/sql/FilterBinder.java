@@ -10,6 +10,8 @@ import dev.lockstep.query.sql.Condition.Conversion;
 import dev.lockstep.sql.SqlLiterals;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -130,12 +132,16 @@ public final class FilterBinder {
               String name = evaluateText(zone, arguments);
               yield isValidZone(name) ? operand.addZone(name) : null;
             }
+            case Conversion.Bucket(var width) ->
+                findBuckets(width.render(arguments)).map(operand::addBuckets).orElse(null);
+            case Conversion.Year _ -> operand.addTruncation("year");
           };
     }
     if (operand == null) {
       return Filter.all();
     }
-    ColumnType type = ColumnType.of(operand.kind());
+    boolean isYear = comparison.conversions().getLast() instanceof Conversion.Year;
+    ColumnType type = ColumnType.of(isYear ? TypeKind.BIGINT : operand.kind());
     return operand.createFilter(
         comparison.operator(),
         constants.stream()
@@ -144,7 +150,44 @@ public final class FilterBinder {
                     value instanceof Constant.Untyped(String sql, _)
                         ? evaluate(SqlLiterals.cast(sql, type))
                         : value)
+            .map(value -> isYear ? toStartOfYear(value) : value)
             .toList());
+  }
+
+  private static Constant toStartOfYear(Constant year) {
+    long number = toPositiveLong(year, /* max= */ 9999);
+    return number == 0
+        ? new Constant.Unknown()
+        : Constant.of(TypeKind.DATE, LocalDate.of((int) number, 1, 1));
+  }
+
+  private Optional<TimeBuckets> findBuckets(String widthSql) {
+    String width = "CAST(%s AS INTERVAL)".formatted(widthSql);
+    String months = "(12 * year(%1$s) + month(%1$s))".formatted(width);
+    long micros =
+        toPositiveLong(
+            evaluate("CASE WHEN %s = 0 THEN epoch_us(%s) END".formatted(months, width)),
+            TimeBuckets.MAX_MICROS);
+    if (micros > 0) {
+      return Optional.of(new TimeBuckets(ChronoUnit.MICROS, micros));
+    }
+    long monthCount =
+        toPositiveLong(
+            evaluate("CASE WHEN %s = to_months(%s::INT) THEN %2$s END".formatted(width, months)),
+            TimeBuckets.MAX_MONTHS);
+    return monthCount > 0
+        ? Optional.of(new TimeBuckets(ChronoUnit.MONTHS, monthCount))
+        : Optional.empty();
+  }
+
+  /** Returns 0 unless {@code constant} is an integer from 1 to {@code max}. */
+  private static long toPositiveLong(Constant constant, long max) {
+    return constant instanceof Constant.Exact(BigDecimal value)
+            && value.signum() > 0
+            && value.compareTo(BigDecimal.valueOf(max)) <= 0
+            && value.stripTrailingZeros().scale() <= 0
+        ? value.longValue()
+        : 0;
   }
 
   /** Pruning all rows would hide the error for an unknown zone. */

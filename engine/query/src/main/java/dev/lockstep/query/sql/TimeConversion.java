@@ -37,14 +37,20 @@ record TimeConversion(
 
   TimeConversion addCast(TypeKind target) {
     return target == TypeKind.DATE
-        ? addRounding(target, TruncationUnit.DAY)
+        ? addRounding(target, TruncationUnit.DAY::roundUp)
         : new TimeConversion(column, target, lowerBound, upperBound);
   }
 
   /** Returns null for an unknown {@code unit}. */
   @Nullable TimeConversion addTruncation(String unit) {
     TypeKind target = kind == TypeKind.DATE ? TypeKind.TIMESTAMP : kind;
-    return TruncationUnit.findByName(unit).map(found -> addRounding(target, found)).orElse(null);
+    return TruncationUnit.findByName(unit)
+        .map(found -> addRounding(target, found::roundUp))
+        .orElse(null);
+  }
+
+  TimeConversion addBuckets(TimeBuckets buckets) {
+    return addRounding(kind, buckets::roundUp).addCast(kind);
   }
 
   /** Local time is not monotonic, but lies within one day of UTC. Returns null for a DATE. */
@@ -59,12 +65,12 @@ record TimeConversion(
             time -> upperBound.apply(time.plusDays(dayCount)));
   }
 
-  private TimeConversion addRounding(TypeKind target, TruncationUnit unit) {
+  private TimeConversion addRounding(TypeKind target, UnaryOperator<LocalDateTime> roundUp) {
     return new TimeConversion(
         column,
         target,
-        time -> lowerBound.apply(unit.roundUp(time)),
-        time -> upperBound.apply(unit.roundUp(time)));
+        time -> lowerBound.apply(roundUp.apply(time)),
+        time -> upperBound.apply(roundUp.apply(time)));
   }
 
   /** Returns a filter that holds wherever the result compares with {@code constants} as given. */

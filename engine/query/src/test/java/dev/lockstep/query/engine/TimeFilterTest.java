@@ -3,6 +3,7 @@ package dev.lockstep.query.engine;
 import static dev.lockstep.query.engine.TestWarehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.query.sql.FilterSql;
@@ -30,7 +31,14 @@ final class TimeFilterTest extends EngineTestBase {
           "date_trunc('year', v)",
           "(v::TIMESTAMPTZ AT TIME ZONE 'UTC')::DATE",
           "(v::TIMESTAMPTZ AT TIME ZONE 'Pacific/Auckland')::DATE",
-          "timezone('Pacific/Honolulu', v::TIMESTAMP)");
+          "timezone('Pacific/Honolulu', v::TIMESTAMP)",
+          "time_bucket(INTERVAL 1 DAY, v)",
+          "time_bucket(INTERVAL '90 minutes', v)",
+          "time_bucket(INTERVAL 7 HOUR, v)",
+          "time_bucket(INTERVAL 3 DAY, v)::DATE",
+          "time_bucket(INTERVAL 1 WEEK, v)",
+          "time_bucket(INTERVAL 5 MONTH, v)",
+          "time_bucket(INTERVAL 1 YEAR, date_trunc('week', v))");
   private static final List<String> FORMS =
       List.of("# = ?", "# < ?", "# <= ?", "? < #", "# >= ?", "# IN (?, ?)", "# BETWEEN ? AND ?");
   private static final List<String> CONSTANTS =
@@ -57,6 +65,45 @@ final class TimeFilterTest extends EngineTestBase {
         }
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DATE", "TIMESTAMP", "TIMESTAMPTZ"})
+  void matchesTheRowsOfAYear(String type) {
+    createTable(type);
+    try (InternalSession session = engine.openSession(createContext())) {
+      session.execute("CREATE TEMP TABLE t AS FROM " + session.bindSelect("FROM f.t", List.of()));
+      for (String operand :
+          List.of(
+              "year(v)",
+              "extract(YEAR FROM v)",
+              "year(date_trunc('week', v))",
+              "year(v::TIMESTAMPTZ AT TIME ZONE 'Pacific/Auckland')")) {
+        for (String form : FORMS) {
+          for (String constant : List.of("1970", "2027.0", "'2028'")) {
+            checkFilter(session, form.replace("#", operand).replace("?", constant));
+          }
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "year(v) < 2027.5",
+        "year(v) > -1",
+        "year(v) < 100000000000",
+        "date_part('month', v) = 1",
+        "time_bucket(INTERVAL 1 DAY, v, INTERVAL 1 HOUR) = '2027-01-01 01:00'",
+        "time_bucket(INTERVAL 200000 YEAR, v) < '2027-01-01'"
+      })
+  void coversAllRowsForAFormThatItDoesNotInvert(String condition) {
+    createTable("TIMESTAMP");
+
+    assertThat(engine.listScans(createContext(), "FROM f.t WHERE " + condition, List.of()))
+        .extracting(TableScan::filter)
+        .containsExactly(Filter.all());
   }
 
   private static boolean hasTimeZone(InternalSession session, String operand) {

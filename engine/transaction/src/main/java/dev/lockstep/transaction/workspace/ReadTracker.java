@@ -5,10 +5,13 @@ import dev.lockstep.format.change.DefinitionRead;
 import dev.lockstep.format.change.ReadSet;
 import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Definition;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.query.sql.FilterSql;
 import java.util.HashMap;
@@ -161,6 +164,24 @@ public final class ReadTracker {
                 });
       }
     }
+  }
+
+  /** Replaces the read of the keys of an undone {@code write} by a read of their bounds. */
+  void recordUndoneKeys(Change.WriteRows write, Snapshot snapshot) {
+    Reads reads = readsByTableId.get(write.target().tableId());
+    if (reads == null || !reads.coversWrittenKeys) {
+      return;
+    }
+    TableSchema schema = snapshot.getTable(write.target().name()).getSchema();
+    // Without a primary key, the bounds cover all rows, and so every import of the same URI.
+    write.contents().stream()
+        .flatMap(content -> content.findFile().stream())
+        .map(DataFile::bounds)
+        .reduce(Bounds::union)
+        .map(
+            bounds ->
+                FilterSql.createCoveringPredicate(bounds.toFilter(schema.primaryKey()), schema))
+        .ifPresent(reads.predicates::add);
   }
 
   /** Moves the reads to the tables, names and schemas that precede {@code undoneChanges}. */

@@ -81,6 +81,9 @@ public final class Workspace {
   private Instant now;
   private boolean isNowVolatile;
 
+  /** Since the last rollback. A failed operation records no scans. */
+  private boolean hasFailedOperation;
+
   /**
    * Creates an empty workspace.
    *
@@ -354,11 +357,16 @@ public final class Workspace {
   /** Runs {@code operation}, and undoes its changes if it throws. Its reads still count. */
   public <T> T runAtomically(Supplier<T> operation) {
     int changeCount = changes.size();
+    boolean hasSucceeded = false;
     try {
-      return operation.get();
+      T result = operation.get();
+      hasSucceeded = true;
+      return result;
     } catch (RuntimeException e) {
       discardChanges(changeCount);
       throw e;
+    } finally {
+      hasFailedOperation |= !hasSucceeded;
     }
   }
 
@@ -366,8 +374,21 @@ public final class Workspace {
     return changes.size();
   }
 
-  /** Undoes all changes after the first {@code changeCount}. */
-  public void discardChanges(int changeCount) {
+  /** Undoes all changes after the first {@code changeCount}. What they have read still counts. */
+  public void rollBackChanges(int changeCount) {
+    List<Change> undoneChanges = List.copyOf(changes.subList(changeCount, changes.size()));
+    discardChanges(changeCount);
+    if (hasFailedOperation
+        || !undoneChanges.stream().allMatch(Change.WriteRows.class::isInstance)) {
+      reads.widenReads(getSnapshot());
+      hasFailedOperation = false;
+    } else {
+      undoneChanges.forEach(
+          change -> reads.recordUndoneKeys((Change.WriteRows) change, getSnapshot()));
+    }
+  }
+
+  private void discardChanges(int changeCount) {
     reads.undoDefinitions(changes.subList(changeCount, changes.size()));
     changes.subList(changeCount, changes.size()).clear();
     copiedBytesByChangeIndex.tailMap(changeCount).clear();
