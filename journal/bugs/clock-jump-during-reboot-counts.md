@@ -9,6 +9,8 @@
 
 **Cause.** No monotonic clock spans two boots, so `ConfirmedClock` takes a short gap in wall time for downtime.
 
-**Why it is not fixed.** The jump and the downtime give the same readings of every clock. Counting neither would delay expiry by the length of every ordinary reboot, which `accumulatesNoDelayOverShortReboots` forbids. That rule was not built.
+**Why it is not fixed.** The jump and the downtime give the same readings of every clock. So no rule on that machine can count one and not the other.
+
+**Failed attempt.** `ConfirmedClock` counted only the uptime of the new boot. The test below then passed, but each reboot of ten minutes delayed all later expiry by another ten, and `accumulatesNoDelayOverShortReboots` and two other tests failed. It was reverted.
 
 **Test.** `ConfirmedClockTest.acceptsNoShortJumpDuringAReboot` is expected to fail.

@@ -9,6 +9,10 @@
 
 **Cause.** [The merged index of keys](../compaction-throttles.md) stops growing at its memory limit. The throttle checks each commit against the latest version, which lacks the commits in flight.
 
-**Fix.** None was attempted. The scan would need several passes over partitions of the keys, and the throttle a reservation for each admitted commit.
+**Failed attempt, for the throttle.** `UpsertThrottle` reserved each admitted file until the table listed it or a minute had passed, and sampled it with the table's files. Twelve concurrent upserts then ended at 1.90 times the live bytes.
+But the throttle never learns that a commit has failed. After twelve upserts that did not commit, it refused an upsert into a table without any replaced row, so the change was reverted.
+The sequencer would have to release a reservation when its attempt ends, which can be several requests later.
+
+**Not attempted.** The scan would need several passes over partitions of the keys.
 
 **Tests.** `OverlappingKeysTest.comparesFewerThanAllPairsWhenTheKeysExceedAQuarterOfTheCache` and `ThrottleTest.keepsTableWithinTwiceItsLiveBytesUnderConcurrentUpserts` are expected to fail.

@@ -9,6 +9,8 @@
 
 **Cause.** Bounds of random keys always overlap, and [hashes of that many keys collide](../conflict-index.md#what-remains-linear), so the writer's node compares the files.
 
-**Fix.** None was attempted. It needs an exact index of the keys of recent commits, which is a new stored structure.
+**Failed attempt.** With `KeyHashes.MAX_COUNT` at 32,768, the test's upserts of 20,000 keys store hashes, and its check takes 12 requests for 32 changes, which passes. That is no fix, and was reverted. The check still loads every change, two such sets collide with a probability of 9%, and larger upserts are as before. Earlier releases also refuse to parse that many hashes.
+
+A fix needs an exact index of the keys of recent commits. That is a new stored structure, and was not built.
 
 **Test.** `ConflictLimitTest.checksAnOldBaseOfRandomKeysWithFewerRequestsThanChanges` is expected to fail.
