@@ -29,7 +29,8 @@ They are then cast to 38 digits with the largest scale, so a value is exact or a
 ## Cost
 
 A statement with a decimal is planned once more: per shape if Java runs it, else each time. One that needs the casts runs in DuckDB, reads no partial aggregates, and cannot define a materialized view.
-`information_schema.columns` shows DuckDB's scale for such a column of a view. A statement that has no serialized plan for another reason is not checked; none is known. Neither are constants that are evaluated before the plan exists: a branch of an `OR` that reads no column, and the constant list of `contains`, if they have a 38-digit constant.
+An `INSERT` of 100 to 1,000 rows of 20 decimals took 10% to 40% longer than in release 0.3.0, in one run on busy cores.
+`DESCRIBE` and `information_schema.columns` show DuckDB's scale for such a column of a view, and a set operation with such casts numbers a repeated column name. A statement that has no serialized plan for another reason is not checked; none is known. Neither are constants that are evaluated before the plan exists: a branch of an `OR` that reads no column, and the constant list of `contains`, if they have a 38-digit constant.
 
 ## Test
 

@@ -25,7 +25,7 @@ Hoisting every view was tried in DuckDB and not built: each CTE counts towards i
 ## Test
 
 `ViewScopeTest` compares seeded views with their copies, in queries and changes on both ports. It has an alias in each clause, so it also
-notices if another version of DuckDB lets outer columns capture more.
+notices if another version of DuckDB lets outer columns capture more. Both seeds fail on release 0.3.0.
 
 ## Cost
 

@@ -15,4 +15,4 @@
 
 **Cost.** Finding the threshold reads all columns of the statement instead of the key alone. A sort above a window has no threshold. Not measured.
 
-**Test.** `DerivedFilterTest` compares seeded statements with and without an unsupported column, and without derived filters.
+**Test.** `DerivedFilterTest` compares seeded statements with and without an unsupported column, and without derived filters. Both seeds fail on release 0.3.0.

@@ -35,7 +35,7 @@ Hiding new columns from a view would keep it working, as in PostgreSQL. It was n
 ## Test
 
 `ViewSignatureTest` applies 15 kinds of DDL on either port to seeded mixes of new, old and materialized views, and compares each with a query without aliases or positions.
-It also lists changes that a view must survive.
+It also lists changes that a view must survive. Both seeds fail on release 0.3.0.
 
 ## Cost
 
