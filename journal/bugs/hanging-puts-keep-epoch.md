@@ -24,7 +24,7 @@ None.
 
 ## Cost
 
-Each write probe leaves an object until the next orphan scan. A path that passes 16 KiB but no larger pack is not detected.
+Each write probe leaves an object until the next orphan scan. A path that passes 16 KiB but no larger pack needs [another check](large-puts-keep-epoch.md).
 
 ## Tests
 

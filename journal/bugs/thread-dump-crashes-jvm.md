@@ -21,7 +21,9 @@ None is possible in Lockstep, which never requests such a dump. Turning off the 
 
 ## Failed attempts
 
-Another collector: G1 crashes too.
+- Another collector: G1 crashes too.
+- A Java agent, which makes the JVM announce each mount and unmount: both runs crashed. OpenJDK tracks these races as JDK-8364314 and JDK-8364343.
+- `-Djdk.trackAllThreads=false`: the small program survived two runs of 7,000 dumps, because its dumps then omit its virtual threads. A node's would still have those of executors and the JDK's socket pollers, so the race would remain, and the dump would show no request.
 
 ## Tests
 

@@ -24,7 +24,7 @@ Safety does not depend on either rule: the epoch fences the previous sequencer.
 ## What remains of K37
 
 [A cut between the only two nodes](two-nodes-keep-sequencer.md) is a limit of the design.
-One catalog or store member down and another restarting leaves one of three, which is no majority. [Large PUTs that fail](large-puts-keep-epoch.md) are still open.
+One catalog or store member down and another restarting leaves one of three, which is no majority. [Large PUTs that fail](large-puts-keep-epoch.md) have their own fix.
 
 ## Tests
 

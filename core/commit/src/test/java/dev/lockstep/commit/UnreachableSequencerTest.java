@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +35,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class UnreachableSequencerTest {
   private static final String FIRST = "first";
   private static final String STANDBY = "standby";
+  private static final int MAX_PUT_BYTES = 32 << 10;
 
   private final InMemoryCatalog catalog = new InMemoryCatalog();
   private final InMemoryObjectStore store = new InMemoryObjectStore();
@@ -45,10 +45,10 @@ class UnreachableSequencerTest {
   private final Set<String> cutOffNames = ConcurrentHashMap.newKeySet();
 
   private final Multiset<String> requestCountsByTarget = ConcurrentHashMultiset.create();
-  private final AtomicInteger failedPutCount = new AtomicInteger();
+  private final Set<String> namesWithPutLimit = ConcurrentHashMap.newKeySet();
+  private final Multiset<String> failedPutCountsByName = ConcurrentHashMultiset.create();
   private volatile boolean isFirstSelfUnreachable;
   private volatile boolean isStandbyCutOff;
-  private volatile int maxPutBytesOfFirst = Integer.MAX_VALUE;
 
   @AfterEach
   void stopNodes() {
@@ -112,23 +112,49 @@ class UnreachableSequencerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/large-puts-keep-epoch.md",
-      withExceptions = AssertionError.class)
   void replacesSequencerWhoseLargePutsAloneFail() {
     startNodes(Set.of());
-    maxPutBytesOfFirst = 32 << 10;
+    namesWithPutLimit.add(FIRST);
 
-    var _ =
-        CompletableFuture.supplyAsync(
-            () ->
-                new TestCommits(store)
-                    .commitChanges(getNode(STANDBY), "key", TestCommits.createTables(2_000)),
-            Futures.VIRTUAL_THREADS);
-    waitUntil(() -> failedPutCount.get() >= 20 || getNode(STANDBY).isSequencer());
-    maxPutBytesOfFirst = Integer.MAX_VALUE;
+    CompletableFuture<?> commit = startLargeCommit();
 
-    assertThat(getNode(STANDBY).isSequencer()).isTrue();
+    assertThat(commit).succeedsWithin(Duration.ofSeconds(60));
+    assertThat(Lease.readLatest(catalog).holder().name()).isEqualTo(STANDBY);
+  }
+
+  @Test
+  void keepsSequencerWhileLargePutsOfAllNodesFail() {
+    startNodes(Set.of());
+    namesWithPutLimit.addAll(List.of(FIRST, STANDBY));
+
+    CompletableFuture<?> commit = startLargeCommit();
+    // The standby tries once for each vote.
+    waitUntil(() -> failedPutCountsByName.count(STANDBY) >= 10);
+
+    assertThat(Lease.readLatest(catalog).holder().name()).isEqualTo(FIRST);
+    namesWithPutLimit.clear();
+    assertThat(commit).succeedsWithin(Duration.ofSeconds(60));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/two-nodes-keep-sequencer.md",
+      withExceptions = AssertionError.class)
+  void commitsThroughBothOfTwoNodesThatAreCutOffFromEachOther() {
+    isStandbyCutOff = true;
+    startNodes(Set.of(STANDBY));
+
+    CompletableFuture<?> commit = startLargeCommit();
+
+    assertThat(commit).succeedsWithin(Duration.ofSeconds(10));
+  }
+
+  private CompletableFuture<?> startLargeCommit() {
+    return CompletableFuture.supplyAsync(
+        () ->
+            new TestCommits(store)
+                .commitChanges(getNode(STANDBY), "key", TestCommits.createTables(2_000)),
+        Futures.VIRTUAL_THREADS);
   }
 
   private void startNodes(Set<String> newCutOffNames, String... otherNames) {
@@ -172,8 +198,8 @@ class UnreachableSequencerTest {
         new ForwardingObjectStore(store) {
           @Override
           public void putIfAbsent(String key, byte[] content) {
-            if (name.equals(FIRST) && content.length > maxPutBytesOfFirst) {
-              failedPutCount.incrementAndGet();
+            if (namesWithPutLimit.contains(name) && content.length > MAX_PUT_BYTES) {
+              failedPutCountsByName.add(name);
               throw new LockstepException(ErrorCode.UNAVAILABLE, "the PUT timed out");
             }
             super.putIfAbsent(key, content);

@@ -1,5 +1,8 @@
 package dev.lockstep.cluster;
 
+import com.google.common.annotations.VisibleForTesting;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.StringValue;
 import dev.lockstep.catalog.Catalog;
@@ -15,18 +18,21 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Finds out whether this node's advertised address is useless, as with a wrong certificate or a
  * firewall rule. That takes two failures: a node behind NAT may be unable to reach only itself, and
- * a peer that cannot reach it may have the fault. Thread-safe.
+ * a peer that cannot reach it may have the fault. Its own ping passes a firewall that blocks only
+ * other hosts, so it always asks a peer too. Thread-safe.
  */
 public final class ReachabilityCheck implements ClusterPeers, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReachabilityCheck.class);
@@ -39,12 +45,19 @@ public final class ReachabilityCheck implements ClusterPeers, AutoCloseable {
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_PEER_COUNT = 3;
 
+  /** Consecutive rounds of failed pings by peers that outweigh this node's own successful ping. */
+  @VisibleForTesting static final int MIN_DENIED_ROUND_COUNT = 3;
+
   private final String selfAddress;
   private final Catalog catalog;
   private final RpcClient client;
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("reachability").factory());
   private volatile boolean isSelfUnreachable;
+  private volatile int deniedRoundCount;
+
+  /** Asked first, so that a healthy node needs one connection and no listing of the members. */
+  private @Nullable NodeIdentity confirmingPeer;
 
   public ReachabilityCheck(
       String selfAddress, Catalog catalog, RpcServer server, RpcClient client) {
@@ -59,15 +72,13 @@ public final class ReachabilityCheck implements ClusterPeers, AutoCloseable {
   public void start() {
     Optional<String> failure = findPingFailure(selfAddress);
     failure.ifPresent(
-        message ->
-            LOG.warn("this node cannot reach itself; check advertised-host and TLS: {}", message));
-    updateVerdict(failure);
+        message -> {
+          LOG.warn("this node cannot reach itself; check advertised-host and TLS: {}", message);
+          updateVerdict(failure);
+        });
     var _ =
         executor.scheduleWithFixedDelay(
-            () -> updateVerdict(findPingFailure(selfAddress)),
-            INTERVAL.toMillis(),
-            INTERVAL.toMillis(),
-            TimeUnit.MILLISECONDS);
+            this::runRound, INTERVAL.toMillis(), INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -82,11 +93,28 @@ public final class ReachabilityCheck implements ClusterPeers, AutoCloseable {
     return isSelfUnreachable;
   }
 
+  @Override
+  public boolean isUnreachableForPeers() {
+    return isSelfUnreachable || deniedRoundCount >= MIN_DENIED_ROUND_COUNT;
+  }
+
+  @VisibleForTesting
+  void runRound() {
+    updateVerdict(findPingFailure(selfAddress));
+  }
+
   private void updateVerdict(Optional<String> ownFailure) {
     try {
-      boolean isUnreachable = ownFailure.isPresent() && isUnreachableForPeers();
+      int denialCount = countDenials();
+      deniedRoundCount = denialCount == 0 ? 0 : deniedRoundCount + 1;
+      boolean isUnreachable =
+          ownFailure.isPresent()
+              ? denialCount >= 1
+              : denialCount >= 2 && deniedRoundCount >= MIN_DENIED_ROUND_COUNT;
       if (isUnreachable && !isSelfUnreachable) {
-        LOG.error("no node can reach this one, so it is not ready: {}", ownFailure.orElseThrow());
+        LOG.error(
+            "no node can reach this one, so it is not ready: {}",
+            ownFailure.orElse("only its own connections to " + selfAddress + " succeed"));
       }
       isSelfUnreachable = isUnreachable;
     } catch (LockstepException e) {
@@ -94,15 +122,27 @@ public final class ReachabilityCheck implements ClusterPeers, AutoCloseable {
     }
   }
 
-  /** Returns false if no peer answers. */
-  private boolean isUnreachableForPeers() {
+  /** Returns how many peers answer that they cannot reach this node, or 0 if one can. */
+  private int countDenials() {
+    if (confirmingPeer != null && requestPing(confirmingPeer).join().orElse(false)) {
+      return 0;
+    }
+    confirmingPeer = null;
     List<NodeIdentity> peers = new ArrayList<>(listMembers());
     peers.removeIf(peer -> peer.address().equals(selfAddress));
     Collections.shuffle(peers);
-    List<CompletableFuture<Optional<Boolean>>> calls =
-        peers.stream().limit(MAX_PEER_COUNT).map(this::requestPing).toList();
-    List<Boolean> results = calls.stream().flatMap(call -> call.join().stream()).toList();
-    return !results.isEmpty() && !results.contains(true);
+    Map<NodeIdentity, CompletableFuture<Optional<Boolean>>> callsByPeer =
+        Maps.toMap(Iterables.limit(peers, MAX_PEER_COUNT), this::requestPing);
+    int denialCount = 0;
+    for (var call : callsByPeer.entrySet()) {
+      Optional<Boolean> isReached = call.getValue().join();
+      if (isReached.orElse(false)) {
+        confirmingPeer = call.getKey();
+        return 0;
+      }
+      denialCount += isReached.isPresent() ? 1 : 0;
+    }
+    return denialCount;
   }
 
   private CompletableFuture<Optional<Boolean>> requestPing(NodeIdentity peer) {

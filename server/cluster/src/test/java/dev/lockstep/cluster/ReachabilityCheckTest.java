@@ -15,11 +15,9 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReachabilityCheckTest {
   private static final RpcSecurity SECURITY = new RpcSecurity("cluster-secret", null);
@@ -62,29 +60,39 @@ class ReachabilityCheckTest {
     }
   }
 
+  @ParameterizedTest
   @Timeout(120)
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/external-firewall-goes-unnoticed.md",
-      withExceptions = AssertionError.class)
-  void isUnreachableIfItReachesItselfButTwoPeersDoNot() throws InterruptedException {
+  @CsvSource({"true, false, true, true", "false, false, true, false", "true, true, false, false"})
+  void isUnreachableIfItReachesItselfButPeersKeepFailing(
+      boolean hasSecondPeer,
+      boolean isReachedBySecondPeer,
+      boolean expectedVerdictOfPeers,
+      boolean expectedVerdict)
+      throws InterruptedException {
+    RpcClient secondClient = isReachedBySecondPeer ? goodClient : wrongClient;
     try (RpcServer server = startServer(SECURITY);
         RpcServer secondServer = startServer(SECURITY);
         Membership first = createMembership("first", peerServer);
         Membership second = createMembership("second", secondServer);
         var _ = new ReachabilityCheck(getAddress(peerServer), catalog, peerServer, wrongClient);
         var _ =
-            new ReachabilityCheck(getAddress(secondServer), catalog, secondServer, wrongClient);
+            new ReachabilityCheck(getAddress(secondServer), catalog, secondServer, secondClient);
         var check = new ReachabilityCheck(getAddress(server), catalog, server, goodClient)) {
       first.start(() -> false);
-      second.start(() -> false);
-      while (check.listMembers().size() < 2) {
+      if (hasSecondPeer) {
+        second.start(() -> false);
+      }
+      while (check.listMembers().size() < (hasSecondPeer ? 2 : 1)) {
         Thread.sleep(20);
       }
 
-      check.start();
+      for (int round = 0; round < ReachabilityCheck.MIN_DENIED_ROUND_COUNT; round++) {
+        assertThat(check.isUnreachableForPeers()).isFalse();
+        check.runRound();
+      }
 
-      assertThat(check.isSelfUnreachable()).isTrue();
+      assertThat(check.isUnreachableForPeers()).isEqualTo(expectedVerdictOfPeers);
+      assertThat(check.isSelfUnreachable()).isEqualTo(expectedVerdict);
     }
   }
 

@@ -9,8 +9,16 @@ public interface ClusterPeers {
   /** Returns the registered nodes. It may read the catalog, and may include this node. */
   List<NodeIdentity> listMembers();
 
-  /** Returns whether neither this node nor the peers that it has asked can reach its address. */
+  /** Returns whether at least two nodes, which may include this one, cannot reach its address. */
   default boolean isSelfUnreachable() {
     return false;
+  }
+
+  /**
+   * Like {@link #isSelfUnreachable}, but one peer suffices. The fault may then be that peer's, but
+   * this node still reaches it, so the peer is the better sequencer either way.
+   */
+  default boolean isUnreachableForPeers() {
+    return isSelfUnreachable();
   }
 }

@@ -35,10 +35,12 @@ public final class Responses {
     return SequencerResponse.newBuilder().setScreened(version).build();
   }
 
-  public static SequencerResponse createVote(boolean isEpochFailing, boolean hasOtherHotStandby) {
+  public static SequencerResponse createVote(
+      boolean isEpochFailing, boolean hasOtherHotStandby, int failingPutBytes) {
     return SequencerResponse.newBuilder()
         .setIsEpochFailing(isEpochFailing)
         .setHasOtherHotStandby(hasOtherHotStandby)
+        .setFailingPutBytes(failingPutBytes)
         .build();
   }
 

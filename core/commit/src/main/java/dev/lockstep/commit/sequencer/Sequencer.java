@@ -129,7 +129,10 @@ public final class Sequencer implements SequencerService, AutoCloseable {
       if (!isFailing && request.getIsLongPoll()) {
         scheduler.sleep(SequencerMonitor.PROBE_INTERVAL);
       }
-      return Responses.createVote(isFailing, hasOtherHotStandby);
+      return Responses.createVote(
+          isFailing,
+          hasOtherHotStandby,
+          isFailing ? 0 : getFailingPutBytes(request.getVoteOnEpoch()));
     }
     if (request.hasExchangeClocks()) {
       return SequencerResponse.getDefaultInstance();
@@ -229,6 +232,11 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     return hasFailedProbe && store.hasSlowCall();
   }
 
+  private int getFailingPutBytes(long epoch) {
+    TermStore store = termStore;
+    return store == null || store.getEpoch() != epoch ? 0 : store.getFailingPutBytes();
+  }
+
   private void runWarmer() {
     while (!scheduler.waitFor(stopRequest, StandbyWarmer.INTERVAL)) {
       try {
@@ -283,7 +291,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
    */
   private boolean shouldResign() {
     try {
-      return peers.isSelfUnreachable()
+      return peers.isUnreachableForPeers()
           && observer.isAnyReachable(
               candidate.listStandbys().stream()
                   .filter(standby -> !standby.equals(identity))

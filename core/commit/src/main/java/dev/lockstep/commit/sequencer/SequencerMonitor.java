@@ -26,10 +26,11 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A probe is always in flight, so the reset of its connection reveals a dead process at once.
  *
- * <p>A live sequencer is replaced if it reports that it has lost the store, or if a majority of the
- * standbys cannot reach it. The standbys vote directly, so the winner is connected to that
- * majority, and one isolated standby deposes nobody. A lone standby asks other members instead; see
- * {@link SequencerObserver}. Only {@link #getSuspectedEpoch} is thread-safe.
+ * <p>A live sequencer is replaced if it reports that it has lost the store, if it fails a {@link
+ * PutComparison}, or if a majority of the standbys cannot reach it. The standbys vote directly, so
+ * the winner is connected to that majority, and one isolated standby deposes nobody. A lone standby
+ * asks other members instead; see {@link SequencerObserver}. Only {@link #getSuspectedEpoch} is
+ * thread-safe.
  */
 final class SequencerMonitor {
   static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
@@ -56,6 +57,8 @@ final class SequencerMonitor {
     CONNECTION_RESET
   }
 
+  private record VoteResponse(Vote vote, int failingPutBytes) {}
+
   private record Outage(long epoch, Deadline timeout) {}
 
   private final NodeIdentity identity;
@@ -63,6 +66,7 @@ final class SequencerMonitor {
   private final LeaseLocator locator;
   private final SequencerTransport transport;
   private final StoreProbe storeProbe;
+  private final PutComparison putComparison;
   private final ClusterPeers peers;
   private final Scheduler scheduler;
 
@@ -85,6 +89,7 @@ final class SequencerMonitor {
     this.locator = locator;
     this.transport = transport;
     this.storeProbe = storeProbe;
+    this.putComparison = new PutComparison(storeProbe);
     this.scheduler = storeProbe.scheduler();
   }
 
@@ -99,7 +104,9 @@ final class SequencerMonitor {
     if (!lease.hasHolder() || lease.holder().equals(identity)) {
       return Optional.empty();
     }
-    Vote ownVote = requestVote(lease.holder(), lease.epoch(), connectedEpoch == lease.epoch());
+    VoteResponse response =
+        requestVote(lease.holder(), lease.epoch(), connectedEpoch == lease.epoch());
+    Vote ownVote = response.vote();
     if (hasDied(lease, ownVote)) {
       scheduler.sleep(candidate.getYieldDelay());
       LOG.warn(
@@ -107,8 +114,10 @@ final class SequencerMonitor {
       return Optional.of(lease);
     }
     updateOutage(lease.epoch(), ownVote);
-    boolean isFailing =
-        ownVote == Vote.REPLACE || (suspectedEpoch == lease.epoch() && hasMajority(lease));
+    boolean hasLostStore =
+        putComparison.isFaultOfSequencer(lease.epoch(), response.failingPutBytes())
+            || ownVote == Vote.REPLACE;
+    boolean isFailing = hasLostStore || (suspectedEpoch == lease.epoch() && hasMajority(lease));
     if (!isFailing || !storeProbe.isStoreResponsive()) {
       return Optional.empty();
     }
@@ -116,7 +125,7 @@ final class SequencerMonitor {
         "replacing sequencer epoch={}: node={} {}",
         lease.epoch(),
         lease.holder().name(),
-        ownVote == Vote.REPLACE ? "cannot reach the store" : "is unreachable");
+        hasLostStore ? "cannot reach the store" : "is unreachable");
     return Optional.of(lease);
   }
 
@@ -126,7 +135,7 @@ final class SequencerMonitor {
     connectedEpoch = vote == Vote.KEEP ? lease.epoch() : 0;
     return wasConnected
         && vote == Vote.CONNECTION_RESET
-        && requestVote(lease.holder(), lease.epoch(), /* isLongPoll= */ false)
+        && requestVote(lease.holder(), lease.epoch(), /* isLongPoll= */ false).vote()
             == Vote.CONNECTION_RESET;
   }
 
@@ -163,7 +172,7 @@ final class SequencerMonitor {
             .map(
                 voter ->
                     scheduler.startTask(
-                        () -> requestVote(voter, lease.epoch(), /* isLongPoll= */ false)))
+                        () -> requestVote(voter, lease.epoch(), /* isLongPoll= */ false).vote()))
             .toList();
     Deadline deadline = Deadline.createAfter(scheduler, VOTE_TIMEOUT);
     int replaceCount = 1;
@@ -176,7 +185,7 @@ final class SequencerMonitor {
     return 2 * replaceCount > votes.size() + 2;
   }
 
-  private Vote requestVote(NodeIdentity voter, long epoch, boolean isLongPoll) {
+  private VoteResponse requestVote(NodeIdentity voter, long epoch, boolean isLongPoll) {
     long startNanos = scheduler.getNanos();
     byte[] request =
         SequencerRequest.newBuilder()
@@ -191,12 +200,12 @@ final class SequencerMonitor {
       if (isLongPoll) {
         candidate.setYielding(response.getHasOtherHotStandby());
       }
-      return response.getIsEpochFailing() ? Vote.REPLACE : Vote.KEEP;
+      return new VoteResponse(
+          response.getIsEpochFailing() ? Vote.REPLACE : Vote.KEEP, response.getFailingPutBytes());
     } catch (RuntimeException e) {
       LOG.debug("node={} did not vote on epoch={}: {}", voter.name(), epoch, e.getMessage());
-      return scheduler.hasElapsed(startNanos, MAX_RESET_DELAY)
-          ? Vote.NO_RESPONSE
-          : Vote.CONNECTION_RESET;
+      boolean isLate = scheduler.hasElapsed(startNanos, MAX_RESET_DELAY);
+      return new VoteResponse(isLate ? Vote.NO_RESPONSE : Vote.CONNECTION_RESET, 0);
     }
   }
 }

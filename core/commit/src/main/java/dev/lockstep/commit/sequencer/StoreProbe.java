@@ -20,7 +20,7 @@ record StoreProbe(ObjectStore store, Scheduler scheduler) {
 
   /** Returns whether one write succeeds within 0.5 s. */
   boolean isStoreResponsive() {
-    return sendRequests(this::writeObject, 1);
+    return sendRequests(() -> writeObject(WRITE_BYTES), 1);
   }
 
   /** Returns whether none of four reads succeeds within 2 s. */
@@ -30,14 +30,14 @@ record StoreProbe(ObjectStore store, Scheduler scheduler) {
 
   /** Returns whether none of four writes succeeds within 2 s. */
   boolean isStoreUnwritable() {
-    return !sendRequests(this::writeObject, UNREACHABLE_REQUEST_COUNT);
+    return !sendRequests(() -> writeObject(WRITE_BYTES), UNREACHABLE_REQUEST_COUNT);
   }
 
   /** No intent covers the object, so the orphan scan deletes it. */
-  private void writeObject() {
+  void writeObject(int byteCount) {
     store.putIfAbsent(
         StagingPrefix.generate(scheduler.getRandom()).getPrefix() + "probe.bin",
-        new byte[WRITE_BYTES]);
+        new byte[byteCount]);
   }
 
   private boolean sendRequests(Runnable request, int maxRequestCount) {

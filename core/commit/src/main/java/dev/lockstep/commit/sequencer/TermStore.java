@@ -33,6 +33,7 @@ final class TermStore extends ForwardingObjectStore {
   private final TermFence fence;
   private final Scheduler scheduler;
   private final Map<Object, Long> startNanosByCall = new ConcurrentHashMap<>();
+  private final Map<String, Integer> failingPutBytesByKey = new ConcurrentHashMap<>();
 
   TermStore(ObjectStore store, TermFence fence, Scheduler scheduler) {
     super(store);
@@ -42,7 +43,24 @@ final class TermStore extends ForwardingObjectStore {
 
   @Override
   public void putIfAbsent(String key, byte[] content) {
-    runWithRetries(() -> super.putIfAbsent(key, content));
+    try {
+      runWithRetries(
+          () -> {
+            try {
+              super.putIfAbsent(key, content);
+            } catch (LockstepException e) {
+              failingPutBytesByKey.put(key, content.length);
+              throw e;
+            }
+          });
+    } finally {
+      failingPutBytesByKey.remove(key);
+    }
+  }
+
+  /** Returns the size of the largest PUT that has failed and is being retried, or 0. */
+  int getFailingPutBytes() {
+    return failingPutBytesByKey.values().stream().reduce(0, Math::max);
   }
 
   @Override
