@@ -34,14 +34,28 @@ taskset -c 0-3 bin/lockstep chaos --dir /tmp/chaos --duration 70s --seed 2 --fau
 
 Commits lose CPU time to those pages: 201 requests succeeded in the third row, against 242 and 304. Four cores cannot compile and serve nine cold processes at once: in the first 30 s after the restore, 41 and 84% of the pages of the last two runs still failed.
 
+## Commits
+
+Two cold nodes on two cores got 100 commits and 667 queries a second. `Dispatcher` gave each commit a thread at once, so one that got no carrier was neither answered nor refused.
+
+An HTTP commit now waits in `CommitQueue`, a second instance of the queries' queue, which refuses from the event loop. While all carriers are busy, it starts no commit beside 16 per core, or 32, that are younger than 5 s.
+Callers that are not known writers bypass it, so they cannot fill it. One run each, on a busy machine:
+
+| | Slowest refusal of a commit | Slowest commit | Short queries that succeeded | Recovery after the load dropped |
+|---|--:|--:|--:|--:|
+| Before | 6.7 s | 10.9 s | 10 of 100 | 32 s |
+| After | 4.2 s | 6.8 s | 10 of 100 | 34 s |
+
+The generator's own retries last 30 s. Commit throughput at the reference load was not measured again.
+
 ## What remains
 
-Two cold nodes on two cores got 100 commits and 667 queries a second. Two or three of 100 short queries succeeded, commits took up to 17 s, and their refusals up to 8 s. The cluster recovered 38 s after the load dropped.
+Most queries are still refused, within 3 s. So the guess that unbounded commits cause those refusals is not supported; that load is several times what two cold cores serve.
 
-`Dispatcher` gives each commit a thread at once. Only queries wait in `QueryQueue`, which refuses them from the event loop, so a commit that gets no carrier is neither answered nor refused.
-That admitted commits take the carriers from queries is inferred; no profile was taken. A bound on the commits in progress has not been tried, because it needs measurements of commit throughput.
+Only queries and commits have a queue. Other requests, such as the lookup of a key or the opening of an attempt, still wait for a carrier without a timeout.
+A session on the PostgreSQL port reads its socket on a virtual thread. While it gets no carrier, its statement is neither read nor refused. A fix needs that port on the event loop.
 
 ## Tests
 
-`SlotSchedulerTest.grantsTheSlotAgainWhileItsThreadWaitsForCarrier` and `chargesNoStatementForItsWaitForCarrier`.
-`CarrierBacklogTest.refusesACommitWhoseConnectionWaitsForACarrier` is expected to fail.
+`SlotSchedulerTest.grantsTheSlotAgainWhileItsThreadWaitsForCarrier` and `chargesNoStatementForItsWaitForCarrier`; `CommitQueueTest`.
+`CarrierBacklogTest.refusesACommitWhoseConnectionWaitsForACarrier` was an expected failure. `refusesAKeyLookupWhoseConnectionWaitsForACarrier` is one.

@@ -18,7 +18,7 @@ The backlog then raises ZGC's cost from about 3 cores to 4 or 5, and the generat
 
 ## Fix
 
-None.
+None. HTTP commits now [wait in a queue that refuses them](cold-cluster-starves-pages.md#commits); this load was not repeated with it.
 
 ## Failed attempts
 
@@ -30,4 +30,4 @@ None.
 
 ## Tests
 
-No small test can show the collapse, because it needs 32 idle cores. [The late answer to a commit](cold-cluster-starves-pages.md) has one. The command in [heap growth](../heap-growth.md) exits with 3 when it occurs.
+No small test can show the collapse, because it needs 32 idle cores. [The wait for a carrier without a timeout](cold-cluster-starves-pages.md), which turns refusals into timeouts, has an expected failure in `CarrierBacklogTest`. The command in [heap growth](../heap-growth.md) exits with 3 when it occurs.

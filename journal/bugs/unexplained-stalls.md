@@ -18,7 +18,7 @@
 ## Cause
 
 Unknown, and none has been reproduced. Two known mechanisms can stall a commit without a log line:
-[it waits for a carrier without a timeout](cold-cluster-starves-pages.md), and [a class initializer pauses a process](class-initializer-pins-all-carriers.md). No evidence ties either to these runs.
+[once started, it waits for a carrier without a timeout](cold-cluster-starves-pages.md), and [a class initializer pauses a process](class-initializer-pins-all-carriers.md). No evidence ties either to these runs.
 
 ## Fix
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-None. Without a trigger, no small test can show these.
+Without a trigger, no small test can show these runs. The first mechanism has an expected failure in `CarrierBacklogTest`.

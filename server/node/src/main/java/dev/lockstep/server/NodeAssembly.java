@@ -72,6 +72,7 @@ import dev.lockstep.server.query.StatementRegistry;
 import dev.lockstep.server.query.WorkingSetSaver;
 import dev.lockstep.server.query.WorkingSetStore;
 import dev.lockstep.server.service.Admission;
+import dev.lockstep.server.service.CommitQueue;
 import dev.lockstep.server.service.QueryQueue;
 import dev.lockstep.server.service.QuotaLimiter;
 import dev.lockstep.server.service.SlotScheduler;
@@ -252,6 +253,7 @@ final class NodeAssembly {
         new Admission(
             engine.getMemoryBudget(),
             shutdown.add(QueryQueue.start(scheduler, Futures.VIRTUAL_THREADS, eventLoops)),
+            shutdown.add(CommitQueue.start(scheduler, Futures.VIRTUAL_THREADS, eventLoops)),
             tenantShares);
 
     TokenStore tokens =
@@ -367,6 +369,7 @@ final class NodeAssembly {
     }
     new ForwardedQueryHandler(executor, warmer, admission).register(rpcServer);
     QueryQueue queue = admission.getQueryQueue();
+    CommitQueue commitQueue = admission.getCommitQueue();
     QueryService queries =
         new QueryService(
             executor,
@@ -379,11 +382,12 @@ final class NodeAssembly {
     metrics.addGauge(
         "queued_requests",
         "Requests that wait for a core",
-        () -> queue.getQueuedCount() + scheduler.getWaiterCount());
+        () -> queue.getQueuedCount() + commitQueue.getQueuedCount() + scheduler.getWaiterCount());
     metrics.addCounter(
         "refused_requests",
         "Requests that got no core",
-        () -> queue.getRefusalCount() + scheduler.getRefusalCount());
+        () ->
+            queue.getRefusalCount() + commitQueue.getRefusalCount() + scheduler.getRefusalCount());
     return queries;
   }
 

@@ -30,12 +30,17 @@ class CarrierBacklogTest extends SingleNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/cold-cluster-starves-pages.md",
-      withExceptions = AssertionError.class)
   void refusesACommitWhoseConnectionWaitsForACarrier() {
     checkRefusalWithoutCarrier(
         () -> client.commitSql("INSERT INTO %s VALUES (1, 1)".formatted(events)).getStatus());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/cold-cluster-starves-pages.md",
+      withExceptions = AssertionError.class)
+  void refusesAKeyLookupWhoseConnectionWaitsForACarrier() {
+    checkRefusalWithoutCarrier(() -> client.get("/v1/commits/unused-key").getStatus());
   }
 
   private static void checkRefusalWithoutCarrier(IntSupplier request) {

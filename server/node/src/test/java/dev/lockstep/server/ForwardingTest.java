@@ -221,6 +221,7 @@ class ForwardingTest extends SingleNodeTest {
             new Admission(
                 services.admission().getMemoryBudget(),
                 queryQueue,
+                services.admission().getCommitQueue(),
                 new TenantShares(MonotonicClock.SYSTEM)))
         .register(server);
     carriers = new CompletableFuture<>();

@@ -48,7 +48,7 @@ final class QueryApi {
 
   List<Route> getRoutes() {
     return List.of(
-        new Route("POST", "/v1/query", /* requiresToken= */ true, /* isQuery= */ true, this::query),
+        new Route("POST", "/v1/query", /* requiresToken= */ true, Route.Queue.QUERIES, this::query),
         new Route("GET", "/v1/queries", this::listQueries),
         new Route("DELETE", "/v1/queries/{id}", this::cancelQuery));
   }

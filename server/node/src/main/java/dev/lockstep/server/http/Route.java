@@ -16,10 +16,16 @@ import java.util.Optional;
  * One operation of the HTTP API.
  *
  * @param template a path in OpenAPI syntax, in which <code>{name}</code> matches one segment
- * @param isQuery whether requests wait in the node's query queue
  */
 public record Route(
-    String method, String template, boolean requiresToken, boolean isQuery, Handler handler) {
+    String method, String template, boolean requiresToken, Queue queue, Handler handler) {
+  /** Where requests wait while the node is busy. */
+  public enum Queue {
+    NONE,
+    QUERIES,
+    COMMITS
+  }
+
   /** Sends the response, or throws a LockstepException that becomes the response. */
   @FunctionalInterface
   public interface Handler {
@@ -32,7 +38,11 @@ public record Route(
   }
 
   public Route(String method, String template, boolean requiresToken, Handler handler) {
-    this(method, template, requiresToken, false, handler);
+    this(method, template, requiresToken, Queue.NONE, handler);
+  }
+
+  boolean isQuery() {
+    return queue == Queue.QUERIES;
   }
 
   static List<String> splitPath(String path) {

@@ -29,14 +29,20 @@ public final class Admission {
   private final TenantCounts requestCounts = new TenantCounts(MAX_CONCURRENT_REQUESTS);
   private final MemoryBudget memoryBudget;
   private final QueryQueue queryQueue;
+  private final CommitQueue commitQueue;
   private final TenantShares tenantShares;
   private final ClaimedShares claimedShares;
   private volatile boolean isDraining;
 
-  public Admission(MemoryBudget memoryBudget, QueryQueue queryQueue, TenantShares tenantShares) {
+  public Admission(
+      MemoryBudget memoryBudget,
+      QueryQueue queryQueue,
+      CommitQueue commitQueue,
+      TenantShares tenantShares) {
     this.tenantShares = tenantShares;
     this.claimedShares = new ClaimedShares(tenantShares);
     this.queryQueue = queryQueue;
+    this.commitQueue = commitQueue;
     this.memoryBudget = memoryBudget;
   }
 
@@ -89,6 +95,10 @@ public final class Admission {
 
   public QueryQueue getQueryQueue() {
     return queryQueue;
+  }
+
+  public CommitQueue getCommitQueue() {
+    return commitQueue;
   }
 
   public TenantShare getShare(Principal principal) {

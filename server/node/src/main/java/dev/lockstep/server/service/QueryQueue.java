@@ -67,6 +67,12 @@ public final class QueryQueue implements AutoCloseable {
   /** Runs tasks on a thread that reads requests, after it has read those that have arrived. */
   interface EventLoop {
     void scheduleTask(Runnable task, Duration delay);
+
+    static EventLoop wrapExecutor(ScheduledExecutorService eventLoops) {
+      return (task, delay) -> {
+        var _ = eventLoops.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+      };
+    }
   }
 
   /** Not a record, because the queue needs identity. */
@@ -134,23 +140,30 @@ public final class QueryQueue implements AutoCloseable {
    */
   public static QueryQueue start(
       SlotScheduler scheduler, Executor threads, ScheduledExecutorService eventLoops) {
-    VirtualThreadSchedulerMXBean carriers =
-        requireNonNull(ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class));
     QueryQueue queue =
         new QueryQueue(
-            Math.max(MIN_PERMIT_COUNT, PERMITS_PER_CORE * scheduler.getCoreCount()),
+            computePermitCount(scheduler.getCoreCount()),
             scheduler.getCoreCount(),
             Runtime.getRuntime().maxMemory(),
             threads,
-            (task, delay) -> {
-              var _ = eventLoops.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
-            },
+            EventLoop.wrapExecutor(eventLoops),
             scheduler::getBacklog,
-            () -> carriers.getMountedVirtualThreadCount() >= carriers.getParallelism(),
+            createCarrierCheck(),
             MonotonicClock.SYSTEM);
     scheduler.setReleaseListener(queue::refillIfDue);
     queue.expireUnstartedQueries();
     return queue;
+  }
+
+  static int computePermitCount(int coreCount) {
+    return Math.max(MIN_PERMIT_COUNT, PERMITS_PER_CORE * coreCount);
+  }
+
+  /** Returns a check of whether every carrier thread is running a virtual thread. */
+  static BooleanSupplier createCarrierCheck() {
+    VirtualThreadSchedulerMXBean carriers =
+        requireNonNull(ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class));
+    return () -> carriers.getMountedVirtualThreadCount() >= carriers.getParallelism();
   }
 
   /**
@@ -337,7 +350,7 @@ public final class QueryQueue implements AutoCloseable {
   private static LockstepException createRefusal() {
     return new LockstepException(
         ErrorCode.OVERLOADED,
-        "queries arrive faster than this node can run them; retry later or add nodes");
+        "requests arrive faster than this node can run them; retry later or add nodes");
   }
 
   /** A release wakes only the first waiter, which may be a virtual thread that gets no carrier. */
