@@ -37,8 +37,8 @@ and `IndexCache` loads it on one thread at a time. `NodeCache` undercharges a la
 ## Cost
 
 A job that deletes more than about 750,000 ids faster than compaction rewrites the table has to retry. A rewrite checks
-all files between a large list's least and greatest value. The bound is per table, so dozens of tables at that bound at
-once can still exceed a small heap. Speed was not measured.
+all files between a large list's least and greatest value. The bound is per table; [many such tables](delete-lists-of-many-tables-exhaust-heap.md)
+needed another fix. Speed was not measured.
 
 ## Tests
 

@@ -9,20 +9,20 @@
 
 A node with a small heap can exit with `OutOfMemoryError` if several large users of memory coincide. No run has shown these cases:
 
-- Dozens of tables each have [16 MiB of pending delete conditions](long-delete-lists-exhaust-heap.md), because that limit is per table.
-- Compaction, Iceberg exports and plan caches have bounds of their own, which [add to the budget](../memory-budget.md). An export's rewrites are limited by their number, and not by the length of their values.
+- The metadata caches are full, one request takes 2/5 of the heap, and small ones take their quarter. Compaction and the plan caches [add to that](../memory-budget.md).
+- The only large statement in DuckDB has no limit, so one that scans hundreds of tables with [long delete lists](delete-lists-of-many-tables-exhaust-heap.md) holds the recent lists of all.
 
 DuckDB's driver also [builds a huge list](../fault-checks.md) before its size is checked, but in the child process.
 
 ## Cause
 
-The shares are estimates, and sum to more than the heap.
+The shares are estimates, and sum to more than the heap. Shares that sum to less would refuse requests that a 1 GiB heap serves today, such as a JSON body of 64 MiB.
 
 ## Fix
 
-None for these. The cases that testers reproduced are fixed: [old bases](old-base-exhausts-heap.md), [positions](positions-exhaust-heap.md), [clones](large-clone-exhausts-heap.md)
-and [long values](long-values-exhaust-compaction.md).
+None for these. The cases that were reproduced are fixed: [old bases](old-base-exhausts-heap.md), [positions](positions-exhaust-heap.md), [clones](large-clone-exhausts-heap.md),
+[long values](long-values-exhaust-compaction.md), [exports](export-exhausts-heap.md) and [the delete lists of many tables](delete-lists-of-many-tables-exhaust-heap.md).
 
-## Tests
+## Test
 
-None. The remaining cases need about a heap's worth of stored data and an unknown coincidence, so no small test shows them.
+`MemoryBudgetTest.grantsNoMoreThanTheCachesLeaveOfTheHeap` is expected to fail.

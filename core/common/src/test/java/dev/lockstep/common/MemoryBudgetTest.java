@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryBudgetTest {
   private static final long MIB = 1 << 20;
@@ -31,6 +32,26 @@ class MemoryBudgetTest {
 
     assertThat(countLeases(tenant, MIB)).isEqualTo(300);
     assertThat(countLeases(tenant, 20 * MIB)).isEqualTo(15);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/memory-budget-is-no-hard-bound.md",
+      withExceptions = AssertionError.class)
+  void grantsNoMoreThanTheCachesLeaveOfTheHeap() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    MemoryBudget heapBudget = MemoryBudget.createForHeap();
+    heapBudget.openLease().reserveBytes(heapBytes / 5 * 2);
+    while (heapBudget.openLease().tryReserveBytes(heapBytes / 256)) {}
+
+    long cacheBytes =
+        MemoryBudget.METADATA_CACHE_BYTES
+            + MemoryBudget.SEQUENCER_CACHE_BYTES
+            + MemoryBudget.CONFLICT_INDEX_BYTES
+            + MemoryBudget.WRITE_LOG_BYTES
+            + MemoryBudget.CHANGE_HISTORY_BYTES
+            + MemoryBudget.SEGMENT_CACHE_BYTES / 4;
+    assertThat(heapBudget.getUsedBytes() + cacheBytes).isLessThanOrEqualTo(heapBytes);
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.maintenance.backup.BackupLocations;
 import dev.lockstep.maintenance.backup.BackupService;
 import dev.lockstep.maintenance.checkpoint.Checkpointer;
@@ -23,6 +24,7 @@ import dev.lockstep.query.QueryEngine;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -188,6 +190,11 @@ public final class Maintenance implements AutoCloseable {
                 LOG.warn("the deletes of table {} were not expedited", name, e);
               }
             });
+  }
+
+  /** See {@link DatasetCompactor#runRewrite}. Any node may call it. */
+  public <T> T runRewrite(List<FileEntry> inputs, Supplier<T> rewrite) {
+    return compactor.runRewrite(inputs, rewrite);
   }
 
   /** Reports what cleanup and the orphan scan would delete now. */

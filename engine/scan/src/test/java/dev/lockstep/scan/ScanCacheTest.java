@@ -56,6 +56,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ScanCacheTest extends ScanTestBase {
   private static final int LARGE_ROW_COUNT = 60_000;
 
+  private long reservedBytes;
+
   private void createFile(int rowCount) {
     history.createTable(0, Collections.nCopies(4, BIGINT));
     history.writeEntries(history.stageRows(createRows(0, rowCount), 5_000));
@@ -359,6 +361,42 @@ class ScanCacheTest extends ScanTestBase {
     assertThat(scanner.getMemoryCacheBytes()).isBetween(10_000 * 20L, 10_000 * 40L);
     scanner.clearCaches();
     assertThat(readRows(scanner.openScan(this, request))).hasSize(5);
+  }
+
+  @Test
+  void chargesLongDeleteListsToTheirStatement() {
+    Table table = deleteLongList();
+
+    scanner.openScan(this, ScanRequest.of(table, List.of(), Filter.all())).close();
+
+    assertThat(reservedBytes).isBetween(50_000 * 30L, 50_000 * 60L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "64, true"})
+  void followsTableOnlyIfItsLongDeleteListsFit(long cacheMebibytes, boolean isFollowed) {
+    Table table = deleteLongList();
+    scanner = openScanner(store, "sized", cacheMebibytes << 20, LARGE_CACHE_BYTES);
+
+    assertThat(readRows(scanner.openScan(this, ScanRequest.of(table, List.of(), Filter.all()))))
+        .hasSize(5);
+
+    assertThat(scanner.isFollowed(table)).isEqualTo(isFollowed);
+  }
+
+  private Table deleteLongList() {
+    createFile(10);
+    List<Filter> operands =
+        LongStream.range(0, 50_000)
+            .mapToObj(id -> Filter.equalTo(1, Value.ofLong(2 * id)))
+            .toList();
+    history.writeEntries(history.createDelete(new Filter.Or(operands)));
+    return history.openColdTable(store);
+  }
+
+  @Override
+  public void reserveBytes(long byteCount) {
+    reservedBytes += byteCount;
   }
 
   @Test

@@ -55,12 +55,8 @@ public final class IcebergApi {
 
   private IcebergApi(NodeServices services) {
     this.services = services;
-    // Each export repeats the rewrites that compaction postpones for a delete.
     this.exporter =
-        new TableExporter(
-            services.backends().store(),
-            services.engine(),
-            services.maintenance()::expediteDeletes);
+        new TableExporter(services.backends().store(), services.engine(), services.maintenance());
     this.exportedFiles = new ExportedFiles(services.backends().store(), new SecureRandom());
     this.readRoutes =
         List.of(

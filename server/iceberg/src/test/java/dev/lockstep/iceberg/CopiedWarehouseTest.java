@@ -38,7 +38,8 @@ class CopiedWarehouseTest {
     try (var lease =
         warehouse.getServices().resolver().openSnapshot(new VersionSelector.Latest())) {
       Snapshot snapshot = lease.getSnapshot();
-      return new TableExporter(store, warehouse.getServices().engine(), _ -> {})
+      return new TableExporter(
+              store, warehouse.getServices().engine(), warehouse.getServices().maintenance())
           .exportTable(snapshot, snapshot.getTable(new TableName("d", "t")))
           .metadataJson();
     }

@@ -15,6 +15,7 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MaintenanceMetrics;
+import dev.lockstep.parquet.RowGroupLimits;
 import dev.lockstep.query.QueryEngine;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -50,6 +52,11 @@ public final class DatasetCompactor {
 
   private final Scheduler scheduler;
   private final FileWeights weights;
+  private final MergeMemory memory = new MergeMemory(Runtime.getRuntime().maxMemory() / 8);
+
+  /** Apart from {@link #memory}, which the merges of a round reserve while it holds this. */
+  private final MergeMemory predicateMemory = new MergeMemory(Runtime.getRuntime().maxMemory() / 8);
+
   private final InputClaims claims;
   private final PlanRunner runner;
   private final OversizedFiles oversizedFiles;
@@ -114,9 +121,23 @@ public final class DatasetCompactor {
             duties,
             metrics,
             weights,
-            new MergeMemory(Runtime.getRuntime().maxMemory() / 8),
+            memory,
             sortOrders,
             claims);
+  }
+
+  /** Runs another component's {@code rewrite} of {@code inputs} within the heap of the merges. */
+  public <T> T runRewrite(List<FileEntry> inputs, Supplier<T> rewrite) {
+    LongSummaryStatistics sizes =
+        inputs.stream().mapToLong(weights::getDecodedBytes).summaryStatistics();
+    if (sizes.getMin() == 0) {
+      // The stored size of a file says nothing about the length of its values.
+      return memory.runWithReservation(
+          MergeMemory.SCAN_COPY_COUNT * RowGroupLimits.MAX_BYTES, rewrite);
+    }
+    return sizes.getSum() <= TableRewriter.MAX_SMALL_MERGE_BYTES
+        ? rewrite.get()
+        : memory.runWithReservation(weights.estimateScanBytes(inputs, sizes.getSum()), rewrite);
   }
 
   /**
@@ -135,6 +156,23 @@ public final class DatasetCompactor {
    * @param agedVersion packed files and deletes from this version or before must go
    */
   public RoundResult compactTables(Snapshot snapshot, List<Table> tables, long agedVersion) {
+    boolean isIdle = true;
+    Set<Long> unfinishedTableIds = new HashSet<>();
+    Map<Long, Long> removedBacklogs = new HashMap<>();
+    for (PredicateGroup group : PredicateGroup.partitionTables(tables)) {
+      Supplier<RoundResult> round = () -> compactGroup(snapshot, group.tables(), agedVersion);
+      RoundResult result =
+          group.heapBytes() == 0
+              ? round.get()
+              : predicateMemory.runWithReservation(group.heapBytes(), round);
+      isIdle &= result.isIdle();
+      unfinishedTableIds.addAll(result.unfinishedTableIds());
+      removedBacklogs.putAll(result.removedBacklogs());
+    }
+    return new RoundResult(isIdle, unfinishedTableIds, removedBacklogs);
+  }
+
+  private RoundResult compactGroup(Snapshot snapshot, List<Table> tables, long agedVersion) {
     List<CompactionPlan> plans =
         scheduler
             .mapConcurrently(tables, table -> claimMinorPlan(snapshot, table, agedVersion))

@@ -94,6 +94,16 @@ final class FileWeights {
     return getDecodedBytes(entry) - getFile(entry).rowCount() * MAX_NARROW_ROW_BYTES;
   }
 
+  /**
+   * Returns the heap of a rewrite in DuckDB. Java decodes its inputs by row groups, which long
+   * values enlarge beyond their target.
+   */
+  long estimateScanBytes(List<FileEntry> inputs, long decodedBytes) {
+    long wideBytes = inputs.stream().mapToLong(this::getWideBytes).max().orElse(0);
+    return MergeMemory.SCAN_COPY_COUNT
+        * Math.min(decodedBytes, Math.max(RowGroupLimits.TARGET_BYTES, wideBytes));
+  }
+
   long sumWeights(Collection<FileEntry> entries) {
     return entries.stream().mapToLong(this::getWeight).sum();
   }

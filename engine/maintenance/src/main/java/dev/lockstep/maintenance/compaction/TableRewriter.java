@@ -32,7 +32,7 @@ final class TableRewriter {
   private static final int ROW_GROUP_ROW_COUNT = 61_440;
 
   /** A merge of fewer decoded bytes waits for no memory. */
-  private static final long MAX_SMALL_MERGE_BYTES = 8 << 20;
+  static final long MAX_SMALL_MERGE_BYTES = 8 << 20;
 
   private final CompactionPlan plan;
   private final CompactionPlan.Merge merge;
@@ -128,17 +128,8 @@ final class TableRewriter {
             .anyMatch(BatchEncoder::hasObjects);
     return !sortsObjects && memory.canHold(heapBytes)
         ? memory.runWithReservation(heapBytes, this::writeInMemory)
-        : memory.runWithReservation(estimateScanBytes(), this::writeWithDuckDb);
-  }
-
-  /**
-   * Java decodes the inputs for DuckDB by row groups, which long values enlarge beyond their
-   * target.
-   */
-  private long estimateScanBytes() {
-    long wideBytes = merge.inputs().stream().mapToLong(weights::getWideBytes).max().orElse(0);
-    return MergeMemory.SCAN_COPY_COUNT
-        * Math.min(inputDecodedBytes, Math.max(RowGroupLimits.TARGET_BYTES, wideBytes));
+        : memory.runWithReservation(
+            weights.estimateScanBytes(merge.inputs(), inputDecodedBytes), this::writeWithDuckDb);
   }
 
   private long countLiveRows() {

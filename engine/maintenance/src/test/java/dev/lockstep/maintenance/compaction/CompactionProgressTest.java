@@ -235,6 +235,36 @@ class CompactionProgressTest {
   }
 
   @Test
+  void commitsTheLongListsOfTwoTablesSeparately() {
+    List<Filter> operands =
+        LongStream.range(0, 50_000)
+            .mapToObj(index -> Filter.equalTo(2, Value.ofLong(1 + 1_000 * index)))
+            .toList();
+    List<TableName> names = List.of(table, warehouse.createTable("other", false));
+    for (TableName name : names) {
+      table = name;
+      warehouse.writeRows(table, List.of(createRow(1, 1L, "deleted"), createRow(2, 2L, "kept")));
+      EntryContent longList =
+          new EntryContent.PredicateDelete(
+              RowPredicate.of(Filter.or(operands), warehouse.getTable(table).getSchema()));
+      warehouse.commit(_ -> Collections.nCopies(9, createWrite(longList)));
+    }
+    long version = warehouse.getLatest().getVersion();
+
+    var _ =
+        warehouse.compactor.compactTables(
+            warehouse.getLatest(),
+            names.stream().map(warehouse::getTable).toList(),
+            Long.MAX_VALUE - 1);
+
+    assertThat(warehouse.getLatest().getVersion()).isEqualTo(version + 2);
+    for (TableName name : names) {
+      assertThat(warehouse.readRowsCold(new VersionSelector.Latest(), name))
+          .containsExactly(createRow(2, 2L, "kept"));
+    }
+  }
+
+  @Test
   void throttlesLargeUpsertsOfTheSameKeys() {
     table = warehouse.createTable("vehicles", true);
     List<List<Object>> rows =

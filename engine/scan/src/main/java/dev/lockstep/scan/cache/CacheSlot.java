@@ -43,6 +43,10 @@ public final class CacheSlot<T> {
     return slot;
   }
 
+  public boolean isPinned() {
+    return isPinned;
+  }
+
   /** Returns the value without counting a use. */
   public @Nullable T peek() {
     return value;

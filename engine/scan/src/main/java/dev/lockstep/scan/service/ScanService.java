@@ -63,6 +63,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
   private final FileStore store;
   private final IndexCache index;
   private final CachedPartials cachedPartials;
+  private final WatchedPredicates watchedPredicates;
   private final LookupColumns lookupColumns = new LookupColumns();
   private final Map<String, CommitFollower> followers = new ConcurrentHashMap<>();
   private final AtomicInteger backgroundTaskCount = new AtomicInteger();
@@ -86,6 +87,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
     this.index = new IndexCache(store);
     this.cachedPartials =
         new CachedPartials(index, this::createBackgroundContext, this::runInBackground);
+    this.watchedPredicates = new WatchedPredicates(memoryBytes / 8, this::removeWatch);
     disk.recoverFiles(Instant.now().minus(MAX_UNUSED_TIME));
     long seconds = SWEEP_INTERVAL.toSeconds();
     var _ = sweeper.scheduleAtFixedRate(this::runSweep, seconds, seconds, TimeUnit.SECONDS);
@@ -129,7 +131,9 @@ public final class ScanService implements TableScanner, AutoCloseable {
     TableWatch watch = watchTable(table);
     watch.recordScan(request);
     lookupColumns.recordScan(table, request.filter());
-    LiveRowScan scan = new LiveRowScan(context, watch.openView(index, table), request);
+    TableView view = watch.openView(index, table);
+    view.reservePredicates(context);
+    LiveRowScan scan = new LiveRowScan(context, view, request);
     scan.setRollupListener(
         (rollup, cacheableFiles) -> {
           watch.recordRollup(rollup);
@@ -142,7 +146,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
    * Like {@link #openScan}, but the scan affects neither what the node follows nor the sort order.
    */
   public Scan openInternalScan(ScanContext context, ScanRequest request) {
-    TableView view = index.openView(request.table());
+    TableView view = openReservedView(context, request.table());
     LiveRowScan scan = new LiveRowScan(context, view, request);
     List<FileEntry> entries = request.entries();
     if (entries != null && !isFollowed(request.table())) {
@@ -163,7 +167,10 @@ public final class ScanService implements TableScanner, AutoCloseable {
   /** Opens the {@link ChangeScan} of the request's table against {@code other}. */
   public Scan openChangeScan(ScanContext context, ScanRequest request, Table other) {
     return ChangeScan.openScan(
-        context, index.openView(request.table()), index.openView(other), request);
+        context,
+        openReservedView(context, request.table()),
+        openReservedView(context, other),
+        request);
   }
 
   private TableWatch watchTable(Table table) {
@@ -177,10 +184,21 @@ public final class ScanService implements TableScanner, AutoCloseable {
             .getWatches();
     TableWatch watch = watches.get(table.getName());
     if (watch == null || watch.getTableId() != table.getId()) {
-      watch = new TableWatch(clock, index.openView(table));
+      watch = new TableWatch(clock, watchedPredicates, index.openView(table));
       watches.put(table.getName(), watch);
+      watch.recordPredicateBytes();
     }
     return watch;
+  }
+
+  private void removeWatch(TableWatch watch) {
+    followers.values().forEach(follower -> follower.getWatches().values().remove(watch));
+  }
+
+  private TableView openReservedView(ScanContext context, Table table) {
+    TableView view = index.openView(table);
+    view.reservePredicates(context);
+    return view;
   }
 
   private ScanContext createBackgroundContext() {

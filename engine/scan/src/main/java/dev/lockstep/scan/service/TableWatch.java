@@ -52,6 +52,7 @@ final class TableWatch {
   final AtomicBoolean hasNewColumns = new AtomicBoolean();
 
   private final MonotonicClock clock;
+  private final WatchedPredicates predicates;
   private final Map<Integer, ColumnUse> columnUses = new ConcurrentHashMap<>();
   private final Map<Long, RollupUse> rollupUses = new ConcurrentHashMap<>();
   private volatile long lastUseNanos;
@@ -60,7 +61,8 @@ final class TableWatch {
   private volatile TableView latest;
   private volatile Prepared prepared;
 
-  TableWatch(MonotonicClock clock, TableView view) {
+  TableWatch(MonotonicClock clock, WatchedPredicates predicates, TableView view) {
+    this.predicates = predicates;
     this.clock = clock;
     this.lastUseNanos = clock.getNanos();
     this.latest = view;
@@ -150,9 +152,15 @@ final class TableWatch {
       view = index.openView(table, latest);
       if (view.getPackSequence() >= latest.getPackSequence()) {
         latest = view;
+        recordPredicateBytes();
       }
     }
     return view;
+  }
+
+  /** May evict this watch, or others. */
+  void recordPredicateBytes() {
+    predicates.recordSize(this, latest.sumPinnedPredicateBytes());
   }
 
   Prepared getPrepared() {

@@ -7,6 +7,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.cache.CacheSlot;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.FileStore;
@@ -24,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Entries whose live rows are those of a table at one version. Immutable. */
 public final class TableView {
+  /** Smaller index nodes hold mostly files, or conditions of ordinary length. */
+  private static final long MIN_RESERVED_BYTES = 64 << 10;
+
+  /** The heap of a condition in its stored, decoded and compiled forms, per stored byte. */
+  private static final long PREDICATE_EXPANSION_FACTOR = 2;
+
   private final IndexCache index;
   private final Table table;
   private final TableSchema schema;
@@ -32,8 +39,9 @@ public final class TableView {
   private final boolean hasDeletes;
   private final @Nullable ChangeScan changeScan;
 
-  /** Shared with the copies of this view; negative until it is computed. */
+  // Shared with the copies of this view; negative until they are computed.
   private final AtomicLong fileCount;
+  private final AtomicLong predicateBytes;
 
   TableView(IndexCache index, Table table, TableSchema schema, IndexNode root) {
     this.index = index;
@@ -44,6 +52,7 @@ public final class TableView {
         schema.hasPrimaryKey() ? List.copyOf(ColumnRef.of(schema.getKeyColumns())) : List.of();
     this.hasDeletes = root.countDeletes() > 0;
     this.fileCount = new AtomicLong(-1);
+    this.predicateBytes = new AtomicLong(-1);
     this.changeScan = null;
   }
 
@@ -56,6 +65,7 @@ public final class TableView {
     this.primaryKey = original.primaryKey;
     this.hasDeletes = original.hasDeletes;
     this.fileCount = original.fileCount;
+    this.predicateBytes = original.predicateBytes;
   }
 
   /** Returns this view with the reader of {@code other}, or null if that has another manifest. */
@@ -153,6 +163,57 @@ public final class TableView {
             root.entries().stream().filter(entry -> !entry.getEntry().isDelete()))
         .mapToLong(Split::getRowCount)
         .sum();
+  }
+
+  /**
+   * Charges {@code context} for the large conditions of the pending deletes, each before it is
+   * loaded. A scan holds them even if the cache evicts them. It may block.
+   */
+  public void reservePredicates(ScanContext context) {
+    long knownBytes = predicateBytes.get();
+    if (knownBytes >= 0) {
+      reserveStoredBytes(context, knownBytes);
+      return;
+    }
+    AtomicLong byteCount = new AtomicLong(sumPinnedPredicateBytes());
+    reserveStoredBytes(context, byteCount.get());
+    if (hasDeletes) {
+      visitEntries(
+          subtree -> {
+            boolean mayHavePredicates = subtree.summary().deleteCount() > 0;
+            if (mayHavePredicates && subtree.ref().length() >= MIN_RESERVED_BYTES) {
+              reserveStoredBytes(context, subtree.ref().length());
+              byteCount.addAndGet(subtree.ref().length());
+            }
+            return mayHavePredicates;
+          },
+          _ -> {});
+    }
+    predicateBytes.set(byteCount.get());
+  }
+
+  private static void reserveStoredBytes(ScanContext context, long byteCount) {
+    if (byteCount >= MIN_RESERVED_BYTES) {
+      context.reserveDecodingBytes(PREDICATE_EXPANSION_FACTOR * byteCount);
+    }
+  }
+
+  /**
+   * Returns about the stored size of the large conditions that no cache can evict from this view.
+   */
+  public long sumPinnedPredicateBytes() {
+    if (!hasDeletes) {
+      return 0;
+    }
+    AtomicLong byteCount = new AtomicLong();
+    visitEntries(
+        subtree -> subtree.summary().deleteCount() > 0 && subtree.slot().isPinned(),
+        entry -> {
+          if (!entry.hasFile() && entry.getPredicate().isLarge()) {
+            byteCount.addAndGet(entry.getPredicate().estimateBytes());
+          }
+        });
+    return byteCount.get();
   }
 
   /** Reads the whole index. */

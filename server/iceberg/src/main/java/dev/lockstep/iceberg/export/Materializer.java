@@ -16,6 +16,7 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.maintenance.Maintenance;
 import dev.lockstep.parquet.ParquetColumn;
 import dev.lockstep.parquet.ParquetFooter;
 import dev.lockstep.query.AccessPolicy;
@@ -48,11 +49,13 @@ final class Materializer {
 
   private final ObjectStore store;
   private final QueryEngine engine;
+  private final Maintenance maintenance;
   private final Semaphore permits = new Semaphore(MAX_CONCURRENT_REWRITES, /* fair= */ true);
 
-  Materializer(ObjectStore store, QueryEngine engine) {
+  Materializer(ObjectStore store, QueryEngine engine, Maintenance maintenance) {
     this.store = store;
     this.engine = engine;
+    this.maintenance = maintenance;
   }
 
   /** Returns the {@link ImportCopy} of {@code entry}, if an export has stored it. */
@@ -101,11 +104,22 @@ final class Materializer {
 
   private Optional<DataFile> writeFile(
       String key, Snapshot snapshot, Table table, List<FileEntry> inputs) {
+    permits.acquireUninterruptibly();
+    try {
+      return maintenance.runRewrite(inputs, () -> rewriteInputs(key, snapshot, table, inputs));
+    } finally {
+      permits.release();
+    }
+  }
+
+  private Optional<DataFile> rewriteInputs(
+      String key, Snapshot snapshot, Table table, List<FileEntry> inputs) {
     TableSchema schema = table.getSchema();
     List<Column> columns = schema.columns().stream().map(Materializer::getWrittenColumn).toList();
-    permits.acquireUninterruptibly();
     try (InternalSession session =
         engine.openSession(QueryContext.of(snapshot, AccessPolicy.ALLOW_ALL))) {
+      // Compaction may be waiting for the heap that this rewrite holds.
+      session.bypassLoadQueue();
       InternalSession.ParquetOutput output =
           session.copyToParquet(
               "SELECT * FROM " + session.bindLiveRows(table, inputs), columns, ROW_GROUP_ROW_COUNT);
@@ -126,8 +140,6 @@ final class Materializer {
       return Optional.of(description);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read a file that was written for export", e);
-    } finally {
-      permits.release();
     }
   }
 

@@ -10,10 +10,10 @@ import dev.lockstep.common.Futures;
 import dev.lockstep.format.data.ExportPrefix;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.maintenance.Maintenance;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectNotFoundException;
@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +41,7 @@ public final class TableExporter {
   private final ObjectStore store;
   private final Materializer materializer;
   private final FileChecker fileChecker;
-  private final Consumer<TableName> exportListener;
+  private final Maintenance maintenance;
 
   /** Also lets concurrent and retried requests wait for one export. Failures are not cached. */
   private final AsyncCache<ExportPrefix, TableExport> exports =
@@ -51,11 +50,10 @@ public final class TableExporter {
           .weigher((ExportPrefix _, TableExport export) -> export.metadataJson().length())
           .buildAsync();
 
-  /** Creates an exporter that calls {@code exportListener} before it writes an export. */
-  public TableExporter(ObjectStore store, QueryEngine engine, Consumer<TableName> exportListener) {
-    this.exportListener = exportListener;
+  public TableExporter(ObjectStore store, QueryEngine engine, Maintenance maintenance) {
+    this.maintenance = maintenance;
     this.store = store;
-    this.materializer = new Materializer(store, engine);
+    this.materializer = new Materializer(store, engine, maintenance);
     this.fileChecker = new FileChecker(store);
   }
 
@@ -75,7 +73,8 @@ public final class TableExporter {
     try {
       metadata = store.getObject(key);
     } catch (ObjectNotFoundException _) {
-      exportListener.accept(table.getName());
+      // Each export repeats the rewrites that compaction postpones for a delete.
+      maintenance.expediteDeletes(table.getName());
       metadata = publishMetadata(key, writeFiles(prefix, snapshot, table));
     }
     return new TableExport(store.getLocation().toAbsoluteKey(key), new String(metadata, UTF_8));
