@@ -24,7 +24,7 @@ None. Rejected on paper: larger probes on the sequencer, which compete with a pa
 
 ## Cost
 
-The store client reports a failure after 15 to 25 s, so commits stop for about that long. The standby's object stays until the next orphan scan.
+The comparison waits until the store client gives up. With real processes, whose PUTs above 32 KiB hung, the commit succeeded after 35 s (one run). The standby's object stays until the next orphan scan.
 An error that is not retryable, such as a proxy's 413, ends the term at once, and is not compared.
 
 ## Tests

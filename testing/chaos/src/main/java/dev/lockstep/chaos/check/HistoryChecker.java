@@ -3,6 +3,7 @@ package dev.lockstep.chaos.check;
 import dev.lockstep.chaos.history.Event;
 import dev.lockstep.chaos.history.Event.Abandonment;
 import dev.lockstep.chaos.history.Event.Audit;
+import dev.lockstep.chaos.history.Event.Denial;
 import dev.lockstep.chaos.history.Event.Fault;
 import dev.lockstep.chaos.history.Event.Hold;
 import dev.lockstep.chaos.history.Event.LateCommit;
@@ -46,6 +47,7 @@ public final class HistoryChecker {
       conflicts.checkDecisions(timeline);
       VersionCheck.checkVersions(timeline, violations);
       ErrorCheck.checkErrors(timeline, violations);
+      DenialCheck.checkDenials(timeline, commits, violations);
       maxPendingMicros =
           Math.max(maxPendingMicros, RecoveryCheck.checkIntents(timeline, violations));
       // A file with only faults has no Start event.
@@ -109,6 +111,7 @@ public final class HistoryChecker {
           case Send send when send.altered() -> "keys reused for another request";
           case Send send -> "commit requests through " + send.call().describeInterface();
           case SerializationFailure _ -> "serialization failures";
+          case Denial _ -> "pages of dropped tables denied to tenants";
           case Lookup _ -> "key lookups";
           case Hold _ -> "pin and tag requests";
           case Abandonment _ -> "abandoned attempts";

@@ -89,11 +89,14 @@ public final class ChaosCommand implements CommandPlugin {
 
   private List<FaultKind> selectFaultKinds() {
     Predicate<FaultKind> isAvailable = kind -> !withoutNamespaces || !kind.needsNamespaces();
+    Predicate<FaultKind> hasLibrary =
+        kind -> kind != FaultKind.NODE_CLOCK_AHEAD || Namespaces.findFaketimeLibrary().isPresent();
     for (FaultKind kind : faultKinds) {
       checkArgument(isAvailable.test(kind), "--faults %s cannot run with --no-namespaces", kind);
+      checkArgument(hasLibrary.test(kind), "--faults %s needs libfaketime", kind);
     }
     return faultKinds.isEmpty()
-        ? Arrays.stream(FaultKind.values()).filter(isAvailable).toList()
+        ? Arrays.stream(FaultKind.values()).filter(isAvailable.and(hasLibrary)).toList()
         : faultKinds;
   }
 }

@@ -110,10 +110,19 @@ final class ClusterAdmin implements AutoCloseable {
   /** Returns the first response other than {@code OVERLOADED}. */
   JsonNode sendUntilAdmitted(URI node, String sql, Duration timeout)
       throws IOException, InterruptedException {
+    return sendUntilAdmitted(node, sql, timeout, Polling.ADMISSION_TIMEOUT).getLast();
+  }
+
+  /**
+   * Also returns the refusals before that response, which must end within {@code admissionTimeout}.
+   */
+  List<JsonNode> sendUntilAdmitted(
+      URI node, String sql, Duration timeout, Duration admissionTimeout)
+      throws IOException, InterruptedException {
     List<JsonNode> responses = new ArrayList<>();
     Polling.waitUntil(
         node + " admits the statement",
-        Polling.ADMISSION_TIMEOUT,
+        admissionTimeout,
         () -> {
           responses.add(sendQuery(node, sql, timeout));
           return !responses
@@ -122,7 +131,7 @@ final class ClusterAdmin implements AutoCloseable {
               .asText()
               .equals(ErrorCode.OVERLOADED.name());
         });
-    return responses.getLast();
+    return responses;
   }
 
   JsonNode sendQuery(URI node, String sql, Duration timeout)

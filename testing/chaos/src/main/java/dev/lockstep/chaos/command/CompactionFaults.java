@@ -32,6 +32,9 @@ import java.util.stream.Stream;
 final class CompactionFaults implements AutoCloseable {
   private static final Duration COMPACTION_TIMEOUT = Duration.ofMinutes(4);
 
+  /** No flood runs beside these faults, so a node may refuse a small query only for a moment. */
+  private static final Duration MAX_REFUSAL_DURATION = Duration.ofSeconds(5);
+
   /** That of every cluster with the bundled store. */
   private static final String WAREHOUSE_LOCATION = "s3://lockstep/warehouse";
 
@@ -43,6 +46,7 @@ final class CompactionFaults implements AutoCloseable {
   private final String otherTable;
   private final Map<String, Long> expectedLengths = new HashMap<>();
   private final Map<String, Long> pendingLengths = new HashMap<>();
+  private int refusalCount;
 
   CompactionFaults(ClusterAdmin admin, SplittableRandom random) {
 
@@ -205,7 +209,9 @@ final class CompactionFaults implements AutoCloseable {
         name,
         length,
         expectedLengths.get(name));
-    String description = name + " in " + countFiles(name) + " files";
+    long fileCount = countFiles(name);
+    String description =
+        "%s in %d files after %d refused queries".formatted(name, fileCount, refusalCount);
     commitTransaction(transaction -> transaction.executeSql("DROP TABLE " + name));
     return description;
   }
@@ -213,7 +219,10 @@ final class CompactionFaults implements AutoCloseable {
   private long countFiles(String name) throws IOException, InterruptedException {
     URI node = admin.getCluster().getNodeUrls().getFirst();
     String sql = "SELECT count(DISTINCT ts) FROM " + name;
-    JsonNode response = admin.sendUntilAdmitted(node, sql, ClusterAdmin.QUERY_TIMEOUT);
+    List<JsonNode> responses =
+        admin.sendUntilAdmitted(node, sql, ClusterAdmin.QUERY_TIMEOUT, MAX_REFUSAL_DURATION);
+    refusalCount += responses.size() - 1;
+    JsonNode response = responses.getLast();
     checkState(!response.has("error"), "%s failed: %s", sql, response);
     return response.requiredAt("/results/0/stats/file_count").asLong();
   }

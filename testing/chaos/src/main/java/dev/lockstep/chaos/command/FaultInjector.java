@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class FaultInjector {
   private static final Duration DETECTION_TIMEOUT = Duration.ofMinutes(1);
 
+  /** Far more than the margin by which the workload's rows miss their TTL. */
+  private static final Duration CLOCK_OFFSET = Duration.ofDays(2);
+
   private enum Direction {
     BOTH,
     OUTBOUND,
@@ -71,6 +74,7 @@ final class FaultInjector {
       case CACHE_TRUNCATE -> damageCaches(/* truncate= */ true);
       case NODE_DRAIN -> lifecycle.terminateNode(pickOtherNode());
       case NODE_WRONG_SECRET -> lifecycle.restartWithWrongSecret(pickOtherNode());
+      case NODE_CLOCK_AHEAD -> advanceClocksInTurn();
       case DUCKDB_SPILL -> exhaustSpillFiles();
       case DUCKDB_KILL -> lifecycle.killDuckDbProcesses();
       case SEQUENCER_KILL -> killProcesses(findSequencer());
@@ -132,6 +136,27 @@ final class FaultInjector {
     cluster.stopProcess(name);
     cluster.startProcess(name);
     return name;
+  }
+
+  /** Any node may be the one that expires rows. */
+  private String advanceClocksInTurn() throws IOException, InterruptedException {
+    List<String> names = cluster.getProcessNames(Role.NODE);
+    for (String name : names) {
+      try {
+        restartWithClockOffset(name, CLOCK_OFFSET);
+        Thread.sleep(duration);
+      } finally {
+        restartWithClockOffset(name, Duration.ZERO);
+      }
+    }
+    return String.join(", ", names);
+  }
+
+  private void restartWithClockOffset(String name, Duration offset)
+      throws IOException, InterruptedException {
+    requireNonNull(namespaces).setClockOffset(name, offset);
+    drainNode(name);
+    cluster.awaitReady(name);
   }
 
   private String pauseProcess(String name) throws IOException, InterruptedException {

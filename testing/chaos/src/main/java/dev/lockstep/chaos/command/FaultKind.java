@@ -12,6 +12,8 @@ enum FaultKind {
   /** SIGTERM while a query runs. */
   NODE_DRAIN,
   NODE_WRONG_SECRET,
+  /** The wall clock of each node in turn is days ahead. */
+  NODE_CLOCK_AHEAD,
   CACHE_DISK_FULL,
   CACHE_CORRUPT,
   CACHE_TRUNCATE,
@@ -86,6 +88,7 @@ enum FaultKind {
   boolean needsNamespaces() {
     return switch (this) {
       case NODE_PARTITION,
+          NODE_CLOCK_AHEAD,
           CACHE_DISK_FULL,
           SEQUENCER_PARTITION,
           SEQUENCER_ONE_WAY,

@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Gives each process its own network namespace, and each node a small file system.
@@ -33,6 +35,7 @@ final class Namespaces implements ProcessPlacement {
   private static final Duration SPILL_DELETION_TIMEOUT = Duration.ofSeconds(30);
 
   private final Map<String, String> hosts;
+  private final Map<String, Duration> clockOffsets = new HashMap<>();
 
   private Namespaces(Map<String, String> hosts) {
     this.hosts = Map.copyOf(hosts);
@@ -114,7 +117,31 @@ final class Namespaces implements ProcessPlacement {
 
   @Override
   public List<String> getCommandPrefix(String processName) {
-    return List.of("nsenter", "--net=/run/netns/" + processName);
+    List<String> prefix = new ArrayList<>(List.of("nsenter", "--net=/run/netns/" + processName));
+    Duration clockOffset = clockOffsets.getOrDefault(processName, Duration.ZERO);
+    if (!clockOffset.isZero()) {
+      prefix.add("env");
+      prefix.add("LD_PRELOAD=" + findFaketimeLibrary().orElseThrow());
+      prefix.add("FAKETIME=%+d".formatted(clockOffset.toSeconds()));
+      prefix.addAll(
+          List.of(
+              "FAKETIME_DONT_FAKE_MONOTONIC=1",
+              "FAKETIME_FORCE_MONOTONIC_FIX=0",
+              "NO_FAKE_STAT=1"));
+    }
+    return prefix;
+  }
+
+  /** Shifts the wall clock of the process from its next start. A time namespace cannot do that. */
+  void setClockOffset(String processName, Duration offset) {
+    clockOffsets.put(processName, offset);
+  }
+
+  static Optional<Path> findFaketimeLibrary() {
+    return Stream.of("/usr/lib/x86_64-linux-gnu", "/usr/lib/aarch64-linux-gnu", "/usr/lib64")
+        .map(directory -> Path.of(directory, "faketime", "libfaketimeMT.so.1"))
+        .filter(Files::exists)
+        .findFirst();
   }
 
   /** Starts or stops silently dropping the packets that {@code source} sends to {@code target}. */

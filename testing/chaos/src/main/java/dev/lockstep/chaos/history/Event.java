@@ -2,6 +2,7 @@ package dev.lockstep.chaos.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.lockstep.chaos.model.Commit;
+import dev.lockstep.chaos.model.Table;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,9 @@ public sealed interface Event {
   record Read(
       Call call, Selector selector, Selector.Form form, long version, List<ScanResult> results)
       implements Event, Selection {}
+
+  /** A tenant's page of {@code tables} got {@code TABLE_NOT_FOUND}, as if no policy applied. */
+  record Denial(Call call, Selector selector, List<Table> tables) implements Event {}
 
   /** The creation of the pin or tag {@code name}, or the renewal of a pin. */
   record Hold(Call call, Selector selector, long version, String name)

@@ -2,8 +2,11 @@ package dev.lockstep.chaos.record;
 
 import dev.lockstep.chaos.history.Event.Audit;
 import dev.lockstep.chaos.history.Selector;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.schema.Identifiers;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -17,13 +20,18 @@ import java.util.random.RandomGenerator;
 
 /**
  * Writes to a table with a TTL, and audits its reads. Expiry commits are in no history, so the
- * model cannot judge this table. Each commit adds an overdue row, a recent one and one without a
- * time. Thread-safe.
+ * model cannot judge this table. Each commit adds an overdue row, a recent one, one without a time,
+ * and one that the shortest TTL misses by {@link #CUTOFF_MARGIN}. Thread-safe.
  */
 final class ExpiryClient {
   /** The rows of one kind in one read: their count, and the sum of their batch numbers. */
   private record Summary(long rowCount, long batchSum) {}
 
+  private static final Duration MIN_INITIAL_TTL = Duration.ofDays(30);
+  private static final Duration CUTOFF_MARGIN = Duration.ofHours(1);
+
+  private final Instant nearCutoffTime = Instant.now().minus(MIN_INITIAL_TTL).plus(CUTOFF_MARGIN);
+  private final long startNanos = MonotonicClock.SYSTEM.getNanos();
   private final Session session;
   private final String dataset;
   private final AtomicLong nextBatch = new AtomicLong();
@@ -45,7 +53,7 @@ final class ExpiryClient {
             "CREATE MATERIALIZED VIEW %1$s.totals AS SELECT kind, count(*), sum(batch) FROM %1$s.readings GROUP BY kind"
                 .formatted(dataset),
             generateTtlChange(random));
-    recordAudit(response.call().isSuccess(), "creating the table", response);
+    auditOutcome("creating the table", response);
   }
 
   void writeAndRead(RandomGenerator random) {
@@ -54,9 +62,10 @@ final class ExpiryClient {
         random,
         Audit.ROW_EXPIRY,
         Requests.encodeSqlCommit(
-            "INSERT INTO %1$s.readings VALUES (%2$d, 0, now() - INTERVAL 1 YEAR), (%2$d, 1, now()), (%2$d, 2, NULL)"
-                .formatted(dataset, batch)),
+            "INSERT INTO %1$s.readings VALUES (%2$d, 0, now() - INTERVAL 1 YEAR), (%2$d, 1, now()), (%2$d, 2, NULL), (%2$d, 3, '%3$s')"
+                .formatted(dataset, batch, nearCutoffTime.truncatedTo(ChronoUnit.SECONDS))),
         (response, _) -> {
+          auditOutcome("inserting rows", response);
           if (response.call().isSuccess()) {
             batchesByVersion.put(response.getVersion(), batch);
           }
@@ -84,6 +93,7 @@ final class ExpiryClient {
               && readSummary(read, 0).equals(summarizeBatches(batches, expiredCount))
               && readSummary(read, 1).equals(summarizeBatches(batches, 0))
               && readSummary(read, 2).equals(summarizeBatches(batches, 0))
+              && readSummary(read, 3).equals(summarizeBatches(batches, 0))
               && read.body().at("/results/0/rows").equals(read.body().at("/results/1/rows"));
       recordAudit(
           isExpected,
@@ -112,12 +122,21 @@ final class ExpiryClient {
 
   /** A changed TTL is applied at once, whatever the retention period. */
   private void changeTtl(RandomGenerator random) {
-    var _ = commitSql(random, generateTtlChange(random));
+    session.submitCommit(
+        random,
+        Audit.ROW_EXPIRY,
+        Requests.encodeSqlCommit(generateTtlChange(random)),
+        (response, _) -> auditOutcome("changing the TTL", response));
   }
 
+  /**
+   * The shortest TTL grows with the run, so that no run is too long for {@link #nearCutoffTime}.
+   */
   private String generateTtlChange(RandomGenerator random) {
     long seconds =
-        random.nextLong(Duration.ofDays(30).toSeconds(), Duration.ofDays(300).toSeconds());
+        MIN_INITIAL_TTL.plus(MonotonicClock.SYSTEM.getElapsedSince(startNanos)).toSeconds()
+            + random.nextLong(
+                (random.nextBoolean() ? Duration.ofMinutes(1) : Duration.ofDays(270)).toSeconds());
     return "ALTER TABLE %s.readings SET TTL seen + INTERVAL %d SECOND".formatted(dataset, seconds);
   }
 
@@ -132,12 +151,18 @@ final class ExpiryClient {
             random, "POST", "/v1/query", null, Requests.encodePage(Selector.LATEST, statements));
     if (response.call().isSuccess()) {
       reads.add(response);
+    } else if (!response.call().isRetryable()) {
+      auditOutcome("reading the table", response);
     }
     return response;
   }
 
   private Response commitSql(RandomGenerator random, String... statements) {
     return session.commitWithRetries(random, Requests.encodeSqlCommit(statements));
+  }
+
+  private void auditOutcome(String action, Response response) {
+    recordAudit(response.call().isSuccess(), action, response);
   }
 
   private void recordAudit(boolean passed, String expectation, Response response) {

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.chaos.history.Event.Audit;
+import dev.lockstep.chaos.history.Event.Denial;
 import dev.lockstep.chaos.history.Event.Read;
 import dev.lockstep.chaos.history.ScanResult;
 import dev.lockstep.chaos.history.Selector;
 import dev.lockstep.chaos.history.Selector.Form;
 import dev.lockstep.chaos.model.Filter;
 import dev.lockstep.chaos.model.Scan;
+import dev.lockstep.chaos.model.Table;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -85,7 +87,7 @@ final class PageReader {
                         null,
                         Requests.encodePage(field, statements));
     Form form = selector.kind() == Selector.Kind.LATEST ? Form.FIELD : Form.COMMENT;
-    List<Scan> scans = Workload.generatePage(workload.listTenantDatasets(), random);
+    List<Scan> scans = workload.generatePage(random);
     readSelects(client, selector, form, generateSelects(scans, random), tenant.policy(), random);
   }
 
@@ -201,7 +203,15 @@ final class PageReader {
           selects.get(i).decodeResult(response.body().required("results").required(i), policy));
     }
     Read read = new Read(response.call(), selector, form, response.getVersion(), results);
-    session.recordEvent(read);
+    // A timestamp can also precede the tables, which every reader is told with that error.
+    if (policy != null
+        && response.call().hasError("TABLE_NOT_FOUND")
+        && selector.kind() != Selector.Kind.TIMESTAMP) {
+      List<Table> tables = selects.stream().map(select -> select.scan().table()).toList();
+      session.recordEvent(new Denial(response.call(), selector, tables));
+    } else {
+      session.recordEvent(read);
+    }
     return read;
   }
 }

@@ -128,7 +128,7 @@ public final class Recorder implements AutoCloseable {
       throw new LockstepException(ErrorCode.UNAVAILABLE, "cannot create tables: " + setup.call());
     }
     for (Filter policy : Workload.TENANT_POLICIES) {
-      tenants.add(Tenant.createTenant(session, workload.listTenantDatasets(), policy, rootRandom));
+      tenants.add(Tenant.createTenant(session, workload.listDatasets(), policy, rootRandom));
     }
     expiryClient.createTable(rootRandom);
     startStream(EXPIRY_WRITES_PER_SECOND, expiryClient::writeAndRead);

@@ -47,9 +47,8 @@ final class Workload {
     this.datasets = IntStream.range(0, DATASET_COUNT).mapToObj(i -> runName + "_" + i).toList();
   }
 
-  /** Omits the first dataset: a tenant cannot read the old versions of a dropped table. */
-  List<String> listTenantDatasets() {
-    return datasets.subList(1, DATASET_COUNT);
+  List<String> listDatasets() {
+    return datasets;
   }
 
   Table getLargeTable() {
@@ -111,10 +110,6 @@ final class Workload {
 
   /** Returns every table of one dataset, and sometimes a table of another. */
   List<Scan> generatePage(RandomGenerator random) {
-    return generatePage(datasets, random);
-  }
-
-  static List<Scan> generatePage(List<String> datasets, RandomGenerator random) {
     List<Table> tables = new ArrayList<>(streamTables(pickElement(datasets, random)).toList());
     if (random.nextInt(4) == 0) {
       tables.add(pickElement(streamTables(pickElement(datasets, random)).toList(), random));

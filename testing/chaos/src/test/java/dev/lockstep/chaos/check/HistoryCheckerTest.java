@@ -11,6 +11,7 @@ import dev.lockstep.chaos.history.Call;
 import dev.lockstep.chaos.history.Event;
 import dev.lockstep.chaos.history.Event.Abandonment;
 import dev.lockstep.chaos.history.Event.Audit;
+import dev.lockstep.chaos.history.Event.Denial;
 import dev.lockstep.chaos.history.Event.Fault;
 import dev.lockstep.chaos.history.Event.Hold;
 import dev.lockstep.chaos.history.Event.LateCommit;
@@ -27,8 +28,10 @@ import dev.lockstep.chaos.model.Operation.AddColumn;
 import dev.lockstep.chaos.model.Operation.Copy;
 import dev.lockstep.chaos.model.Operation.Insert;
 import dev.lockstep.chaos.model.Operation.ReplaceColumn;
+import dev.lockstep.chaos.model.Operation.ReplaceTable;
 import dev.lockstep.chaos.model.Row;
 import dev.lockstep.chaos.model.Scan;
+import dev.lockstep.chaos.model.Table;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,6 +39,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test extends a valid history, and expects exactly the promises that its change breaks. */
 final class HistoryCheckerTest {
@@ -108,6 +113,27 @@ final class HistoryCheckerTest {
   void detectsMissingRowOfTenant() {
     history.addRead(Selector.LATEST, 2, createViewResult(BUCKET_3.filter()));
     assertViolations(Promise.ROW_POLICY);
+  }
+
+  @Test
+  void acceptsDenialOfTableThatWasDroppedAfterItsVersion() {
+    history.addCommit("second", 3, Commit.forLatest(List.of(new ReplaceTable(EVENTS))));
+    addDenial(Selector.forVersion(2), EVENTS);
+    history.addRead(Selector.LATEST, 3, createResult(EVENTS));
+    assertViolations();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, EVENTS", "2, ACCOUNTS"})
+  void detectsDenialOfTableThatWasNotDroppedAfterItsVersion(long version, Table.Kind kind) {
+    history.addCommit("second", 3, Commit.forLatest(List.of(new ReplaceTable(EVENTS))));
+    addDenial(Selector.forVersion(version), new Table(EVENTS.dataset(), kind));
+    history.addRead(Selector.LATEST, 3, createResult(EVENTS));
+    assertViolations(Promise.ROW_POLICY);
+  }
+
+  private void addDenial(Selector selector, Table table) {
+    history.addEvent(new Denial(history.createCall("TABLE_NOT_FOUND"), selector, List.of(table)));
   }
 
   @Test
