@@ -1,6 +1,7 @@
 package dev.lockstep.scan.cache;
 
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.format.Checksums;
 import java.io.DataInputStream;
 import java.io.File;
@@ -11,8 +12,11 @@ import java.io.OutputStream;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,10 +33,17 @@ public final class DiskCache implements AutoCloseable {
   /** Bounds the heap that the index takes, and the time to rebuild it. */
   private static final int MAX_FILE_COUNT = 100_000;
 
+  /** A disk that hangs must not keep the node from exiting. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
   private final Path directory;
   private final CacheBudget budget;
   private final SlotMap<String, Path> files;
   private final AtomicBoolean isFailing = new AtomicBoolean();
+
+  /** Each write of a file holds it in shared mode. */
+  private final StampedLock closeLock = new StampedLock();
+
   private volatile boolean isClosed;
 
   public DiskCache(Path directory, long capacityBytes) {
@@ -90,9 +101,17 @@ public final class DiskCache implements AutoCloseable {
 
   /** Stores {@code content}. If {@code isReadAhead}, its first read does not count as a reuse. */
   public void write(String name, byte[] content, boolean isReadAhead) {
-    if (isClosed) {
-      return;
+    long stamp = closeLock.readLock();
+    try {
+      if (!isClosed) {
+        writeFile(name, content, isReadAhead);
+      }
+    } finally {
+      closeLock.unlockRead(stamp);
     }
+  }
+
+  private void writeFile(String name, byte[] content, boolean isReadAhead) {
     Path path = directory.resolve(name);
     try {
       if (!Files.isDirectory(directory)) {
@@ -119,10 +138,16 @@ public final class DiskCache implements AutoCloseable {
     }
   }
 
-  /** Stops the writes of requests that are still running. The files stay. */
+  /**
+   * Stops the writes of requests that are still running, and waits for those begun. The files stay.
+   */
   @Override
   public void close() {
     isClosed = true;
+    Lock exclusive = closeLock.asWriteLock();
+    if (Uninterruptibles.tryLockUninterruptibly(exclusive, CLOSE_TIMEOUT)) {
+      exclusive.unlock();
+    }
   }
 
   private static int computeChecksum(String name, byte[] content) {
