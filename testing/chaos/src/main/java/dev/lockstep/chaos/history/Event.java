@@ -56,7 +56,7 @@ public sealed interface Event {
       Call call, Selector selector, Selector.Form form, long version, List<ScanResult> results)
       implements Event, Selection {}
 
-  /** A tenant's page of {@code tables} got {@code TABLE_NOT_FOUND}, as if no policy applied. */
+  /** A tenant's page of {@code tables} was refused as if no policy applied. */
   record Denial(Call call, Selector selector, List<Table> tables) implements Event {}
 
   /** The creation of the pin or tag {@code name}, or the renewal of a pin. */

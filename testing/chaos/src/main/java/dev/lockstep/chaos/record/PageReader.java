@@ -3,6 +3,7 @@ package dev.lockstep.chaos.record;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.lockstep.chaos.history.Call;
 import dev.lockstep.chaos.history.Event.Audit;
 import dev.lockstep.chaos.history.Event.Denial;
 import dev.lockstep.chaos.history.Event.Read;
@@ -203,15 +204,21 @@ final class PageReader {
           selects.get(i).decodeResult(response.body().required("results").required(i), policy));
     }
     Read read = new Read(response.call(), selector, form, response.getVersion(), results);
-    // A timestamp can also precede the tables, which every reader is told with that error.
-    if (policy != null
-        && response.call().hasError("TABLE_NOT_FOUND")
-        && selector.kind() != Selector.Kind.TIMESTAMP) {
+    if (policy != null && isDenial(response.call(), selector)) {
       List<Table> tables = selects.stream().map(select -> select.scan().table()).toList();
       session.recordEvent(new Denial(response.call(), selector, tables));
     } else {
       session.recordEvent(read);
     }
     return read;
+  }
+
+  /**
+   * A timestamp can also precede the tables. A drop between the translation of a statement and its
+   * execution gives {@code 40001} on the PostgreSQL port.
+   */
+  private static boolean isDenial(Call call, Selector selector) {
+    return call.hasError("ATTEMPT_DISCARDED")
+        || (call.hasError("TABLE_NOT_FOUND") && selector.kind() != Selector.Kind.TIMESTAMP);
   }
 }
