@@ -15,17 +15,24 @@ class AdmissionTest {
   @Test
   void refusesACallerAsUnavailableWhileTheDrainHoldsAllPermits() {
     try (QueryQueue queue =
-        new QueryQueue(
-            1,
-            1,
-            /* heapBytes= */ 1 << 30,
-            Runnable::run,
-            (task, _) -> task.run(),
-            () -> SlotBacklog.NONE,
-            () -> false,
-            MonotonicClock.SYSTEM)) {
+            new QueryQueue(
+                1,
+                1,
+                /* heapBytes= */ 1 << 30,
+                Runnable::run,
+                (task, _) -> task.run(),
+                () -> SlotBacklog.NONE,
+                () -> false,
+                MonotonicClock.SYSTEM);
+        CommitQueue commitQueue =
+            new CommitQueue(
+                1, Runnable::run, (task, _) -> task.run(), () -> false, MonotonicClock.SYSTEM)) {
       Admission admission =
-          new Admission(new MemoryBudget(1 << 20), queue, new TenantShares(MonotonicClock.SYSTEM));
+          new Admission(
+              new MemoryBudget(1 << 20),
+              queue,
+              commitQueue,
+              new TenantShares(MonotonicClock.SYSTEM));
 
       admission.startDraining();
       assertThat(admission.awaitRequests(Duration.ZERO)).isTrue();
