@@ -26,6 +26,9 @@ final class Batch {
   /** With the deletes and the positions, this stays below the operation limit of a commit. */
   private static final int MAX_TABLE_COUNT = 1_000;
 
+  /** The positions of a partition take up to five operations. */
+  static final int MAX_PARTITION_COUNT = 1_000;
+
   private static final int MAX_KEYS_PER_DELETE = 1_000;
 
   private final Map<TargetTable, List<TableWrite>> writesByTable = new LinkedHashMap<>();
@@ -50,6 +53,10 @@ final class Batch {
         if (entryCount == 0) {
           throw error.get();
         }
+        break;
+      }
+      if (nextOffsets.size() == MAX_PARTITION_COUNT
+          && !nextOffsets.containsKey(entry.partition())) {
         break;
       }
       if (entry.content() instanceof BufferEntry.Encoded encoded) {

@@ -84,6 +84,9 @@ final class LoadSession implements AutoCloseable {
   private long idleCheckNanos;
   private boolean hasCommitted;
 
+  /** Whether the partition limit ended the last batch, so that the buffer's rest is due. */
+  private boolean hasBacklog;
+
   /** The first entries of the buffer, up to the last one that keeps its consumed record. */
   private int sourceEntryCount;
 
@@ -135,6 +138,7 @@ final class LoadSession implements AutoCloseable {
     }
     if (buffer.size() >= policy.getMaxRecordCount()
         || sourceEntryCount > 0
+        || hasBacklog
         || bufferedBytes >= Batch.MAX_BYTES
         || (!buffer.isEmpty()
             && clock.hasElapsed(commitStartNanos, services.config().getCommitInterval()))) {
@@ -287,6 +291,7 @@ final class LoadSession implements AutoCloseable {
     hasCommitted = true;
     positions.recordCommit(batch.getNextOffsets());
     buffer.subList(0, batch.getEntryCount()).clear();
+    hasBacklog = batch.getNextOffsets().size() == Batch.MAX_PARTITION_COUNT && !buffer.isEmpty();
     bufferedBytes -= batch.getByteCount();
     sourceEntryCount = Math.max(0, sourceEntryCount - batch.getEntryCount());
     policy.recordCommit();

@@ -389,6 +389,20 @@ class DeliveryTest extends SinkTestBase {
     assertThat(worker.deadLetters).isEmpty();
   }
 
+  @Test
+  void loadsMorePartitionsThanOneCommitCanAdvance() throws Exception {
+    for (int index = 0; index < 5_100; index++) {
+      var _ = topics.getLog("idle" + index);
+    }
+    addEvents(1, 2);
+    FakeWorker worker = startWorker(DEAD_LETTER_QUEUE);
+
+    worker.loadAllRecords();
+
+    assertThat(readIds()).containsExactly(1L, 2L);
+    assertThat(worker.deadLetters).isEmpty();
+  }
+
   private void addEvents(Object... ids) {
     for (Object id : ids) {
       topics.addRecord(TOPIC, null, Map.of("id", id));
