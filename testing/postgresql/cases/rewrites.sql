@@ -114,3 +114,7 @@ id, count(*) OVER (PARTITION BY floor(speed / 10)), row_number() OVER (ORDER BY 
 id, rank() OVER (ORDER BY (payload ->> 'level')::int), count(*) OVER (PARTITION BY split_part(code, '_', 1), day + id) FROM events ORDER BY id
 id, sum(id) OVER (ORDER BY speed * 2 RANGE BETWEEN 10 PRECEDING AND CURRENT ROW), rank() OVER (ORDER BY code || 'error('')') FROM events WHERE id IN (2, 3) ORDER BY id
 id, rank() OVER (ORDER BY CASE WHEN speed <> 0 THEN 1 / speed END) FROM events ORDER BY id
+id, n NOT IN (SELECT (payload ->> 'level')::int FROM events i WHERE i.customer_id = o.customer_id + 1 AND random() < 2) FROM events o ORDER BY 1
+array_agg(id ORDER BY id) FROM events o WHERE id NOT IN (SELECT (payload ->> 'level')::int FROM events i WHERE i.customer_id = o.customer_id)
+term::text, (SELECT count(*) FROM events WHERE day < date '2026-02-01' + term + interval '1 day') FROM (VALUES (interval '1 month'), ('30 days')) t (term) ORDER BY 2
+code, id, count(*) FROM events GROUP BY GROUPING SETS ((1), (events.code, id), (code)) ORDER BY 1, 2

@@ -55,6 +55,11 @@ public final class ErrorTranslator {
           ? createLimitError("spill", settings.getSpillLimitBytes())
           : translateExit(ExitCause.MEMORY, settings);
     }
+    if (message.startsWith("Serialization Error: Cannot copy BoundSubqueryExpression")) {
+      return new LockstepException(
+          ErrorCode.INVALID_SQL,
+          "a subquery is not supported in this position, such as the key of a RANGE frame; compute it in the FROM clause");
+    }
     boolean isSpillFileDamaged = message.contains(AUTHENTICATION_ERROR);
     if (USER_ERROR.matcher(message).lookingAt()
         && !isSpillFileDamaged

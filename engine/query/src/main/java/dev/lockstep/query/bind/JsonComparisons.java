@@ -262,7 +262,7 @@ final class JsonComparisons {
         && readsJsonText(expression, scope);
   }
 
-  private static boolean isText(JsonNode type) {
+  static boolean isText(JsonNode type) {
     return type.path("id").asText().equals("VARCHAR");
   }
 
@@ -293,7 +293,7 @@ final class JsonComparisons {
     return type.at("/type_info/alias").asText().equals("JSON");
   }
 
-  private static boolean containsType(Predicate<JsonNode> isMatch, JsonNode type) {
+  static boolean containsType(Predicate<JsonNode> isMatch, JsonNode type) {
     return isMatch.test(type)
         || listElementTypes(type).stream().anyMatch(element -> containsType(isMatch, element));
   }

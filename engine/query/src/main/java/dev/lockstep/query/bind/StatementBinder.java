@@ -14,6 +14,8 @@ import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryLogRows;
 import dev.lockstep.query.sql.Arguments;
 import dev.lockstep.query.sql.ConstantFolder;
+import dev.lockstep.query.sql.CorrelatedSubqueries;
+import dev.lockstep.query.sql.CorrelatedSubqueries.Defects;
 import dev.lockstep.query.sql.FilterBinder;
 import dev.lockstep.query.sql.Fragment;
 import dev.lockstep.query.sql.HexLiterals;
@@ -60,6 +62,7 @@ public final class StatementBinder {
   private boolean hasShadowedKeywords;
   private boolean hasRewrittenCounts;
   private boolean hasRewrittenRows;
+  private boolean hasAmbiguousCorrelation;
   private boolean hasNarrowedParameters;
   private boolean castsJsonNumbers;
   private boolean hasWidenedDecimals;
@@ -203,10 +206,33 @@ public final class StatementBinder {
             && !probes.canPlan(renderProbe(template.body(), escaped, relations));
     hasRewrittenCounts |= rewritesCounts;
     Fragment body = ValueRewriter.rewriteBody(execution, template, escaped, rewritesCounts);
+    if (template.mayCorrelate()) {
+      body = rewriteSubqueries(body, escaped, relations);
+    }
     if (!body.equals(template.body())) {
       findings.reserveRepeatedRelations(body, escaped, relations);
     }
     return createRenderer(body, escaped, relations);
+  }
+
+  private Fragment rewriteSubqueries(
+      Fragment body, Arguments arguments, List<BoundStatement.Renderer> relations) {
+    Function<Fragment, Optional<Defects>> inspector =
+        candidate ->
+            CorrelatedJoins.findDefects(
+                execution,
+                exposedRelations.replaceWithStubs(renderProbe(candidate, arguments, relations)));
+    // Execution reports why a statement does not bind.
+    Defects defects = inspector.apply(body).orElse(Defects.NONE);
+    hasAmbiguousCorrelation |= defects.mergedValueCount() > 0;
+    return defects.equals(Defects.NONE)
+        ? body
+        : CorrelatedSubqueries.rewriteBody(execution, body, arguments, defects, inspector);
+  }
+
+  /** Returns whether a subquery had to be rewritten to tell equal outer values apart. */
+  boolean hasAmbiguousCorrelation() {
+    return hasAmbiguousCorrelation;
   }
 
   /** Returns whether a bound statement reads the whole row of a renamed table. */

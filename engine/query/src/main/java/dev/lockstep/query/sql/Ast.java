@@ -158,6 +158,11 @@ final class Ast {
     return MAPPER.createObjectNode().put("class", expressionClass).put("type", type);
   }
 
+  /** Returns a copy that shares the children of {@code node}. */
+  static ObjectNode copyNode(ObjectNode node) {
+    return node.objectNode().setAll(node);
+  }
+
   /** Turns {@code node} into {@code replacement}, keeping its alias. */
   static void replaceExpression(ObjectNode node, ObjectNode replacement) {
     node.retain("alias").setAll(replacement);

@@ -17,6 +17,7 @@ import java.util.Optional;
  * @param hasSimplifiableCondition whether {@link ConditionSimplifier}, {@link SharedCrossProducts}
  *     or {@link CastKeyFilters} may change it
  * @param hasCountBesideSubquery whether it may need {@link CorrelatedCounts}
+ * @param mayCorrelate whether it may need {@link CorrelatedSubqueries}
  * @param correlationProbe the statement that {@link RepeatedTotals} binds, with the same scans
  */
 public record Template(
@@ -32,6 +33,7 @@ public record Template(
     boolean hasAliasedSeries,
     boolean hasSimplifiableCondition,
     boolean hasCountBesideSubquery,
+    boolean mayCorrelate,
     Optional<Fragment> correlationProbe,
     SessionKeywords keywords,
     SlotAnalysis slots) {
@@ -49,6 +51,7 @@ public record Template(
         hasAliasedSeries,
         hasSimplifiableCondition,
         hasCountBesideSubquery,
+        mayCorrelate,
         correlationProbe,
         keywords,
         slots);

@@ -89,6 +89,7 @@ final class TemplateCompiler {
             || Ast.containsNode(query, SharedCrossProducts::mayApplyTo)
             || CastKeyFilters.occursIn(query),
         CorrelatedCounts.mayApplyTo(query),
+        CorrelatedSubqueries.mayApplyTo(query),
         RepeatedTotals.formatProbe(execution, query).map(slots::split),
         keywords,
         new SlotAnalysis(query, slots));

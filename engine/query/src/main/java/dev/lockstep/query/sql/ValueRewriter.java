@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.duckdb.Execution;
 import java.util.IdentityHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Applies the rewrites that depend on a statement's values to the SQL that DuckDB runs. */
@@ -22,32 +24,46 @@ public final class ValueRewriter {
     if (!hasLongDecimal && !rewritesCounts && !template.hasSimplifiableCondition()) {
       return template.body();
     }
+    return rewriteTree(
+        execution,
+        template.body(),
+        arguments,
+        (query, _) -> {
+          if (hasLongDecimal) {
+            LongDecimals.rewriteQuery(query);
+          }
+          if (rewritesCounts) {
+            CorrelatedCounts.rewriteQuery(query);
+          }
+          ConditionSimplifier.simplifyQuery(execution, query);
+          SharedCrossProducts.rewriteQuery(execution, query);
+          CastKeyFilters.rewriteQuery(query);
+        });
+  }
+
+  /** {@code rewriter} receives the tree of {@code body}, and a formatter of its current state. */
+  static Fragment rewriteTree(
+      Execution execution,
+      Fragment body,
+      Arguments arguments,
+      BiConsumer<ObjectNode, Supplier<Fragment>> rewriter) {
     Slots slots = new Slots();
     String sql =
-        template
-            .body()
-            .render(
-                arguments, index -> slots.addIdentifier((_, relations) -> relations.apply(index)));
+        body.render(
+            arguments, index -> slots.addIdentifier((_, relations) -> relations.apply(index)));
     if (sql.length() > MAX_STATEMENT_LENGTH) {
-      return template.body();
+      return body;
     }
     ObjectNode query = Ast.parse(execution, sql);
     JsonNode original = query.deepCopy();
     Runnable nameRestorer = recordColumnNames(execution, query);
-    if (hasLongDecimal) {
-      LongDecimals.rewriteQuery(query);
-    }
-    if (rewritesCounts) {
-      CorrelatedCounts.rewriteQuery(query);
-    }
-    ConditionSimplifier.simplifyQuery(execution, query);
-    SharedCrossProducts.rewriteQuery(execution, query);
-    CastKeyFilters.rewriteQuery(query);
+    Supplier<Fragment> formatter = () -> slots.split(Ast.formatQuery(execution, query));
+    rewriter.accept(query, formatter);
     if (query.equals(original)) {
-      return template.body();
+      return body;
     }
     nameRestorer.run();
-    return slots.split(Ast.formatQuery(execution, query));
+    return formatter.get();
   }
 
   /** Returns an action that gives each column of {@code query} the name that it has now. */
