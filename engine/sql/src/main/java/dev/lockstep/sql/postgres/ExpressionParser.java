@@ -132,6 +132,7 @@ final class ExpressionParser {
   }
 
   private Expression readJunction(String keyword, Supplier<Expression> reader) {
+    int start = cursor.getPosition();
     Expression first = reader.get();
     if (!cursor.isAt(keyword)) {
       return first;
@@ -142,13 +143,17 @@ final class ExpressionParser {
           .append(' ')
           .append(resolveBoolean(reader.get()).getConjunctSql());
     }
-    return Expression.ofOperation(sql.toString(), () -> SqlType.BOOLEAN);
+    Expression junction = Expression.ofOperation(sql.toString(), () -> SqlType.BOOLEAN);
+    scope.getGroupingSets().addPart(start, cursor.getPosition(), junction);
+    return junction;
   }
 
   /** Reads operands and the operators between them that bind tighter than {@code floor}. */
   private Expression readAbove(Level floor) {
+    int start = cursor.getPosition();
     Expression left = cursor.readNested(this::readPrefixed);
     context.chargeText(left);
+    scope.getGroupingSets().addPart(start, cursor.getPosition(), left);
     int length = 0;
     for (Level level = peekLevel(); level.compareTo(floor) > 0; level = peekLevel()) {
       if (++length > MAX_CHAIN_LENGTH) {
@@ -173,6 +178,7 @@ final class ExpressionParser {
             }
           };
       context.chargeText(left);
+      scope.getGroupingSets().addPart(start, cursor.getPosition(), left);
     }
     return left;
   }

@@ -27,7 +27,8 @@ final class PrimaryParser {
   }
 
   Expression readPrimary() {
-    return readSuffixes(readAtom());
+    int start = cursor.getPosition();
+    return readSuffixes(start, readAtom());
   }
 
   /** Reads the column and the fields before {@code .*}. */
@@ -40,7 +41,8 @@ final class PrimaryParser {
     return value;
   }
 
-  private Expression readSuffixes(Expression value) {
+  private Expression readSuffixes(int start, Expression value) {
+    scope.getGroupingSets().addPart(start, cursor.getPosition(), value);
     Expression result;
     if (cursor.accept("::")) {
       result = TypeName.read(cursor).castValue(context, value);
@@ -67,7 +69,7 @@ final class PrimaryParser {
     } else {
       return value;
     }
-    return cursor.readNested(() -> readSuffixes(result));
+    return cursor.readNested(() -> readSuffixes(start, result));
   }
 
   private Expression selectField(Expression value, String name) {

@@ -99,7 +99,10 @@ final class QueryParser {
           String prefix = readCommonTables(commonScope);
           ScopedQuery body =
               isAtLoneParentheses() ? readParenthesized(commonScope) : readUnion(commonScope);
-          String modifiers = readModifiers(body.scope(), body.query());
+          GroupingSets groupingSets = body.scope().getGroupingSets();
+          String modifiers =
+              groupingSets.recordClause(() -> readModifiers(body.scope(), body.query()));
+          groupingSets.checkKeys(cursor);
           return new ScopedQuery(body.query().addText(prefix, modifiers), body.scope());
         });
   }

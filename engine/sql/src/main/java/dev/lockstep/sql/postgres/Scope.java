@@ -47,6 +47,7 @@ final class Scope {
   private @Nullable ItemExpansion itemExpansion;
   private @Nullable PivotInputs pivotInputs;
   private final CallCounts callCounts = new CallCounts();
+  private final GroupingSets groupingSets = new GroupingSets();
   private boolean hasMergedColumns;
 
   Scope(@Nullable Scope parent) {
@@ -302,6 +303,10 @@ final class Scope {
     long count =
         relations.stream().filter(relation -> relation.name().startsWith(UNNAMED_SUBQUERY)).count();
     return count == 0 ? UNNAMED_SUBQUERY : UNNAMED_SUBQUERY + (count + 1);
+  }
+
+  GroupingSets getGroupingSets() {
+    return groupingSets;
   }
 
   CallCounts getCallCounts() {

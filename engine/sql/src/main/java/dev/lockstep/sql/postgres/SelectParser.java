@@ -67,12 +67,14 @@ final class SelectParser {
     scope.setSelectList(items.stream().map(Item::value).toList());
     // DISTINCT ON can name the items that follow it.
     cursor.setPosition(listStart);
-    String prefix = "SELECT" + readQuantifier() + " ";
+    String prefix = "SELECT" + scope.getGroupingSets().recordClause(this::readQuantifier) + " ";
     if (prefix.equals("SELECT DISTINCT ")) {
       listOutputs().forEach(Comparisons::checkGroupable);
     }
     cursor.setPosition(fromEnd);
-    return createQuery(prefix, from + readClauses());
+    String clauses = readClauses();
+    scope.getGroupingSets().checkKeys(cursor);
+    return createQuery(prefix, from + clauses);
   }
 
   /** Returns the query that has the items between {@code prefix} and {@code suffix}. */
@@ -203,7 +205,10 @@ final class SelectParser {
     }
     int setFunctionCount = scope.getCallCounts().getSetFunctionCount();
     ItemExpansion expansion = new ItemExpansion(cursor);
-    List<Expression> values = expansion.readValues(scope, this::readValue);
+    int start = cursor.getPosition();
+    List<Expression> values =
+        expansion.readValues(scope, () -> scope.getGroupingSets().recordClause(this::readValue));
+    int end = cursor.getPosition();
     if (cursor.accept("as") || cursor.isAtName()) {
       alias =
           cursor.peekToken(0).kind() == Token.Kind.STRING
@@ -214,6 +219,7 @@ final class SelectParser {
     for (int index = 0; index < names.size(); index++) {
       values.set(index, values.get(index).withAlias(names.get(index)));
     }
+    values.forEach(value -> scope.getGroupingSets().addOutput(start, end, value));
     if (alias != null) {
       values.forEach(scope::addAlias);
     }
@@ -329,17 +335,21 @@ final class SelectParser {
                   ? "ALL"
                   : String.join(", ", cursor.readList(this::readGroupingElement)));
     }
-    scope.setInHaving(true);
-    sql.append(expressions.readOptionalCondition("having"));
-    scope.setInHaving(false);
-    if (cursor.accept("window")) {
-      sql.append(" WINDOW ").append(String.join(", ", cursor.readList(this::readWindowDefinition)));
-    }
-    sql.append(expressions.readOptionalCondition("qualify"));
+    sql.append(scope.getGroupingSets().recordClause(this::readGroupedClauses));
     if (cursor.isAt("using", "sample")) {
       sql.append(cursor.copyUntil(QueryParser.CLAUSE_KEYWORDS));
     }
     return sql.toString();
+  }
+
+  private String readGroupedClauses() {
+    scope.setInHaving(true);
+    StringBuilder sql = new StringBuilder(expressions.readOptionalCondition("having"));
+    scope.setInHaving(false);
+    if (cursor.accept("window")) {
+      sql.append(" WINDOW ").append(String.join(", ", cursor.readList(this::readWindowDefinition)));
+    }
+    return sql + expressions.readOptionalCondition("qualify");
   }
 
   private String readWindowDefinition() {
@@ -353,6 +363,7 @@ final class SelectParser {
         || cursor.isAt("rollup", "(")
         || cursor.isAt("cube", "(")
         || cursor.isAt("(", ")")) {
+      scope.getGroupingSets().markSeveralSets();
       String keywords = cursor.copyUntil(Set.of("("));
       cursor.expect("(");
       return keywords
@@ -367,9 +378,22 @@ final class SelectParser {
           cursor.readListUntil(")", () -> cursor.readNested(this::readGroupingElement));
       return "(" + String.join(", ", elements) + ")";
     }
+    int start = cursor.getPosition();
     Expression key = keys.readGroupKey(listOutputs());
     (key.isRow() ? key.getElements() : List.of(key)).forEach(this::recordGroupKey);
-    return key.isRow() ? "(" + Expression.joinSql(key.getElements()) + ")" : key.getSql();
+    if (key.isRow()) {
+      return "(" + Expression.joinSql(key.getElements()) + ")";
+    }
+    boolean isInputColumn =
+        key.getSql().startsWith("\"") && !scope.listLocalColumns(key.getLabel()).isEmpty();
+    return scope
+        .getGroupingSets()
+        .addKey(
+            cursor,
+            start,
+            key,
+            isInputColumn ? Optional.empty() : Query.findOutput(listOutputs(), key),
+            scope.hasMergedColumns());
   }
 
   /** Returns whether {@code (key, key, ...)} is a whole grouping element. */

@@ -1,0 +1,197 @@
+package dev.lockstep.sql.postgres;
+
+import com.google.common.base.Ascii;
+import dev.lockstep.sql.postgres.function.FunctionRules;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps DuckDB from computing an expression of one query level from the wrong grouping key. DuckDB
+ * matches keys by their translation, and that of {@code price / 2} contains that of {@code
+ * price::text}. This matters only if the keys can be NULL in different rows.
+ */
+final class GroupingSets {
+  private static final Pattern QUALIFIER = Pattern.compile("\"[^\"]*\"\\.");
+  private static final Set<String> CAST_SYNTAX = Set.of("(", ")", "::", "cast", "as", ".");
+
+  /**
+   * The translation of the tokens from {@code start} to before {@code end}. The column of a star
+   * has none.
+   */
+  private record Part(int start, int end, Expression value) {
+    boolean contains(Part other) {
+      return start <= other.start && other.end <= end;
+    }
+
+    String getSql() {
+      return removeQualifiers(value.getSql());
+    }
+  }
+
+  private final List<Part> parts = new ArrayList<>();
+  private final List<Part> outputs = new ArrayList<>();
+  private final Map<Part, String> spellings = new LinkedHashMap<>();
+  private final Set<Part> keys = spellings.keySet();
+  private boolean isRecording;
+  private boolean hasSeveralSets;
+
+  /** Runs {@code reader} for a clause that is evaluated after the grouping. */
+  <T> T recordClause(Supplier<T> reader) {
+    isRecording = true;
+    T result = reader.get();
+    isRecording = false;
+    return result;
+  }
+
+  void addPart(int start, int end, Expression value) {
+    if (isRecording) {
+      parts.add(new Part(start, end, value));
+    }
+  }
+
+  void addOutput(int start, int end, Expression value) {
+    outputs.add(new Part(start, end, value));
+  }
+
+  /**
+   * Returns the SQL for {@code key}, which ends at the cursor. DuckDB would take a column's name,
+   * qualified name, alias and position for different keys, so the first spelling replaces the
+   * others.
+   *
+   * @param output the item that {@code key} names, by its position or alias
+   * @param hasMergedColumns whether a name can differ from its qualified form, as after USING
+   */
+  String addKey(
+      Cursor cursor,
+      int start,
+      Expression key,
+      Optional<Expression> output,
+      boolean hasMergedColumns) {
+    Part part =
+        output
+            .map(
+                value ->
+                    outputs.stream()
+                        .filter(item -> item.value.equals(value))
+                        .findFirst()
+                        .orElse(new Part(start, start, value)))
+            .orElse(new Part(start, cursor.getPosition(), key));
+    String sql = part.value.getSql();
+    String spelling =
+        !hasSeveralSets
+            ? key.getSql()
+            : keys.stream()
+                .filter(other -> isSame(cursor, part, other))
+                .filter(
+                    other ->
+                        sql.equals(other.value.getSql())
+                            || (!hasMergedColumns
+                                && (sql.equals(other.getSql())
+                                    || other.value.getSql().equals(part.getSql()))))
+                .findFirst()
+                .map(spellings::get)
+                .orElse(key.getSql());
+    spellings.put(part, spelling);
+    return spelling;
+  }
+
+  void markSeveralSets() {
+    hasSeveralSets = true;
+  }
+
+  void checkKeys(Cursor cursor) {
+    if (!hasSeveralSets) {
+      return;
+    }
+    // Only a key that is computed from another one leaves two ways to compute an expression.
+    List<Part> derivedKeys =
+        keys.stream()
+            .filter(key -> keys.stream().anyMatch(other -> isDerived(cursor, key, other)))
+            .toList();
+    if (derivedKeys.isEmpty()) {
+      return;
+    }
+    List<Part> groupValues =
+        parts.stream()
+            .filter(
+                part ->
+                    isAggregate(cursor, part)
+                        || keys.stream().anyMatch(key -> isSame(cursor, key, part)))
+            .toList();
+    for (Part key : derivedKeys) {
+      if (keys.stream()
+              .anyMatch(other -> other.getSql().equals(key.getSql()) && !isSame(cursor, key, other))
+          || parts.stream().anyMatch(part -> hasGeneratedKey(part, key, groupValues))) {
+        throw DialectException.createUnsupported(
+            "this expression beside grouping sets of both a value and its conversion",
+            "compute the keys in a subquery");
+      }
+    }
+  }
+
+  /** Qualifiers do not matter for a match. */
+  private static String removeQualifiers(String sql) {
+    return QUALIFIER.matcher(sql).replaceAll("");
+  }
+
+  private static boolean isDerived(Cursor cursor, Part key, Part other) {
+    return key.getSql().contains(other.getSql()) && !isSame(cursor, key, other);
+  }
+
+  /** Returns whether the translation of {@code part} has {@code key}, and its source does not. */
+  private static boolean hasGeneratedKey(Part part, Part key, List<Part> groupValues) {
+    if (groupValues.stream().anyMatch(value -> value.contains(part))) {
+      return false;
+    }
+    String sql = part.getSql();
+    for (Part value : groupValues) {
+      if (part.contains(value) && value.getSql().contains(key.getSql())) {
+        sql = sql.replace(removeQualifiers(value.value.getBareSql()), "");
+      }
+    }
+    return sql.contains(key.getSql());
+  }
+
+  private static boolean isAggregate(Cursor cursor, Part part) {
+    int distance = part.start - cursor.getPosition();
+    return FunctionRules.isAggregate(cursor.peekKeyword(distance))
+        && cursor.peekKeyword(distance + 1).equals("(")
+        && endsWithCall(cursor, part);
+  }
+
+  /** Returns whether only WITHIN GROUP and FILTER follow the call that starts {@code part}. */
+  private static boolean endsWithCall(Cursor cursor, Part part) {
+    int position = cursor.getPosition();
+    cursor.setPosition(part.start + 1);
+    do {
+      cursor.skipItem();
+    } while (cursor.accept("within", "group") || cursor.accept("filter"));
+    boolean isAtEnd = cursor.getPosition() == part.end;
+    cursor.setPosition(position);
+    return isAtEnd;
+  }
+
+  private static boolean isSame(Cursor cursor, Part left, Part right) {
+    return left.getSql().equals(right.getSql())
+        && (left.start == left.end
+            || right.start == right.end
+            || listWords(cursor, left).equals(listWords(cursor, right)));
+  }
+
+  /** Returns the source without qualifiers, parentheses and the syntax of casts. */
+  private static List<String> listWords(Cursor cursor, Part part) {
+    return IntStream.range(part.start - cursor.getPosition(), part.end - cursor.getPosition())
+        .filter(distance -> !CAST_SYNTAX.contains(cursor.peekKeyword(distance)))
+        .filter(distance -> !cursor.peekKeyword(distance + 1).equals("."))
+        .mapToObj(
+            distance -> Ascii.toLowerCase(cursor.peekToken(distance).text()).replace("\"", ""))
+        .toList();
+  }
+}

@@ -1,0 +1,50 @@
+package dev.lockstep.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** With several grouping sets, an expression reads the key that PostgreSQL reads. */
+class GroupingSetsTest extends EndpointTestBase {
+  @BeforeEach
+  void createTable() throws SQLException {
+    execute("CREATE TABLE sales (ts timestamptz, price numeric(12,2), code text)");
+    execute("INSERT INTO sales VALUES ('2026-03-01 10:00Z', 10, 'a')");
+    execute("SET TimeZone = 'America/New_York'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sales.price / 2 FROM sales GROUP BY GROUPING SETS ((price), (price::text))",
+        "SELECT ts::date FROM sales GROUP BY GROUPING SETS ((ts), (ts::timestamp))",
+        "SELECT code, code::varchar FROM sales GROUP BY ROLLUP (1, 2)",
+        "SELECT 1 FROM sales GROUP BY ROLLUP (price, price::text) HAVING price / 2 > 1",
+        "SELECT price::text FROM sales GROUP BY ROLLUP (price, price::text) ORDER BY price / 2"
+      })
+  void refusesAnExpressionWhoseTranslationHasAnotherKey(String sql) {
+    assertSqlState("0A000", () -> execute(sql));
+  }
+
+  @Test
+  void acceptsAKeyThatIsComputedFromAnother() throws SQLException {
+    assertThat(
+            query(
+                """
+                SELECT coalesce(CAST(ts AS date)::text, 'all'), max(ts::date), grouping(ts)
+                FROM sales GROUP BY ROLLUP (ts::date, ts) ORDER BY 1, 3"""))
+        .containsExactly("2026-03-01|2026-03-01|0", "2026-03-01|2026-03-01|1", "all|2026-03-01|1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"(1), (code, price)", "(code), (name, price)", "(code), (sales.code, ts)"})
+  void treatsAllSpellingsOfAKeyAsOne(String sets) throws SQLException {
+    assertThat(query("SELECT code AS name FROM sales GROUP BY GROUPING SETS (" + sets + ")"))
+        .containsExactly("a", "a");
+  }
+}
