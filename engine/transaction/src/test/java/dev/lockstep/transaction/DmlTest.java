@@ -106,6 +106,7 @@ class DmlTest extends WarehouseTestBase {
           UPDATE fleet.vehicles v SET trips = 1 FROM fleet.events e WHERE e.id = v.id | INVALID_DATA | several source rows
           UPDATE fleet.events e SET id = 2 FROM fleet.vehicles v      | INVALID_DATA | several source rows
           INSERT INTO fleet.vehicles (id) VALUES (1), (1) ON CONFLICT DO UPDATE SET trips = 0 | INVALID_DATA | id=1
+          INSERT INTO fleet.vehicles (id, trips) VALUES (1, 1), (1, 2) ON CONFLICT DO UPDATE SET trips = 0 WHERE excluded.trips = 1 | INVALID_DATA | id=1
           INSERT INTO fleet.events VALUES (1, 'far')                  | INVALID_DATA | far
           INSERT INTO fleet.events VALUES (1)                         | INVALID_SQL  | 2 columns
           INSERT INTO fleet.events (id, id) VALUES (1, 1)             | INVALID_SQL  | twice

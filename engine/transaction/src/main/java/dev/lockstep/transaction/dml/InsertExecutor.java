@@ -175,7 +175,7 @@ final class InsertExecutor {
         input.relation());
     String target = session.exposeTable(session.computeValueFilter(INPUT, keyColumns));
     String rowName = chooseRowName(onConflict);
-    String source = exposeInput(onConflict, rowName);
+    String source = exposeInput(renderDeduplication(onConflict), rowName);
     Function<Column, String> renderInput = column -> rowName + "." + quote(column.name());
     String join =
         "JOIN %s ON %s"
@@ -197,15 +197,33 @@ final class InsertExecutor {
           onConflict.action() instanceof UpdateRow(var assignments)
               ? query.bindAssignments(assignments)
               : Maps.toMap(input.listedColumns(), renderInput::apply);
-      sql +=
-          " UNION ALL SELECT %s FROM %s %s WHERE (%s)"
-              .formatted(
-                  query.renderUpdate(values),
-                  source,
-                  join,
-                  onConflict.where() == null ? "TRUE" : onConflict.where());
+      for (String rows : listUpdateSources(onConflict, rowName, source)) {
+        sql +=
+            " UNION ALL SELECT %s FROM %s %s WHERE (%s)"
+                .formatted(
+                    query.renderUpdate(values),
+                    rows,
+                    join,
+                    onConflict.where() == null ? "TRUE" : onConflict.where());
+      }
     }
     return session.bindSelect(ChangeQuery.addWithClause(with, sql));
+  }
+
+  /**
+   * No row may follow one that has updated its key, even if WHERE excludes it. The rows that have a
+   * successor are therefore applied twice, which fails if one of them satisfies WHERE.
+   */
+  private List<String> listUpdateSources(OnConflict onConflict, String rowName, String source) {
+    if (onConflict.where() == null || !renderDeduplication(onConflict).isEmpty()) {
+      return List.of(source);
+    }
+    String filter =
+        "WHERE rowid NOT IN (SELECT max(rowid) FROM %s GROUP BY %s)"
+            .formatted(INPUT, SqlText.listPhysicalNames(schema.getKeyColumns()));
+    return session.readTexts("SELECT '' FROM %s %s LIMIT 1".formatted(INPUT, filter)).isEmpty()
+        ? List.of(source)
+        : List.of(source, exposeInput(filter, rowName));
   }
 
   /** Returns the name of the proposed row, which only the text of DO UPDATE can refer to. */
@@ -223,8 +241,8 @@ final class InsertExecutor {
   }
 
   /** Returns a FROM item in which {@code rowName.column} is a value of the input. */
-  private String exposeInput(OnConflict onConflict, String rowName) {
-    String rows = "(FROM %s %s)".formatted(INPUT, renderDeduplication(onConflict));
+  private String exposeInput(String filter, String rowName) {
+    String rows = "(FROM %s %s)".formatted(INPUT, filter);
     if (schema.findColumn(rowName).isPresent()) {
       return "%s AS %s(%s)"
           .formatted(

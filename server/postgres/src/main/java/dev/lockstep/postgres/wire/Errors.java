@@ -59,6 +59,7 @@ public final class Errors {
           new Rule(
               "Catalog Error: \\w+ Function|Binder Error: No function matches",
               SqlState.UNDEFINED_FUNCTION),
+          new Rule("table \\S+ several source rows", SqlState.CARDINALITY_VIOLATION),
           new Rule("table \\S+ duplicate key", SqlState.UNIQUE_VIOLATION),
           new Rule(".*' is NOT NULL", SqlState.NOT_NULL_VIOLATION),
           new Rule("a table or view named .* already exists", SqlState.DUPLICATE_TABLE),
