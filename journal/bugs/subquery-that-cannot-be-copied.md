@@ -17,6 +17,8 @@ DuckDB's binder copies these operands, and cannot copy a subquery.
 
 `ErrorTranslator` turns that error into a refusal that names a workaround.
 
+The tester also saw DuckDB crash on many `(SELECT column)` operands. That did not repeat: plain DuckDB binds 20 of them in under a second and 60 in 20 s on a loaded machine, and 100 reach the statement's timeout.
+
 ## Tests
 
 `CorrelatedSubqueryTest.refusesASubqueryAsTheKeyOfARange`.
