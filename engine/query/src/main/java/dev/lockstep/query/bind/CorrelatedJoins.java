@@ -67,7 +67,12 @@ final class CorrelatedJoins {
     JsonNode conditions = join.path("conditions");
     return isMarkJoin(join)
         && conditions.size() <= join.path("mark_types").size()
-        && !conditions.valueStream().allMatch(CorrelatedJoins::isOuterKey);
+        && conditions.valueStream().anyMatch(CorrelatedJoins::canBeNull);
+  }
+
+  /** The join of EXISTS has no such condition, but can have IS DISTINCT FROM. */
+  private static boolean canBeNull(JsonNode condition) {
+    return !condition.path("comparison").asText().endsWith("DISTINCT_FROM");
   }
 
   private static boolean isMarkJoin(JsonNode node) {
