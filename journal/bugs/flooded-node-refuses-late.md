@@ -37,6 +37,10 @@ At up to 30,000 requests a second, the median refusal takes 3 to 33 ms, and the 
 
 With 15,000 clients and a seventeenth of a core, refusals had a median of 12 s. Requests wait unread in their sockets, for their number divided by the loop's rate, and each timeout starts at the read.
 The server accepts any number of connections. A limit would move the wait into the kernel's queue of connections, unless it closed them without a 429; it has not been tried.
+On a later run, that median was 6 s, the maximum 12 s, and the node recovered in 14 s.
+
+A node with a fifth of a core that follows 60 commits a second (liveness-9) left probes unanswered in one run at `2899c701`, and in one of two at `99ef01d7`, on a busy machine.
+It answered all once it had a whole core. The cause of those delays was not examined.
 
 ## Failed attempts
 

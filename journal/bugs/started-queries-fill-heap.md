@@ -24,7 +24,7 @@ None.
 
 ## Cost
 
-A saturated node with many long queries or open streams refuses new queries sooner. Throughput was not measured, and the tester's run under load has not been repeated with the bound.
+A saturated node with many long queries or open streams refuses new queries sooner. Throughput was not measured. With the bound, the tester's starved node [can still answer late](flooded-node-refuses-late.md#what-remains).
 A cancelled query's fetches still stay queued.
 
 ## Tests
