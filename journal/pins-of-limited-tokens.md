@@ -18,4 +18,4 @@ The retention record has one set of used versions per period, for four closed pe
 but not those sets, and is granted only for a version in them. Rotations measure the time, so no wall clock takes part.
 A token that may read every dataset of the version is not limited, so a warehouse with one dataset behaves as before.
 
-That stopped a pin, not a reader: one query per period still kept a version. So [the reads of such tokens](bugs/unrelated-reader-blocks-erasure.md) no longer count as uses, and end one period after their pins.
+This stops a pin, not a reader: one query per period still keeps a version.

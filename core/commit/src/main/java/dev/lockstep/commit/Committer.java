@@ -191,28 +191,13 @@ public final class Committer {
    * @return false if the attempt has been committed, refused or discarded
    */
   public boolean renewAttempt(String key, String attemptId) {
-    return renewAttempt(key, attemptId, null);
+    return sendRenewal(createReference(key, attemptId));
   }
 
-  /**
-   * Like {@link #renewAttempt(String, String)}, but throws {@code PERMISSION_DENIED} for an attempt
-   * that is older than {@code maxAge}, which then expires.
-   */
-  public boolean renewAttempt(String key, String attemptId, @Nullable Duration maxAge) {
-    return sendRenewal(createReference(key, attemptId), maxAge);
-  }
-
-  private boolean sendRenewal(AttemptReference attempt, @Nullable Duration maxAge) {
+  private boolean sendRenewal(AttemptReference attempt) {
     RenewRequest.Builder renewal =
         RenewRequest.newBuilder().addAttempts(attempt).setFromClient(true);
-    if (maxAge != null) {
-      renewal.setMaxAgeMillis(maxAge.toMillis());
-    }
-    SequencerResponse response = sendLinearizably(SequencerRequest.newBuilder().setRenew(renewal));
-    if (response.hasError()) {
-      throw createError(response);
-    }
-    return response.hasPending();
+    return sendLinearizably(SequencerRequest.newBuilder().setRenew(renewal)).hasPending();
   }
 
   /** Discards a client's attempt, unless it is already resolved. */
@@ -344,9 +329,7 @@ public final class Committer {
       return failure;
     }
     try {
-      return sendRenewal(attempt.toReference(), null)
-          ? failure
-          : createDiscardedError(attempt, failure);
+      return sendRenewal(attempt.toReference()) ? failure : createDiscardedError(attempt, failure);
     } catch (LockstepException e) {
       e.addSuppressed(failure);
       return e;

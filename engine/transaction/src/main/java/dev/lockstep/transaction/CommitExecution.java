@@ -11,7 +11,6 @@ import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.request.ConflictRecording;
 import dev.lockstep.commit.retention.SnapshotLease;
-import dev.lockstep.commit.retention.VersionLease;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -134,7 +133,10 @@ final class CommitExecution {
         try (attempt;
             MemoryBudget.Lease packMemory =
                 dependencies.engine().getMemoryBudget().openBufferLease();
-            var _ = validateAndHoldBase()) {
+            var _ =
+                baseVersion.isPresent()
+                    ? dependencies.resolver().holdHistory(baseVersion.getAsLong())
+                    : null) {
           yield executeAndSubmit(attempt, packMemory);
         } catch (LockstepException e) {
           throw translateFailure(e);
@@ -174,17 +176,10 @@ final class CommitExecution {
     }
   }
 
-  /** Validation follows the opening of the attempt, so that a retry replays instead of failing. */
-  private @Nullable VersionLease validateAndHoldBase() {
-    RequestValidator.checkRequest(request);
-    if (baseVersion.isEmpty()) {
-      return null;
-    }
-    dependencies.resolver().pinHistory(baseVersion.getAsLong(), request.rights().toReadRights());
-    return dependencies.resolver().holdHistory(baseVersion.getAsLong());
-  }
-
   private Optional<CommitResult> executeAndSubmit(Attempt attempt, MemoryBudget.Lease packMemory) {
+    // Validation follows the opening of the attempt, so that a retry replays instead of failing.
+    RequestValidator.checkRequest(request);
+    baseVersion.ifPresent(dependencies.resolver()::pinHistory);
     Scheduler scheduler = dependencies.config().scheduler();
     long startNanos = scheduler.getNanos();
     Workspace workspace;

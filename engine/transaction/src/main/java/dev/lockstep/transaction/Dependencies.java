@@ -61,7 +61,7 @@ record Dependencies(
     if (rights.writePolicy().test("")) {
       return;
     }
-    if (!listChangedDatasets(version, rights).stream().allMatch(rights.writePolicy())) {
+    if (!listChangedDatasets(version).stream().allMatch(rights.writePolicy())) {
       throw new LockstepException(
           ErrorCode.IDEMPOTENCY_KEY_REUSED,
           "idempotency key '%s' was committed as version %d, to tables that this token may not write; this request applied nothing"
@@ -74,19 +74,18 @@ record Dependencies(
     if (rights.readPolicy().canReadAll()) {
       return true;
     }
-    List<String> datasets = listChangedDatasets(version, rights);
+    List<String> datasets = listChangedDatasets(version);
     return !datasets.isEmpty() && datasets.stream().allMatch(rights.readPolicy()::canRead);
   }
 
-  /** Returns normalized names, or none if {@code version} is too old for the caller. */
-  private List<String> listChangedDatasets(long version, DatasetRights rights) {
-    try (SnapshotLease lease =
-        resolver.openSnapshot(new VersionSelector.Exact(version), rights.toReadRights())) {
+  /** Returns normalized names, or none if {@code version} has expired. */
+  private List<String> listChangedDatasets(long version) {
+    try (SnapshotLease lease = resolver.openSnapshot(new VersionSelector.Exact(version))) {
       return lease.getSnapshot().getRootManifest().commit().changedTables().stream()
           .map(table -> Identifiers.normalize(table.dataset()))
           .toList();
     } catch (LockstepException e) {
-      if (e.getCode() == ErrorCode.VERSION_EXPIRED || e.getCode() == ErrorCode.PERMISSION_DENIED) {
+      if (e.getCode() == ErrorCode.VERSION_EXPIRED) {
         return List.of();
       }
       throw e;

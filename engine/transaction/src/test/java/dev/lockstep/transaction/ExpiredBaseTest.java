@@ -3,7 +3,6 @@ package dev.lockstep.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.lockstep.commit.retention.ReadRights;
 import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.RetentionPolicy;
 import dev.lockstep.commit.retention.SnapshotResolver;
@@ -60,7 +59,6 @@ class ExpiredBaseTest extends WarehouseTestBase {
             () ->
                 resolver.runRead(
                     new VersionSelector.Exact(initialVersion),
-                    ReadRights.ALL,
                     _ -> {
                       expireInitialVersion();
                       throw new ObjectNotFoundException("data/missing");

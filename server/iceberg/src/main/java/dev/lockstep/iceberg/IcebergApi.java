@@ -91,7 +91,6 @@ public final class IcebergApi {
                 .resolver()
                 .runRead(
                     Warehouses.parsePrefix(exchange.getPathParameter("prefix")),
-                    exchange.getPrincipal().getReadRights(),
                     snapshot -> handler.handleRequest(exchange, snapshot));
           } catch (LockstepException e) {
             // Clients take any 404 of these routes for a missing table or namespace.
@@ -137,12 +136,7 @@ public final class IcebergApi {
 
   private void sendConfig(Exchange exchange) throws IOException {
     String warehouse = exchange.findQueryParameter("warehouse").orElse(Warehouses.LATEST);
-    long version =
-        services
-            .resolver()
-            .createPin(
-                Warehouses.parseWarehouse(warehouse), exchange.getPrincipal().getReadRights())
-            .version();
+    long version = services.resolver().createPin(Warehouses.parseWarehouse(warehouse)).version();
 
     ObjectNode config = Json.createObject();
     config.putObject("overrides").put("prefix", Long.toString(version));

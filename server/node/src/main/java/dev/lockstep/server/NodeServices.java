@@ -21,8 +21,6 @@ import dev.lockstep.server.service.Admission;
 import dev.lockstep.server.service.SlotScheduler;
 import dev.lockstep.transaction.TransactionManager;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Optional;
 
 /**
  * What a protocol endpoint needs to serve clients. All services are blocking and thread-safe.
@@ -61,19 +59,5 @@ public record NodeServices(
   /** Returns the committer for the idempotency keys of {@code caller}. */
   public Committer getCommitter(Principal caller) {
     return commits.getCommitter().withPrincipal(caller.grants().principal());
-  }
-
-  /** Renews an attempt whose files {@code caller} uploads. Returns false unless it is open. */
-  public boolean renewAttempt(Principal caller, String key, String attemptId) {
-    return getCommitter(caller).renewAttempt(key, attemptId, findMaxHoldTime(caller).orElse(null));
-  }
-
-  /**
-   * Returns how long {@code caller} may keep a transaction or an attempt open, if it is limited.
-   */
-  public Optional<Duration> findMaxHoldTime(Principal caller) {
-    return caller.getReadRights().canReadAll()
-        ? Optional.empty()
-        : Optional.of(retention.getPolicy().getMaxLimitedHoldTime());
   }
 }

@@ -2,12 +2,13 @@ package dev.lockstep.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.common.ErrorCode;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -79,68 +80,22 @@ class SharedNamesTest extends SingleNodeTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/unrelated-reader-blocks-erasure.md",
+      withExceptions = AssertionError.class)
   void expiresATableWhileOnlyAnUnrelatedTokenReadsItsVersion(@TempDir Path directory) {
     try (TestCluster maintained = new TestCluster(directory)) {
       TestClient admin = maintained.startNode(Duty.values());
-      admin.commitSql("CREATE SCHEMA other", "CREATE TABLE other.t (id BIGINT)").expectOk();
-      TestClient reader = createClient(admin, "write", "other");
-      String pin = pinAndDropPrivateTable(admin, reader);
-      String selector = "/* lockstep pin='%s' */".formatted(pin);
-      long version = reader.query(selector + "SELECT 1").expectVersion();
+      TestClient reader = createClient(admin, "read", "other");
+      String selector = "/* lockstep pin='%s' */".formatted(pinAndDropPrivateTable(admin, reader));
 
-      TestCluster.waitUntil(() -> useVersion(reader, pin, version) != 200);
-      TestCluster.waitUntil(() -> useVersion(reader, pin, version) != 403);
+      for (int index = 0; index < 60; index++) {
+        var _ = reader.query(selector + "SELECT 1");
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250));
+      }
 
-      reader.query(selector + "SELECT 1").expectError(ErrorCode.VERSION_EXPIRED);
       admin.query(selector + "FROM private.t").expectError(ErrorCode.VERSION_EXPIRED);
     }
-  }
-
-  @Test
-  void refusesToRenewTheOldAttemptOfALimitedToken(@TempDir Path directory) {
-    try (TestCluster shortened = new TestCluster(directory)) {
-      TestClient admin = shortened.startNode();
-      admin.send("PUT", "/v1/retention", "{\"period_ms\": 1000}").expectOk();
-      Supplier<ApiResponse> adminRenewal = openAttempt(admin, "first");
-      Supplier<ApiResponse> limitedRenewal =
-          openAttempt(createClient(admin, "write", "other"), "second");
-      assertThat(limitedRenewal.get().getText()).contains("open");
-
-      TestCluster.waitUntil(
-          () -> {
-            assertThat(adminRenewal.get().getText()).contains("open");
-            return limitedRenewal.get().getStatus() == 403;
-          });
-
-      assertThat(adminRenewal.get().getText()).contains("open");
-    }
-  }
-
-  /** Sends each kind of request that selects a version. Returns the status of the query. */
-  private static int useVersion(TestClient writer, String pin, long version) {
-    var _ = writer.get("/v1/diff?from_version=" + version);
-    var _ = writer.get("/v1/tables/other/t?version=" + version);
-    var _ = writer.get("/v1/positions?dataset=other&version=" + version);
-    String bodies =
-        """
-        {"operations": [{"op": "restore", "table": "other.t", "pin": "%1$s"}]}
-        {"operations": [{"op": "restore", "table": "other.t", "version": %2$d}]}
-        {"base_version": %2$d, "operations": [{"op": "delete", "table": "other.t", "where": "id = 1"}]}
-        """
-            .formatted(pin, version);
-    bodies.lines().forEach(body -> assertThat(writer.commit(body).getStatus()).isNotEqualTo(400));
-    return writer.query("/* lockstep pin='%s' */ SELECT 1".formatted(pin)).getStatus();
-  }
-
-  /** Returns the request that renews the attempt. */
-  private static Supplier<ApiResponse> openAttempt(TestClient writer, String key) {
-    String id =
-        writer
-            .send("POST", "/v1/intents", "", "Idempotency-Key", key)
-            .expectOk()
-            .path("attempt")
-            .asText();
-    return () -> writer.send("PUT", "/v1/intents/" + id, "", "Idempotency-Key", key);
   }
 
   private static String pinAndDropPrivateTable(TestClient admin, TestClient reader) {

@@ -58,9 +58,7 @@ final class ClientConnection {
   private Socket transport;
 
   private volatile @Nullable Principal sessionPrincipal;
-  private volatile @Nullable Session openSession;
   private volatile @Nullable PostgresException revocationError;
-  private volatile @Nullable PostgresException transactionTimeout;
 
   ClientConnection(
       Socket socket,
@@ -100,10 +98,7 @@ final class ClientConnection {
         handleStartup();
       } catch (ConnectionFailure e) {
         sendFatalError(
-            Optional.ofNullable(revocationError)
-                .or(() -> Optional.ofNullable(transactionTimeout))
-                .or(e::findFatalError)
-                .orElseThrow(() -> e));
+            Optional.ofNullable(revocationError).or(e::findFatalError).orElseThrow(() -> e));
       } catch (RuntimeException e) {
         sendFatalError(Errors.translate(e));
       }
@@ -178,7 +173,6 @@ final class ClientConnection {
             input::setReadTimeout)) {
       sessions.addSession(key, session, principal);
       sessionPrincipal = principal;
-      openSession = session;
       try {
         writer.startMessage('K').putInt(key.processId()).putInt(key.secret()).finishMessage();
         session.serveMessages();
@@ -191,17 +185,6 @@ final class ClientConnection {
   /** Makes the session end after its running statement, which can still send its response. */
   void stopReading() {
     inputShutdown.requestShutdown();
-  }
-
-  /** Ends the session after its running statement, if its transaction has lasted too long. */
-  void endIfTransactionTimedOut() {
-    Session session = openSession;
-    if (session != null && transactionTimeout == null) {
-      transactionTimeout = session.findTransactionTimeout().orElse(null);
-      if (transactionTimeout != null) {
-        stopReading();
-      }
-    }
   }
 
   /** Ends the session if its token was revoked or has expired, and returns whether it was. */

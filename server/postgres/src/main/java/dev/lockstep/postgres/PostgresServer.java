@@ -84,12 +84,9 @@ public final class PostgresServer implements AutoCloseable {
     return listener.getLocalPort();
   }
 
-  /**
-   * An idle session sends no request that would find its token revoked or its transaction too old.
-   */
+  /** An idle session sends no request that would find its token revoked. */
   private void endRevokedSessions() {
     while (!listener.isClosed()) {
-      connections.forEach(ClientConnection::endIfTransactionTimedOut);
       // Concurrent checks share their reads of the catalog.
       var _ =
           Futures.mapConcurrently(

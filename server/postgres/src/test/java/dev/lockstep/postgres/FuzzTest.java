@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
@@ -161,7 +162,12 @@ class FuzzTest extends EndpointTestBase {
   void loadsOrRefusesCopyData(@TempDir Path directory) throws SQLException {
     execute("CREATE TABLE t (a BIGINT, b VARCHAR, c BLOB)");
     TableSchema schema;
-    try (var opened = endpoint.node().getServices().snapshots().openLatest(List.of())) {
+    try (var opened =
+        endpoint
+            .node()
+            .getServices()
+            .snapshots()
+            .openSnapshot(new VersionSelector.Latest(), List.of())) {
       schema = opened.snapshot().getTable(new TableName(dataset, "t")).getSchema();
     }
     Map<String, String> samples =

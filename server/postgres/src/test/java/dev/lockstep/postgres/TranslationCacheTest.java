@@ -3,6 +3,7 @@ package dev.lockstep.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.postgres.dialect.Constants;
 import dev.lockstep.postgres.dialect.Dialect;
 import dev.lockstep.query.AccessPolicy;
@@ -97,7 +98,7 @@ class TranslationCacheTest extends EndpointTestBase {
     Dialect dialect = new Dialect(services.engine(), services.admission().getMemoryBudget());
     Dialect reference = new Dialect(services.engine(), services.admission().getMemoryBudget());
     String sql = "SELECT code FROM t WHERE n <> $2 AND " + condition;
-    try (var opened = services.snapshots().openLatest(List.of())) {
+    try (var opened = services.snapshots().openSnapshot(new VersionSelector.Latest(), List.of())) {
       QueryContext context = QueryContext.of(opened.snapshot(), AccessPolicy.ALLOW_ALL);
       // A translation that asks for a type is not cached.
       values.forEach(

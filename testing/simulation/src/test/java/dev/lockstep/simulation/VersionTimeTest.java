@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.commit.outcome.Outcome;
-import dev.lockstep.commit.retention.ReadRights;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.runtime.Deadline;
@@ -145,10 +144,7 @@ class VersionTimeTest {
   private long resolveTimestamp(int nodeIndex, Instant timestamp) {
     return world.runOnNode(
         nodeIndex,
-        node ->
-            node.snapshots()
-                .createPin(new VersionSelector.AsOf(timestamp), ReadRights.ALL)
-                .version());
+        node -> node.snapshots().createPin(new VersionSelector.AsOf(timestamp)).version());
   }
 
   private final class StalledStoreAdapter implements NodeAdapter {

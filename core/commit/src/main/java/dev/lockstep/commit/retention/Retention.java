@@ -185,34 +185,24 @@ public final class Retention {
    * Keeps {@code versions} readable for the retention period, or throws {@code VERSION_EXPIRED}.
    */
   void pin(VersionSet versions) {
-    if (!isConfirmed(record -> record.isPinned(versions))) {
-      update(record -> record.pin(versions));
-    }
-  }
-
-  /** Like {@link #pin}, and adds {@code versions} to the {@link RecentUses}. */
-  void pinAndRecordUse(VersionSet versions) {
     if (!isConfirmed(record -> record.isPinned(versions) && record.uses().isRecorded(versions))) {
       update(record -> record.pin(versions).recordUse(versions));
     }
   }
 
   /**
-   * Like {@link #pin}, but pins nothing and returns false unless {@code versions} have a tag, or
-   * one of the {@link RecentUses} within {@code periodCount} periods.
+   * Like {@link #pin}, but does not count as a use. Pins nothing and returns false unless {@code
+   * version} has a tag or one of the {@link RecentUses}.
    */
-  boolean pinIfRecentlyUsed(VersionSet versions, int periodCount) {
-    // The oldest period may have ended since the record was cached, and a pin needs the next one.
-    int cachedPeriodCount =
-        periodCount == RecentUses.PIN_PERIOD_COUNT ? periodCount - 1 : periodCount;
-    return isConfirmed(record -> record.isPinnedAndRecentlyUsed(versions, cachedPeriodCount))
-        || update(record -> record.pinIfRecentlyUsed(versions, periodCount))
-            .isPinnedAndRecentlyUsed(versions, periodCount);
-  }
-
-  /** Asks the record that this node read last. Does no I/O. */
-  boolean isRecentlyUsed(VersionSet versions, int periodCount) {
-    return requireNonNull(confirmed).record.uses().containsAll(versions, periodCount);
+  boolean pinIfRecentlyUsed(long version) {
+    VersionSet versions = VersionSet.of(version);
+    return isConfirmed(record -> record.isPinned(versions))
+        || update(
+                record -> {
+                  record.checkRetained(versions);
+                  return record.isRecentlyUsedOrTagged(version) ? record.pin(versions) : record;
+                })
+            .isPinned(versions);
   }
 
   /** Like {@link #pin}, and stores the pin at once, instead of with the next rotation check. */

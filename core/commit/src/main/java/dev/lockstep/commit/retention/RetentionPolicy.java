@@ -9,7 +9,6 @@ import java.time.Duration;
 public record RetentionPolicy(Duration period) {
   static final int ROTATIONS_PER_PERIOD = 12;
 
-  private static final int LIMITED_HOLD_PERIOD_COUNT = 24;
   private static final Duration MIN_PERIOD = Duration.ofSeconds(1);
 
   /** Keeps every interval within the range of the monotonic clock. */
@@ -46,14 +45,6 @@ public record RetentionPolicy(Duration period) {
    */
   public RetentionPolicy limitToDefault() {
     return new RetentionPolicy(Comparators.min(period, DEFAULT.period));
-  }
-
-  /**
-   * Returns how long a token that may not read every dataset can keep a transaction or an attempt
-   * open, since those keep the deleted data of all datasets. It is a day by default.
-   */
-  public Duration getMaxLimitedHoldTime() {
-    return Comparators.max(period, limitToDefault().period.multipliedBy(LIMITED_HOLD_PERIOD_COUNT));
   }
 
   /** Returns how long one generation of the retention record stays open. */

@@ -136,28 +136,8 @@ record RetentionRecord(
         retained, generations, rotationCount, settings, restoredVersion, uses.recordUse(versions));
   }
 
-  /**
-   * Pins {@code versions} only if they have a tag, or a use within {@code periodCount} periods. A
-   * tag counts as a use, because the pin must outlast its deletion.
-   */
-  RetentionRecord pinIfRecentlyUsed(VersionSet versions, int periodCount) {
-    checkRetained(versions);
-    if (isTagged(versions)) {
-      return pin(versions).recordUse(versions);
-    }
-    return uses.containsAll(versions, periodCount) ? pin(versions) : this;
-  }
-
-  /** Returns whether {@link #pinIfRecentlyUsed} would succeed without a change. */
-  boolean isPinnedAndRecentlyUsed(VersionSet versions, int periodCount) {
-    return isPinned(versions)
-        && (uses.isRecorded(versions)
-            || (!isTagged(versions) && uses.containsAll(versions, periodCount)));
-  }
-
-  private boolean isTagged(VersionSet versions) {
-    long version = versions.getFirst();
-    return versions.equals(VersionSet.of(version)) && settings.tags().containsValue(version);
+  boolean isRecentlyUsedOrTagged(long version) {
+    return uses.containsVersion(version) || settings.tags().containsValue(version);
   }
 
   RetentionRecord pin(VersionSet versions) {
@@ -262,7 +242,6 @@ record RetentionRecord(
     }
     uses.periods()
         .forEach(versions -> proto.addUsedVersionsBuilder().addAllVersions(versions.toEndpoints()));
-    proto.getExpiringVersionsBuilder().addAllVersions(uses.expiring().toEndpoints());
     return proto.build().toByteString();
   }
 
@@ -283,9 +262,6 @@ record RetentionRecord(
         proto.getUsedVersionsCount() == 0
             ? RecentUses.of(retained)
             : new RecentUses(
-                proto.hasExpiringVersions()
-                    ? VersionSet.fromEndpoints(proto.getExpiringVersions().getVersionsList())
-                    : retained,
                 Lists.transform(
                     proto.getUsedVersionsList(),
                     used -> VersionSet.fromEndpoints(used.getVersionsList()))));

@@ -11,11 +11,11 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.ReadDigest;
 import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.root.VersionIndex;
-import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableChange;
 import java.time.Duration;
@@ -25,8 +25,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,30 +66,13 @@ public final class SnapshotResolver implements AutoCloseable {
     return resolver;
   }
 
-  /**
-   * Opens a snapshot that the node itself has chosen, or that a caller already holds. Throws {@code
-   * VERSION_NOT_FOUND} or {@code VERSION_EXPIRED}.
-   */
+  /** Opens a snapshot, or throws {@code VERSION_NOT_FOUND} or {@code VERSION_EXPIRED}. */
   public SnapshotLease openSnapshot(VersionSelector selector) {
     return switch (selector) {
       case VersionSelector.Latest _ -> openConfirmed(heads.readLatest());
       case VersionSelector.AtLeast(long version) -> openConfirmed(getRecentPointer(version));
       default -> openVersion(findVersion(selector));
     };
-  }
-
-  /**
-   * Opens the snapshot that a caller has selected. A version with a dataset outside {@code rights}
-   * gives {@code PERMISSION_DENIED} without one of the {@link RecentUses}.
-   */
-  public SnapshotLease openSnapshot(VersionSelector selector, ReadRights rights) {
-    if (selector instanceof VersionSelector.Latest || selector instanceof VersionSelector.AtLeast) {
-      return openSnapshot(selector);
-    }
-    long version = findVersion(selector);
-    return new SnapshotLease(
-        pinForCaller(version, rights, RecentUses.READ_PERIOD_COUNT),
-        createLease(VersionSet.of(version)));
   }
 
   private long findVersion(VersionSelector selector) {
@@ -133,34 +116,8 @@ public final class SnapshotResolver implements AutoCloseable {
    * restore, and throws {@code VERSION_NOT_FOUND} if that discarded it.
    */
   public void pinHistory(long baseVersion) {
-    pinHistoryWith(baseVersion, retention::pin);
-  }
-
-  /**
-   * Like {@link #pinHistory(long)}, for a base that a caller has selected and does not hold yet.
-   * Later versions can have any dataset, so limited {@code rights} always need a recent use.
-   */
-  public void pinHistory(long baseVersion, ReadRights rights) {
-    pinHistoryWith(
-        baseVersion,
-        versions -> {
-          if (rights.canReadAll()) {
-            retention.pinAndRecordUse(versions);
-          } else if (!retention.pinIfRecentlyUsed(versions, RecentUses.READ_PERIOD_COUNT)) {
-            throw createUnusedError(baseVersion, RecentUses.READ_PERIOD_COUNT);
-          }
-        });
-  }
-
-  /** Returns whether {@code rights} allow {@link #holdHistory} from that base. Does no I/O. */
-  public boolean canHoldHistory(long baseVersion, ReadRights rights) {
-    return rights.canReadAll()
-        || retention.isRecentlyUsed(VersionSet.from(baseVersion), RecentUses.READ_PERIOD_COUNT);
-  }
-
-  private void pinHistoryWith(long baseVersion, Consumer<VersionSet> pinner) {
     RootPointer pointer = getRecentPointer(baseVersion);
-    pinner.accept(VersionSet.from(baseVersion));
+    retention.pin(VersionSet.from(baseVersion));
     if (retention.mayBeDiscarded(baseVersion)) {
       var _ = openIndexed(pointer, baseVersion);
     }
@@ -196,52 +153,41 @@ public final class SnapshotResolver implements AutoCloseable {
         getRecentPointer(table.getContentVersion()), table, read, version, Long.MAX_VALUE);
   }
 
+  /** Keeps the selected version readable for the retention period from now. */
+  public Pin createPin(VersionSelector selector) {
+    try (SnapshotLease lease = openSnapshot(selector)) {
+      retention.pin(lease.getVersions());
+      return storePin(selector, lease.getSnapshot().getVersion());
+    }
+  }
+
   /**
-   * Keeps the selected version readable for the retention period from now, also for the caller. It
-   * is refused a period earlier than {@link #openSnapshot(VersionSelector, ReadRights)}.
+   * Like {@link #createPin}, for a caller that may read only some datasets. A pin keeps them all,
+   * so a version with another dataset gives {@code PERMISSION_DENIED} without a recent use.
    */
-  public Pin createPin(VersionSelector selector, ReadRights rights) {
-    long version =
-        pinForCaller(findVersion(selector), rights, RecentUses.PIN_PERIOD_COUNT).getVersion();
+  public Pin createLimitedPin(VersionSelector selector, Predicate<String> isReadable) {
+    long version = findVersion(selector);
+    RootPointer pointer = getRecentPointer(version);
+    boolean isPinned = retention.pinIfRecentlyUsed(version);
+    Snapshot snapshot = openAt(pointer, version);
+    if (!isPinned) {
+      if (!snapshot.listDatasets().stream().map(Dataset::name).allMatch(isReadable)) {
+        throw new LockstepException(
+            ErrorCode.PERMISSION_DENIED,
+            "version=%d has not been read for %d retention periods, and a pin would keep datasets that the token may not read; the last pin holds for its period"
+                .formatted(version, RecentUses.PERIOD_COUNT));
+      }
+      retention.pin(VersionSet.of(version));
+    }
+    return storePin(selector, version);
+  }
+
+  private Pin storePin(VersionSelector selector, long version) {
     // Any earlier state of the catalog keeps the latest version for a period from its restart.
     if (!(selector instanceof VersionSelector.Latest)) {
       retention.pinDurably(VersionSet.of(version));
     }
     return new Pin(version);
-  }
-
-  private Snapshot pinForCaller(long version, ReadRights rights, int periodCount) {
-    RootPointer pointer = getRecentPointer(version);
-    VersionSet versions = VersionSet.of(version);
-    if (rights.canReadAll()) {
-      retention.pinAndRecordUse(versions);
-      return openAt(pointer, version);
-    }
-    boolean isPinned = retention.pinIfRecentlyUsed(versions, periodCount);
-    try {
-      Snapshot snapshot = openAt(pointer, version);
-      if (isPinned && retention.isRecentlyUsed(versions, 0)) {
-        return snapshot;
-      }
-      if (snapshot.listDatasets().stream()
-          .map(dataset -> Identifiers.normalize(dataset.name()))
-          .allMatch(rights.isReadable())) {
-        retention.pinAndRecordUse(versions);
-      } else if (!isPinned) {
-        throw createUnusedError(version, periodCount);
-      }
-      return snapshot;
-    } catch (LockstepException e) {
-      // Without a pin, the version can expire while its datasets are read.
-      throw translateFailure(version, e);
-    }
-  }
-
-  private static LockstepException createUnusedError(long version, int periodCount) {
-    return new LockstepException(
-        ErrorCode.PERMISSION_DENIED,
-        "version=%d was superseded over %d retention periods ago, and its use would keep the deleted data of datasets that the token may not read; use a newer or a tagged version"
-            .formatted(version, periodCount));
   }
 
   /**
@@ -279,9 +225,9 @@ public final class SnapshotResolver implements AutoCloseable {
   }
 
   /** Runs {@code read} under a lease, and applies {@link #translateFailure} to its errors. */
-  public <E extends Exception> void runRead(
-      VersionSelector selector, ReadRights rights, SnapshotRead<E> read) throws E {
-    SnapshotLease lease = openSnapshot(selector, rights);
+  public <E extends Exception> void runRead(VersionSelector selector, SnapshotRead<E> read)
+      throws E {
+    SnapshotLease lease = openSnapshot(selector);
     try (lease) {
       read.readSnapshot(lease.getSnapshot());
     } catch (LockstepException e) {

@@ -111,19 +111,9 @@ final class IntentTable {
     for (AttemptReference attempt : request.getAttemptsList()) {
       Optional<OpenIntent> found = findAttempt(attempt.getKey(), attempt.getAttemptId());
       areAllOpen &= found.isPresent();
-      Optional<OpenIntent> renewable =
-          found.filter(
-              intent -> !request.getFromClient() || intent.getIntent().fingerprint() == null);
-      if (request.hasMaxAgeMillis()
-          && renewable
-              .filter(intent -> intent.getAge().toMillis() > request.getMaxAgeMillis())
-              .isPresent()) {
-        return Responses.createError(
-            ErrorCode.PERMISSION_DENIED,
-            "a token that may not read every dataset cannot renew attempt=%s for over %d ms"
-                .formatted(attempt.getAttemptId(), request.getMaxAgeMillis()));
-      }
-      renewable.ifPresent(OpenIntent::renewLease);
+      found
+          .filter(intent -> !request.getFromClient() || intent.getIntent().fingerprint() == null)
+          .ifPresent(OpenIntent::renewLease);
     }
     for (AttemptReference attempt : request.getOrphanedAttemptsList()) {
       findAttempt(attempt.getKey(), attempt.getAttemptId())

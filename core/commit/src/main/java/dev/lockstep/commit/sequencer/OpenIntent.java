@@ -54,7 +54,6 @@ final class OpenIntent {
   private static final Duration AWAITED_LEASE_DURATION = Duration.ofSeconds(3);
 
   private final MonotonicClock clock;
-  private final long loadedAtNanos;
   private final CompletableFuture<SequencerResponse> resolution = new CompletableFuture<>();
 
   private final List<RunningSubmit> runningSubmits = new ArrayList<>();
@@ -76,7 +75,6 @@ final class OpenIntent {
   OpenIntent(Intent intent, MonotonicClock clock) {
     this.intent = intent;
     this.clock = clock;
-    this.loadedAtNanos = clock.getNanos();
     this.renewedAtNanos = clock.getNanos();
   }
 
@@ -91,11 +89,6 @@ final class OpenIntent {
 
   synchronized Intent getIntent() {
     return intent;
-  }
-
-  /** Returns for how long this term has known the attempt. */
-  Duration getAge() {
-    return clock.getElapsedSince(loadedAtNanos);
   }
 
   /** Returns the dataset under which {@link Admission} counts the attempt; empty if unknown. */

@@ -13,7 +13,6 @@ import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.outcome.Outcome.Committed;
 import dev.lockstep.commit.request.ConflictChecker;
-import dev.lockstep.commit.retention.ReadRights;
 import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -277,10 +276,8 @@ class WarehouseTest {
           .isEqualTo(new Committed(5));
       try (SnapshotResolver resolver =
           SnapshotResolver.start(openRetention(restored, node), node, cache, SCHEDULER)) {
-        assertThat(resolver.createPin(new VersionSelector.Exact(2), ReadRights.ALL).version())
-            .isEqualTo(2);
-        assertRefused(
-            () -> resolver.createPin(new VersionSelector.Exact(3), ReadRights.ALL), "discarded");
+        assertThat(resolver.createPin(new VersionSelector.Exact(2)).version()).isEqualTo(2);
+        assertRefused(() -> resolver.createPin(new VersionSelector.Exact(3)), "discarded");
         resolver.pinHistory(2);
         assertRefused(() -> resolver.pinHistory(3), "discarded");
       }

@@ -10,7 +10,6 @@ import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.retention.Pin;
-import dev.lockstep.commit.retention.ReadRights;
 import dev.lockstep.commit.retention.RetentionPolicy;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -105,17 +104,10 @@ class CleanupTest {
 
   @Test
   void renewedPinHoldsItsVersionAndNoOther() {
-    Pin pin =
-        warehouse
-            .context
-            .snapshots()
-            .createPin(new VersionSelector.Exact(oldVersion), ReadRights.ALL);
+    Pin pin = warehouse.context.snapshots().createPin(new VersionSelector.Exact(oldVersion));
     for (int renewal = 0; renewal < 3; renewal++) {
       warehouse.passTime(RETENTION);
-      warehouse
-          .context
-          .snapshots()
-          .createPin(new VersionSelector.Pinned(pin.getId()), ReadRights.ALL);
+      warehouse.context.snapshots().createPin(new VersionSelector.Pinned(pin.getId()));
     }
 
     assertThat(warehouse.readRowsCold(new VersionSelector.Pinned(pin.getId()), table))
@@ -123,18 +115,14 @@ class CleanupTest {
     assertExpired(oldVersion + 1);
     warehouse.passTime(RETENTION.multipliedBy(2));
     assertThatThrownBy(
-            () ->
-                warehouse
-                    .context
-                    .snapshots()
-                    .createPin(new VersionSelector.Pinned(pin.getId()), ReadRights.ALL))
+            () -> warehouse.context.snapshots().createPin(new VersionSelector.Pinned(pin.getId())))
         .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_EXPIRED);
   }
 
   @Test
   void pinJustBeforeWatermarkAdvancesWins() {
     warehouse.passTime(RETENTION.plus(RetentionPolicy.DEFAULT.getSlack()));
-    warehouse.context.snapshots().createPin(new VersionSelector.Exact(oldVersion), ReadRights.ALL);
+    warehouse.context.snapshots().createPin(new VersionSelector.Exact(oldVersion));
 
     warehouse.passTime(RetentionPolicy.DEFAULT.getRotationInterval());
 
@@ -430,11 +418,7 @@ class CleanupTest {
 
   private void assertExpired(long version) {
     assertThatThrownBy(
-            () ->
-                warehouse
-                    .context
-                    .snapshots()
-                    .createPin(new VersionSelector.Exact(version), ReadRights.ALL))
+            () -> warehouse.context.snapshots().createPin(new VersionSelector.Exact(version)))
         .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_EXPIRED);
   }
 

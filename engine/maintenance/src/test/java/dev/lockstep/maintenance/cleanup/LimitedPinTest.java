@@ -4,8 +4,6 @@ import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.lockstep.commit.retention.ReadRights;
-import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -18,11 +16,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The pins and reads of callers that may read only some datasets. */
+/** The pins of callers that may read only some datasets. */
 class LimitedPinTest {
   private static final Duration RENEWAL_INTERVAL = RETENTION.dividedBy(2);
-
-  private static final ReadRights LIMITED = ReadRights.ofDatasets(_ -> false);
 
   private MaintainedWarehouse warehouse;
   private long version;
@@ -49,7 +45,7 @@ class LimitedPinTest {
     assertThat(isRetained()).isTrue();
     warehouse.passTime(RENEWAL_INTERVAL);
     assertThat(isRetained()).isFalse();
-    assertThatThrownBy(() -> warehouse.context.snapshots().createPin(selector, LIMITED))
+    assertThatThrownBy(() -> warehouse.context.snapshots().createLimitedPin(selector, _ -> false))
         .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_EXPIRED);
   }
 
@@ -59,11 +55,10 @@ class LimitedPinTest {
   }
 
   @Test
-  void renewsWhileAReaderOfAllDatasetsReadsTheVersion() {
+  void renewsWhileTheVersionIsRead() {
     assertThat(
             countRenewals(
-                _ -> false,
-                () -> warehouse.context.snapshots().openSnapshot(selector, ReadRights.ALL).close()))
+                _ -> false, () -> warehouse.context.snapshots().openSnapshot(selector).close()))
         .isEqualTo(20);
   }
 
@@ -74,81 +69,16 @@ class LimitedPinTest {
     assertThat(countRenewals(_ -> false, () -> {})).isEqualTo(20);
   }
 
-  @Test
-  void refusesReadsOnePeriodAfterTheLastPin() {
-    assertThat(countRenewals(_ -> false, () -> readVersion(LIMITED))).isBetween(9, 10);
-
-    assertThat(countUses(() -> readVersion(LIMITED))).isEqualTo(2);
-    warehouse.passTime(RETENTION);
-    assertThat(isRetained()).isFalse();
-  }
-
-  @Test
-  void keepsTheVersionOfARunningReadButAdmitsNoFurtherOne() {
-    SnapshotResolver snapshots = warehouse.context.snapshots();
-
-    // The node's renewal of a lease pins in the same way.
-    int readCount =
-        countUses(
-            () -> {
-              snapshots.openSnapshot(selector).close();
-              readVersion(LIMITED);
-            });
-
-    assertThat(readCount).isBetween(11, 12);
-    assertThat(isRetained()).isTrue();
-  }
-
-  @Test
-  void refusesAnOldBaseEvenIfItHasATag() {
-    warehouse.context.retention().createTag("kept", version);
-    ReadRights rights = ReadRights.ofDatasets(_ -> true);
-
-    assertThat(countUses(() -> warehouse.context.snapshots().pinHistory(version, rights)))
-        .isBetween(11, 12);
-    assertThat(warehouse.context.snapshots().canHoldHistory(version, rights)).isFalse();
-    readVersion(LIMITED);
-  }
-
-  @Test
-  void readsForAPeriodAfterThePinOfADeletedTag() {
-    warehouse.context.retention().createTag("kept", version);
-    warehouse.passTime(RETENTION.multipliedBy(7));
-    var _ = warehouse.context.snapshots().createPin(selector, LIMITED);
-    warehouse.context.retention().deleteTag("kept");
-    warehouse.passTime(RETENTION);
-
-    readVersion(LIMITED);
-    assertThat(isRetained()).isTrue();
-  }
-
-  @Test
-  void readsWithoutLimitWithTheRightToEveryDatasetOfTheVersion() {
-    assertThat(countUses(() -> readVersion(ReadRights.ofDatasets(_ -> true)))).isEqualTo(20);
-  }
-
-  private void readVersion(ReadRights rights) {
-    warehouse.context.snapshots().openSnapshot(selector, rights).close();
-  }
-
+  /** Renews for ten periods, or until a renewal is denied. */
   private int countRenewals(Predicate<String> isReadable, Runnable afterRenewal) {
-    return countUses(
-        () -> {
-          var _ =
-              warehouse.context.snapshots().createPin(selector, ReadRights.ofDatasets(isReadable));
-          afterRenewal.run();
-        });
-  }
-
-  /** Repeats {@code use} for ten periods, or until it is denied. */
-  private int countUses(Runnable use) {
     for (int count = 0; count < 20; count++) {
       try {
-        use.run();
+        var _ = warehouse.context.snapshots().createLimitedPin(selector, isReadable);
       } catch (LockstepException e) {
         assertThat(e.getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);
         return count;
       }
+      afterRenewal.run();
       warehouse.passTime(RENEWAL_INTERVAL);
     }
     return 20;

@@ -14,7 +14,6 @@ import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.commit.proto.RetentionProtos;
-import dev.lockstep.commit.retention.ReadRights;
 import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.RetentionPolicy;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -410,8 +409,7 @@ class RetentionTest {
         () -> {
           warehouse.passTime(
               RetentionPolicy.DEFAULT.getRotationInterval().multipliedBy(lostRotationCount));
-          var _ =
-              context.snapshots().createPin(new VersionSelector.Exact(oldVersion), ReadRights.ALL);
+          var _ = context.snapshots().createPin(new VersionSelector.Exact(oldVersion));
         });
 
     assertThat(isRetained(oldVersion)).isTrue();
@@ -444,7 +442,7 @@ class RetentionTest {
   @Test
   void expiresAPinnedVersionWhileTheCatalogConnectionKeepsChanging() {
     warehouse.passTime(RETENTION.dividedBy(2));
-    var _ = context.snapshots().createPin(new VersionSelector.Exact(oldVersion), ReadRights.ALL);
+    var _ = context.snapshots().createPin(new VersionSelector.Exact(oldVersion));
 
     for (int step = 0; step < 6; step++) {
       ((InMemoryCatalog) context.catalog()).reconnect();

@@ -127,7 +127,6 @@ public final class TableRestorer {
     // The lease may end before the commit: the sequencer refuses entries whose objects expired.
     resolver.runRead(
         selector,
-        workspace.getRights().toReadRights(),
         snapshot -> {
           long version = snapshot.getVersion();
           if (version > workspace.getBaseVersion()) {

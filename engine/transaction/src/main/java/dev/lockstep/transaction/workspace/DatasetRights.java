@@ -3,7 +3,6 @@ package dev.lockstep.transaction.workspace;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.commit.intent.ScopedKey;
-import dev.lockstep.commit.retention.ReadRights;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.Identifiers;
@@ -47,13 +46,6 @@ public record DatasetRights(
 
   public DatasetRights withReadPolicy(AccessPolicy policy) {
     return new DatasetRights(policy, writePolicy, importPolicy, principal, isAdmin);
-  }
-
-  /** Returns the rights that limit how long the writer can keep a version from expiring. */
-  public ReadRights toReadRights() {
-    return new ReadRights(
-        readPolicy.canReadAll(),
-        dataset -> readPolicy.findTenant().isEmpty() && readPolicy.canRead(dataset));
   }
 
   public void checkPolicyChange() {

@@ -7,7 +7,6 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
-import dev.lockstep.commit.retention.ReadRights;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
@@ -74,10 +73,7 @@ final class HistoryApi {
       grants.checkRead(name);
     }
     try (var opened =
-        services
-            .snapshots()
-            .openSnapshot(
-                selectVersion(exchange, "version"), exchange.getPrincipal(), List.of(name))) {
+        services.snapshots().openSnapshot(selectVersion(exchange, "version"), List.of(name))) {
       Snapshot snapshot = opened.snapshot();
       Dataset dataset =
           snapshot
@@ -142,14 +138,11 @@ final class HistoryApi {
       throw new LockstepException(ErrorCode.INVALID_REQUEST, "from_version is required");
     }
     SnapshotResolver resolver = services.resolver();
-    ReadRights rights = exchange.getPrincipal().getReadRights();
     resolver.runRead(
         selectVersion(exchange, "from_version"),
-        rights,
         before ->
             resolver.runRead(
                 selectVersion(exchange, "to_version"),
-                rights,
                 after -> runComparison(exchange, before, after, sender)));
   }
 
@@ -255,10 +248,7 @@ final class HistoryApi {
         new TableName(exchange.getPathParameter("dataset"), exchange.getPathParameter("table"));
     exchange.getPrincipal().grants().checkRead(name.dataset());
     VersionSelector selector = selectVersion(exchange, "version");
-    try (var opened =
-        services
-            .snapshots()
-            .openSnapshot(selector, exchange.getPrincipal(), List.of(name.dataset()))) {
+    try (var opened = services.snapshots().openSnapshot(selector, List.of(name.dataset()))) {
       Table table = opened.snapshot().getTable(name);
       TableSchema schema = table.getSchema();
       ObjectNode body =

@@ -73,10 +73,9 @@ final class IntentApi {
   private void renewAttempt(Exchange exchange) throws IOException {
     exchange.getPrincipal().grants().checkWriteAny();
     boolean isOpen =
-        services.renewAttempt(
-            exchange.getPrincipal(),
-            OutcomeJson.getKey(exchange),
-            exchange.getPathParameter("attempt"));
+        services
+            .getCommitter(exchange.getPrincipal())
+            .renewAttempt(OutcomeJson.getKey(exchange), exchange.getPathParameter("attempt"));
     exchange.sendJson(isOpen ? OutcomeJson.formatState("open") : readClosedState(exchange));
   }
 

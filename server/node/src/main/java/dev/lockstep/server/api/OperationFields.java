@@ -19,6 +19,7 @@ import dev.lockstep.input.TypedRows;
 import dev.lockstep.server.json.JsonReader;
 import dev.lockstep.server.json.JsonValues;
 import dev.lockstep.server.query.SelectorComments;
+import dev.lockstep.server.query.SnapshotSource;
 import dev.lockstep.server.service.Limits;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.StagedFile;
@@ -32,7 +33,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -109,7 +109,7 @@ final class OperationFields {
   }
 
   /** Builds the operation, once all parts of the request have arrived. */
-  Operation toOperation(UploadedParts parts, ToLongFunction<VersionSelector> versionResolver) {
+  Operation toOperation(UploadedParts parts, SnapshotSource snapshots) {
     return switch (requireNonNull(op)) {
       case "append" -> new Operation.Append(getTable(), getRows(parts));
       case "upsert" -> new Operation.Upsert(getTable(), getRows(parts));
@@ -122,7 +122,7 @@ final class OperationFields {
               getTable(), requireField(tableId, "table_id"), requireField(schemaId, "schema_id"));
       case "advance" -> createMove(requireField(nextPosition, "next"));
       case "delete_position" -> createMove(null);
-      case "restore" -> createRestore(versionResolver);
+      case "restore" -> createRestore(snapshots);
       case "sql" -> Operation.Sql.of(requireField(sql, "sql"), parameters);
       default -> throw new IllegalStateException("unchecked op=" + op);
     };
@@ -231,14 +231,14 @@ final class OperationFields {
             next));
   }
 
-  private Operation createRestore(ToLongFunction<VersionSelector> versionResolver) {
+  private Operation createRestore(SnapshotSource snapshots) {
     if (!selector.isPresent()) {
       throw createError("needs \"version\", \"tag\", \"pin\" or \"timestamp\"");
     }
     // Resolved on execution, so that a retry replays after the version, tag or pin is gone.
     VersionSelector source = selector.getSelector();
     List<TableName> tables = List.of(getTable());
-    LongSupplier resolver = () -> versionResolver.applyAsLong(source);
+    LongSupplier resolver = () -> snapshots.resolveVersion(source);
     return switch (source) {
       case VersionSelector.Exact(long version) -> new Operation.Restore(tables, version);
       case VersionSelector.Tagged(String tag) ->

@@ -100,10 +100,7 @@ final class QueryApi {
     try {
       services
           .resolver()
-          .runRead(
-              base,
-              principal.getReadRights(),
-              snapshot -> sendPendingPage(exchange, caller, fields, writes, snapshot));
+          .runRead(base, snapshot -> sendPendingPage(exchange, caller, fields, writes, snapshot));
     } catch (LockstepException e) {
       if (attemptId != null && e.getCode() == ErrorCode.DATA_CORRUPTED) {
         // Cleanup deletes the files of an attempt that was discarded during the query.
@@ -114,7 +111,9 @@ final class QueryApi {
   }
 
   private void renewAttempt(Exchange exchange, String attemptId) {
-    if (!services.renewAttempt(exchange.getPrincipal(), OutcomeJson.getKey(exchange), attemptId)) {
+    if (!services
+        .getCommitter(exchange.getPrincipal())
+        .renewAttempt(OutcomeJson.getKey(exchange), attemptId)) {
       throw new LockstepException(
           ErrorCode.ATTEMPT_DISCARDED,
           "attempt=%s is not open under the request's Idempotency-Key".formatted(attemptId));

@@ -6,6 +6,7 @@ import dev.lockstep.commit.retention.Pin;
 import dev.lockstep.commit.retention.RetentionPolicy;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.server.NodeServices;
+import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.http.Route;
 import dev.lockstep.server.json.Json;
@@ -89,10 +90,7 @@ final class RetentionApi {
     exchange.getPrincipal().grants().checkWriteAll();
     String name = exchange.getPathParameter("name");
     long version =
-        services
-            .snapshots()
-            .resolveVersion(
-                exchange.parseBody(SelectorFields::readSelector), exchange.getPrincipal());
+        services.snapshots().resolveVersion(exchange.parseBody(SelectorFields::readSelector));
     services.retention().createTag(name, version);
     exchange.sendJson(formatTag(name, version));
   }
@@ -104,7 +102,11 @@ final class RetentionApi {
   }
 
   private void pinVersion(Exchange exchange, VersionSelector selector) throws IOException {
-    Pin pin = services.resolver().createPin(selector, exchange.getPrincipal().getReadRights());
+    Grants grants = exchange.getPrincipal().grants();
+    Pin pin =
+        grants.canReadAll()
+            ? services.resolver().createPin(selector)
+            : services.resolver().createLimitedPin(selector, grants::canRead);
     exchange.sendJson(Json.createObject().put("pin", pin.getId()).put("version", pin.version()));
   }
 

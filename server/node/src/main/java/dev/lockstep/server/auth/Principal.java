@@ -1,6 +1,5 @@
 package dev.lockstep.server.auth;
 
-import dev.lockstep.commit.retention.ReadRights;
 import dev.lockstep.transaction.workspace.DatasetRights;
 
 /**
@@ -26,10 +25,6 @@ public record Principal(String tokenId, Grants grants, String tenantId) {
     return JwtId.isJwtId(tokenId)
         ? "issuer:" + JwtId.parse(tokenId).issuer() + " tenant:" + tenant
         : "tenant:" + tenant;
-  }
-
-  public ReadRights getReadRights() {
-    return getDatasetRights().toReadRights();
   }
 
   public DatasetRights getDatasetRights() {

@@ -204,9 +204,7 @@ public final class LocalExecutor {
           switch (request.source()) {
             case ReadSource.Selected(VersionSelector selector) -> {
               var opened =
-                  checked.isPresent()
-                      ? checked.get()
-                      : snapshots.openSnapshot(selector, caller.principal(), datasets);
+                  checked.isPresent() ? checked.get() : snapshots.openSnapshot(selector, datasets);
               page.cleanups.push(opened::close);
               yield QueryContext.of(
                   opened.snapshot(),
@@ -296,7 +294,10 @@ public final class LocalExecutor {
         var latest =
             requireNonNull(slot)
                 .waitWithoutCore(
-                    () -> check == null ? snapshots.openLatest(datasets) : check.awaitSnapshot());
+                    () ->
+                        check == null
+                            ? snapshots.openSnapshot(new VersionSelector.Latest(), datasets)
+                            : check.awaitSnapshot());
         cleanups.push(latest::close);
         snapshotTime = MonotonicClock.SYSTEM.getElapsedSince(startNanos);
         setLatestSnapshot(latest.snapshot());

@@ -10,7 +10,6 @@ import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.auth.TokenStore;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +20,6 @@ final class RunningStatement implements AutoCloseable {
 
   /** The first statement of an idle node may start just before its tokens become stale. */
   private static final Duration MIN_CONFIRMATION_TIME = Duration.ofSeconds(1);
-
-  /** Bounds how long a statement keeps the deleted data of datasets that it may not read. */
-  static final Duration MAX_LIMITED_TIME = Duration.ofDays(1);
 
   private final long number;
   private final Caller caller;
@@ -99,30 +95,18 @@ final class RunningStatement implements AutoCloseable {
     return principal.grants().admin() || principal.tokenId().equals(caller.principal().tokenId());
   }
 
-  /** Returns the limit that the statement has exceeded after {@code elapsedTime}, if any. */
-  Optional<Duration> findExceededTimeout(Duration elapsedTime) {
-    if (timeout != null && elapsedTime.compareTo(timeout.multipliedBy(sqlTexts.size())) > 0) {
-      return Optional.of(timeout);
-    }
-    return elapsedTime.compareTo(MAX_LIMITED_TIME) > 0
-            && !caller.principal().getReadRights().canReadAll()
-        ? Optional.of(MAX_LIMITED_TIME)
-        : Optional.empty();
-  }
-
   /** Cancels the statement if it has timed out or lost its client or token. Does not block. */
   void cancelIfAbandoned(TokenStore tokens) {
     Cancellation cancellation = caller.cancellation();
     if (cancellation.isCancelled()) {
       return;
     }
-    Optional<Duration> exceededTimeout = findExceededTimeout(getElapsedTime());
-    if (exceededTimeout.isPresent()) {
+    if (timeout != null && getElapsedTime().compareTo(timeout.multipliedBy(sqlTexts.size())) > 0) {
       LockstepException error =
           new LockstepException(
               ErrorCode.LIMIT_EXCEEDED,
               "the statement exceeded its timeout of %d ms, waiting included"
-                  .formatted(exceededTimeout.get().toMillis()));
+                  .formatted(timeout.toMillis()));
       Futures.VIRTUAL_THREADS.execute(() -> cancellation.cancel(error));
     } else if (tokens.isUnconfirmed(caller.principal())
         && getElapsedTime().compareTo(MIN_CONFIRMATION_TIME) > 0) {

@@ -13,7 +13,6 @@ import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.server.auth.Grants;
-import dev.lockstep.server.auth.Principal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -77,15 +76,12 @@ public final class SnapshotSource {
   }
 
   /** Opens the selected version. {@code datasets} are those that the caller expects to read. */
-  public OpenSnapshot openSnapshot(
-      VersionSelector selector, Principal caller, List<String> datasets) {
-    return selector instanceof VersionSelector.Latest
-        ? openLatest(datasets)
-        : addHints(resolver.openSnapshot(selector, caller.getReadRights()));
-  }
-
-  public OpenSnapshot openLatest(List<String> datasets) {
-    return addHints(resolver.openConfirmed(feed.readLatest(datasets)));
+  public OpenSnapshot openSnapshot(VersionSelector selector, List<String> datasets) {
+    SnapshotLease lease =
+        selector instanceof VersionSelector.Latest
+            ? resolver.openConfirmed(feed.readLatest(datasets))
+            : resolver.openSnapshot(selector);
+    return addHints(lease);
   }
 
   /** Opens the latest version without I/O, if it was checked after {@code receivedNanos}. */
@@ -125,7 +121,7 @@ public final class SnapshotSource {
 
   /** Returns the latest version, for a brief read of the metadata of {@code datasets}. */
   public Snapshot readLatest(List<String> datasets) {
-    try (OpenSnapshot opened = openLatest(datasets)) {
+    try (OpenSnapshot opened = openSnapshot(new VersionSelector.Latest(), datasets)) {
       return opened.snapshot();
     }
   }
@@ -136,8 +132,8 @@ public final class SnapshotSource {
   }
 
   /** Returns the number of the selected version. */
-  public long resolveVersion(VersionSelector selector, Principal caller) {
-    try (OpenSnapshot opened = openSnapshot(selector, caller, List.of())) {
+  public long resolveVersion(VersionSelector selector) {
+    try (OpenSnapshot opened = openSnapshot(selector, List.of())) {
       return opened.snapshot().getVersion();
     }
   }

@@ -19,7 +19,6 @@ import dev.lockstep.server.service.WriteTimeouts;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.slf4j.MDC;
@@ -107,22 +106,6 @@ public final class Session implements AutoCloseable {
   /** Cancels the running statement, if any. May be called from any thread. */
   public void cancelStatement() {
     protocol.cancelStatement();
-  }
-
-  /**
-   * Returns the fatal error of a session whose transaction is older than its token allows. May be
-   * called from any thread.
-   */
-  public Optional<PostgresException> findTransactionTimeout() {
-    Duration holdTime = block.getHoldTime();
-    return services
-        .findMaxHoldTime(principal)
-        .filter(limit -> holdTime.compareTo(limit) > 0)
-        .map(
-            limit ->
-                SqlState.TRANSACTION_TIMEOUT.createError(
-                    "terminating connection: a token that may not read every dataset cannot keep a transaction open for over %d s",
-                    limit.toSeconds()));
   }
 
   /** Returns when the client sends Terminate, and otherwise throws {@link ConnectionFailure}. */

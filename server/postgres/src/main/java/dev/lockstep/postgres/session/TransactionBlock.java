@@ -20,7 +20,6 @@ import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.query.Page;
 import dev.lockstep.server.query.ReadSource;
 import dev.lockstep.transaction.Transaction;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -189,11 +188,6 @@ final class TransactionBlock {
       throw SqlState.READ_ONLY_SQL_TRANSACTION.createError(
           "cannot write in a read-only transaction");
     }
-  }
-
-  /** See {@link TransactionVersion#getHoldTime}. */
-  Duration getHoldTime() {
-    return version.getHoldTime();
   }
 
   boolean hasVersion() {
@@ -377,7 +371,8 @@ final class TransactionBlock {
     }
     if (!hasWritten) {
       bindRoutedReads();
-      version.pinHistory(current.getBaseVersion());
+      services.resolver().pinHistory(current.getBaseVersion());
+      version.holdHistory(current.getBaseVersion());
       KeyedWrites keyed = key.map(name -> new KeyedWrites(name, current, settings)).orElse(null);
       if (keyed != null) {
         startTime = keyed.chooseStartTime(requireNonNull(startTime), hasReadStartTime);

@@ -6,7 +6,6 @@ import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.postgres.wire.MessageWriter;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
@@ -14,12 +13,10 @@ import dev.lockstep.server.query.Page;
 import dev.lockstep.server.query.ReadSource;
 import dev.lockstep.server.query.SelectorComments;
 import dev.lockstep.server.query.SnapshotSource;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +38,6 @@ final class TransactionVersion {
 
   private @Nullable String replayedKey;
   private boolean hasLookedUpKey;
-  private boolean holdsHistory;
-  private volatile OptionalLong firstLeaseNanos = OptionalLong.empty();
 
   TransactionVersion(
       NodeServices services, Principal principal, Settings settings, MessageWriter writer) {
@@ -101,10 +96,7 @@ final class TransactionVersion {
       return Optional.empty();
     }
     try {
-      services
-          .resolver()
-          .pinHistory(
-              services.snapshots().resolveVersion(previous, principal), principal.getReadRights());
+      services.resolver().pinHistory(services.snapshots().resolveVersion(previous));
       return Optional.of(previous);
     } catch (LockstepException e) {
       if (e.getCode().isRetryable()) {
@@ -131,15 +123,10 @@ final class TransactionVersion {
   }
 
   private ReadSource.Leased openVersion(VersionSelector selector, List<String> datasets) {
-    SnapshotSource.OpenSnapshot opened =
-        services.snapshots().openSnapshot(selector, principal, datasets);
-    addLease(opened::close);
+    SnapshotSource.OpenSnapshot opened = services.snapshots().openSnapshot(selector, datasets);
+    cleanups.push(opened::close);
     // Readers of one tag could otherwise keep all later versions from expiring, for ever.
-    if (!settings.isReadOnly()
-        && !(selector instanceof VersionSelector.Tagged)
-        && services
-            .resolver()
-            .canHoldHistory(opened.snapshot().getVersion(), principal.getReadRights())) {
+    if (!settings.isReadOnly() && !(selector instanceof VersionSelector.Tagged)) {
       holdHistory(opened.snapshot().getVersion());
     }
     base =
@@ -152,16 +139,15 @@ final class TransactionVersion {
   void adoptVersion(Page page) {
     if (base == null) {
       base = page.getReadSource();
-      holdsHistory = !settings.isReadOnly();
       VersionSet versions =
-          holdsHistory ? VersionSet.from(base.version()) : VersionSet.of(base.version());
-      addLease(services.resolver().holdVersions(versions, page.getElapsedTime())::close);
+          settings.isReadOnly() ? VersionSet.of(base.version()) : VersionSet.from(base.version());
+      cleanups.push(services.resolver().holdVersions(versions, page.getElapsedTime())::close);
     }
   }
 
   private void checkSelectsVersion(VersionSelector selector, long version) {
     if (!SelectorComments.isImpliedBy(selector, new VersionSelector.Exact(version))
-        && services.snapshots().resolveVersion(selector, principal) != version) {
+        && services.snapshots().resolveVersion(selector) != version) {
       throw new LockstepException(
           ErrorCode.INVALID_SQL,
           "the version selector %s disagrees with version=%d, which the transaction reads"
@@ -169,34 +155,8 @@ final class TransactionVersion {
     }
   }
 
-  /** Keeps {@code baseVersion} and all later versions, or throws if the transaction cannot. */
-  void pinHistory(long baseVersion) {
-    if (holdsHistory) {
-      services.resolver().pinHistory(baseVersion);
-    } else {
-      services.resolver().pinHistory(baseVersion, principal.getReadRights());
-      holdHistory(baseVersion);
-    }
-  }
-
-  private void holdHistory(long baseVersion) {
-    addLease(services.resolver().holdHistory(baseVersion)::close);
-    holdsHistory = true;
-  }
-
-  private void addLease(Runnable release) {
-    if (cleanups.isEmpty()) {
-      firstLeaseNanos = OptionalLong.of(MonotonicClock.SYSTEM.getNanos());
-    }
-    cleanups.push(release);
-  }
-
-  /** Returns for how long the transaction has held a version. May be called from any thread. */
-  Duration getHoldTime() {
-    OptionalLong startNanos = firstLeaseNanos;
-    return startNanos.isEmpty()
-        ? Duration.ZERO
-        : MonotonicClock.SYSTEM.getElapsedSince(startNanos.getAsLong());
+  void holdHistory(long baseVersion) {
+    cleanups.push(services.resolver().holdHistory(baseVersion)::close);
   }
 
   /** Prepares for the next transaction. */
@@ -205,8 +165,6 @@ final class TransactionVersion {
     pendingSelector = new VersionSelector.Latest();
     replayedKey = null;
     hasLookedUpKey = false;
-    holdsHistory = false;
-    firstLeaseNanos = OptionalLong.empty();
     while (!cleanups.isEmpty()) {
       cleanups.pop().run();
     }

@@ -1,7 +1,6 @@
 package dev.lockstep.simulation.workload;
 
 import dev.lockstep.commit.UnconfirmedSnapshot;
-import dev.lockstep.commit.retention.ReadRights;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.witness.PendingRead;
@@ -70,12 +69,8 @@ public final class Reader {
 
   /** Reads all tables at the version that {@code selector} names. */
   public long readVersion(VersionSelector selector, long minVersion) {
-    return readVersion(selector, minVersion, ReadRights.ALL);
-  }
-
-  public long readVersion(VersionSelector selector, long minVersion, ReadRights rights) {
     return cluster.sendRequest(
-        process, cluster.chooseNode(), node -> readTables(node, selector, minVersion, rights));
+        process, cluster.chooseNode(), node -> readTables(node, selector, minVersion));
   }
 
   /** Confirms the latest version as a replica does, and checks the datasets that come with it. */
@@ -166,20 +161,15 @@ public final class Reader {
             oldestVersion + loop.getRandom().nextInt(3),
             Cluster.SCHEMA_VERSION,
             history.getFreshness().getRevealedVersion());
-    return pinVersion(node, version, ReadRights.ALL);
-  }
-
-  /** Pins {@code version} on {@code node}, and has the store check that it is kept. */
-  public long pinVersion(Node node, long version, ReadRights rights) {
     long startNanos = loop.getNanos();
-    node.snapshots().createPin(new VersionSelector.Exact(version), rights);
+    node.snapshots().createPin(new VersionSelector.Exact(version));
     store.protectVersion(version, startNanos);
     return version;
   }
 
-  private long readTables(Node node, VersionSelector selector, long minVersion, ReadRights rights) {
+  private long readTables(Node node, VersionSelector selector, long minVersion) {
     long startNanos = loop.getNanos();
-    try (SnapshotLease lease = node.snapshots().openSnapshot(selector, rights)) {
+    try (SnapshotLease lease = node.snapshots().openSnapshot(selector)) {
       Snapshot snapshot = node.feed().addHints(lease.getSnapshot());
       long version = snapshot.getVersion();
       Promise.FRESHNESS.checkKept(version >= minVersion, "read %s after %s", version, minVersion);
