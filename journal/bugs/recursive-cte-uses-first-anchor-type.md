@@ -10,6 +10,9 @@
 
 **Fix.** A column whose type differs from the first operand's is refused, unless both are integers.
 
-**Cost.** Cast the first anchor.
+**Failed attempts.** The first form also refused a table of the list that does not read itself; another tester found that. Merely skipping the check there gave what 0.3.0 gave:
+DuckDB takes each union of the list for a recursion, and cut timestamps to dates. Such a union is now wrapped in a subquery.
 
-**Test.** Its row in `testing/postgresql/refusals.md`.
+**Cost.** Cast the first anchor. A `date` anchor whose step adds an interval is now refused, as in PostgreSQL.
+
+**Tests.** Its row in `testing/postgresql/refusals.md`, and two cases in `rewrites.sql`.

@@ -118,3 +118,5 @@ id, n NOT IN (SELECT (payload ->> 'level')::int FROM events i WHERE i.customer_i
 array_agg(id ORDER BY id) FROM events o WHERE id NOT IN (SELECT (payload ->> 'level')::int FROM events i WHERE i.customer_id = o.customer_id)
 term::text, (SELECT count(*) FROM events WHERE day < date '2026-02-01' + term + interval '1 day') FROM (VALUES (interval '1 month'), ('30 days')) t (term) ORDER BY 2
 code, id, count(*) FROM events GROUP BY GROUPING SETS ((1), (events.code, id), (code)) ORDER BY 1, 2
+WITH RECURSIVE times AS (SELECT day AS v FROM events UNION ALL SELECT local_ts FROM events) SELECT v FROM times ORDER BY 1
+WITH RECURSIVE amounts AS (SELECT n AS v FROM events UNION ALL SELECT price FROM events) SELECT sum(v) FROM amounts

@@ -197,6 +197,13 @@ final class Cursor {
     return result;
   }
 
+  /** Returns whether a token from {@code start} to the position could refer to {@code name}. */
+  boolean hasReadName(int start, String name) {
+    return tokens.subList(start, position).stream()
+        .anyMatch(
+            token -> token.isIdentifier() && Ascii.equalsIgnoreCase(token.getUnquotedText(), name));
+  }
+
   DialectException createSyntaxError() {
     return new DialectException(
         "42601",

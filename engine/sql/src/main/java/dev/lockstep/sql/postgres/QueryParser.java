@@ -194,18 +194,25 @@ final class QueryParser {
       scope.addCommonTable(new Relation(name, anchor::listColumns).withAlias(name, columnNames));
       cursor.setPosition(start);
     }
+    int bodyStart = cursor.getPosition();
     Query query = readQuery(scope);
+    boolean readsItself = isRecursive && cursor.hasReadName(bodyStart, name);
     cursor.expect(")");
-    Streams.forEachPair(
-        anchorColumns.stream(), query.listColumns().stream(), QueryParser::checkRecursiveColumn);
+    if (readsItself) {
+      Streams.forEachPair(
+          anchorColumns.stream(), query.listColumns().stream(), QueryParser::checkRecursiveColumn);
+    }
     List<Integer> scaledIndexes = isRecursive ? List.of() : query.listScaledOutputs(context);
     scope.addCommonTable(
         new Relation(name, query::listColumns, scaledIndexes).withAlias(name, columnNames));
+    String body = query.appendScales(scaledIndexes).render();
     return Cursor.quoteName(name)
         + Cursor.quoteNames(columnNames)
         + options
         + " ("
-        + query.appendScales(scaledIndexes).render()
+        // DuckDB takes every union of WITH RECURSIVE for a recursion, with its first operand's
+        // types.
+        + (isRecursive && !readsItself ? "SELECT * FROM (" + body + ") AS lockstep_plain" : body)
         + ")";
   }
 
