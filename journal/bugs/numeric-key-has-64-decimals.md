@@ -7,7 +7,7 @@
 
 ## Symptom
 
-Two numerics that first differ after the 64th decimal are equal in `GROUP BY`, `DISTINCT`, `ORDER BY`, `IN` and `BETWEEN`, and after a subquery. They also were for the comparison operators.
+Two numerics that first differ after the 64th decimal are equal in `GROUP BY`, `DISTINCT`, `ORDER BY`, `IN` and `BETWEEN`, and after a subquery. So they are for `<`, `<=`, `>` and `>=` between expressions of different columns, which [must stay join conditions](asof-join-on-quotients-refused.md).
 
 ## Cause
 
@@ -15,9 +15,9 @@ The [key](../postgres-numeric.md) of a numeric has 64 decimals.
 
 ## Fix
 
-An operator now compares the texts of two such values, if neither has passed through a key. The rest needs one key that is exact, ordered and summable. Any fixed scale only moves the limit, and the limit of 1,000 decimals would make every key 415 bytes long.
+Otherwise an operator compares the texts of two such values, if neither has passed through a key. The rest needs one key that is exact, ordered and summable. Any fixed scale only moves the limit, and the limit of 1,000 decimals would make every key 415 bytes long.
 An error for an inexact key would stop a product of four quotients, which has 80 decimals and is right in its first 64, and the comparison of a long parameter with a column, which is exact.
 
 ## Test
 
-`NumericLimitsTest.distinguishesNumbersThatDifferAfterThe64thDecimal` failed without the fix. `groupsNumbersThatDifferAfterThe64thDecimalApart` is expected to fail.
+`NumericLimitsTest.distinguishesNumbersThatDifferAfterThe64thDecimal` failed without the fix. `groupsNumbersThatDifferAfterThe64thDecimalApart` and `ordersExpressionsOfTwoColumnsThatDifferAfterThe64thDecimal` are expected to fail.

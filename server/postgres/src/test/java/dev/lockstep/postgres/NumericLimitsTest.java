@@ -30,6 +30,25 @@ class NumericLimitsTest extends EndpointTestBase {
   }
 
   @Test
+  void joinsAsOfAQuotient() throws SQLException {
+    assertThat(
+            query(
+                """
+                WITH t(price, qty) AS (VALUES (1.00, 3), (4.00, 3), (5.00, 2))
+                SELECT a.price, b.price FROM t a ASOF JOIN t b ON a.price / a.qty > b.price / b.qty"""))
+        .containsExactlyInAnyOrder("4.00|1.00", "5.00|4.00");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/numeric-key-has-64-decimals.md",
+      withExceptions = AssertionError.class)
+  void ordersExpressionsOfTwoColumnsThatDifferAfterThe64thDecimal() throws SQLException {
+    assertThat(query("SELECT m / 3.0 + 2e-70 > n / 3.0 + 1e-70 FROM (VALUES (1, 1)) v(m, n)"))
+        .containsExactly("t");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/numeric-key-has-64-decimals.md",
       withExceptions = AssertionError.class)

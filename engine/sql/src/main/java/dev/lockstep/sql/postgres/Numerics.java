@@ -158,6 +158,10 @@ public final class Numerics {
     if (!left.getType().isUnscaled() || !right.getType().isUnscaled()) {
       return Optional.empty();
     }
+    // The sign of a difference is no join condition: ASOF refuses it, and each pair computes it.
+    if (isOrdered && Operators.mayReadSeparateRelations(left, right)) {
+      return Optional.empty();
+    }
     List<Expression> texts = toTexts(context, List.of(left, right));
     if (texts.stream().anyMatch(text -> text.getSql().contains(KEY_SHIFT))) {
       return Optional.empty();

@@ -1,5 +1,7 @@
 package dev.lockstep.sql.postgres;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.lockstep.sql.numeric.NumericFunction;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import dev.lockstep.sql.postgres.function.FunctionRules;
@@ -8,6 +10,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -16,12 +19,28 @@ final class Operators {
   static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
 
   private static final Pattern STRING_LITERAL = Pattern.compile("'[^']*+'");
+  private static final Pattern QUOTED_NAME = Pattern.compile("\"[^\"]*+\"");
 
   private Operators() {}
 
   /** Returns whether {@code value} reads no column. Every column name is quoted. */
   static boolean isConstantExpression(Expression value) {
     return !STRING_LITERAL.matcher(value.getSql()).replaceAll("").contains("\"");
+  }
+
+  /** Returns whether each operand has a column name or a qualifier that the other lacks. */
+  static boolean mayReadSeparateRelations(Expression left, Expression right) {
+    Set<String> leftNames = collectNames(left);
+    Set<String> rightNames = collectNames(right);
+    return !leftNames.containsAll(rightNames) && !rightNames.containsAll(leftNames);
+  }
+
+  private static Set<String> collectNames(Expression value) {
+    return QUOTED_NAME
+        .matcher(STRING_LITERAL.matcher(value.getSql()).replaceAll(""))
+        .results()
+        .map(MatchResult::group)
+        .collect(toSet());
   }
 
   /**
