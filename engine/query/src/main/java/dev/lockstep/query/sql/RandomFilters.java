@@ -32,7 +32,23 @@ final class RandomFilters {
   private static boolean isFilteringJoin(JsonNode node) {
     return Ast.getText(node, "join_type").equals("INNER")
         && Ast.getText(node, "ref_type").equals("REGULAR")
-        && Ast.hasType(node.path("right"), "BASE_TABLE");
+        && Ast.hasType(node.path("right"), "BASE_TABLE")
+        && !hasRandomKey(node.path("condition"));
+  }
+
+  /** A rewritten comparison is no join key, so its join would compare all pairs of rows. */
+  private static boolean hasRandomKey(JsonNode condition) {
+    if (Ast.hasType(condition, "CONJUNCTION_AND")) {
+      return condition.path("children").valueStream().anyMatch(RandomFilters::hasRandomKey);
+    }
+    return Ast.hasClass(condition, "COMPARISON")
+        && readsColumn(condition.path("left"))
+        && readsColumn(condition.path("right"))
+        && isRandom(condition);
+  }
+
+  private static boolean readsColumn(JsonNode operand) {
+    return Ast.containsNode(operand, node -> Ast.hasClass(node, "COLUMN_REF"));
   }
 
   /** The ON of any other join cannot be rewritten, so its statement runs without the optimizer. */

@@ -181,6 +181,16 @@ final class JoinPlanTest extends EngineTestBase {
     assertThat(explainJoin(join, 1000)).doesNotContainPattern(ALL_PAIRS_OPERATOR);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a JOIN b ON a.k = b.k + (random() * 0)::INTEGER",
+        "a JOIN b ON random() < 2 AND a.k + random() * 0 = b.k"
+      })
+  void hashesARandomJoinKey(String join) {
+    assertThat(explainJoin(join, 1000)).doesNotContainPattern(ALL_PAIRS_OPERATOR);
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bugs/random-outer-join-disables-optimizer.md",
