@@ -7,14 +7,10 @@ import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /** Finds the wrong joins among those into which DuckDB's binder turns correlated subqueries. */
 final class CorrelatedJoins {
-  private static final Set<String> SIGN_FUNCTIONS =
-      Set.of("/", "//", "^", "**", "atan2", "cot", "pow", "power", "signbit");
-
   private CorrelatedJoins() {}
 
   /** Returns empty if {@code sql}, which must read no table, does not bind. */
@@ -27,13 +23,9 @@ final class CorrelatedJoins {
     if (plans.isEmpty()) {
       return Optional.empty();
     }
-    Predicate<JsonNode> isAmbiguous =
-        countNodes(plans, CorrelatedJoins::revealsSignOfZero) > 0
-            ? type -> isInterval(type) || isFloat(type)
-            : CorrelatedJoins::isInterval;
     return Optional.of(
         new Defects(
-            countNodes(plans, node -> mergesValues(node, isAmbiguous)),
+            countNodes(plans, CorrelatedJoins::mergesValues),
             countNodes(plans, CorrelatedJoins::sharesNulls)));
   }
 
@@ -48,15 +40,53 @@ final class CorrelatedJoins {
   /**
    * A subquery runs once for each distinct outer key. {@code mark_types} lists its outer values.
    */
-  private static boolean mergesValues(JsonNode join, Predicate<JsonNode> isAmbiguous) {
+  private static boolean mergesValues(JsonNode join) {
     return !join.path("mark_types").isEmpty()
         && join.path("conditions")
             .valueStream()
             .filter(CorrelatedJoins::isOuterKey)
             // Unnamed keys belong to the enclosing subquery, whose own join counts.
             .filter(key -> key.path("left").has("alias") || !isMarkJoin(join))
-            .anyMatch(
-                key -> JsonComparisons.containsType(isAmbiguous, key.at("/left/return_type")));
+            .anyMatch(key -> hasInterval(key.at("/left/return_type")))
+        && (mayReturnInterval(join)
+            || computesWithInterval(join.path("conditions"), false)
+            || computesWithInterval(join.at("/children/1"), false));
+  }
+
+  /** {@code right_projection_map} lists the columns that the subquery returns. */
+  private static boolean mayReturnInterval(JsonNode join) {
+    JsonNode subquery = join.at("/children/1");
+    JsonNode indexes = join.path("right_projection_map");
+    return !isMarkJoin(join)
+        && (indexes.isEmpty()
+            || !SerializedPlans.getName(subquery).equals("LOGICAL_PROJECTION")
+            || indexes
+                .valueStream()
+                .map(index -> subquery.path("expressions").path(index.asInt()))
+                .anyMatch(column -> hasInterval(SerializedPlans.getType(column))));
+  }
+
+  /** Returns whether an interval column is the operand of anything but a comparison. */
+  private static boolean computesWithInterval(JsonNode node, boolean isOperand) {
+    if (isColumn(node)) {
+      return isOperand && hasInterval(node.path("return_type"));
+    }
+    // The binder applies this function to the operands of a comparison.
+    if (SerializedPlans.getName(node).equals("normalized_interval")
+        && isColumn(node.at("/children/0"))) {
+      return false;
+    }
+    boolean hasOperands = isOperand || node.has("expression_class");
+    for (JsonNode child : node) {
+      if (computesWithInterval(child, hasOperands)) {
+        return true;
+      }
+    }
+    return node.path("input_table_types").valueStream().anyMatch(CorrelatedJoins::hasInterval);
+  }
+
+  private static boolean isColumn(JsonNode node) {
+    return node.path("expression_class").asText().endsWith("_REF");
   }
 
   /**
@@ -83,23 +113,7 @@ final class CorrelatedJoins {
     return condition.path("comparison").asText().equals("COMPARE_NOT_DISTINCT_FROM");
   }
 
-  /** Returns whether {@code node} is a call whose results for 0.0 and -0.0 can be unequal. */
-  private static boolean revealsSignOfZero(JsonNode node) {
-    return (SIGN_FUNCTIONS.contains(SerializedPlans.getName(node))
-            || JsonComparisons.isText(node.path("return_type")))
-        && node.path("children")
-            .valueStream()
-            .anyMatch(
-                argument ->
-                    JsonComparisons.containsType(
-                        CorrelatedJoins::isFloat, argument.path("return_type")));
-  }
-
-  private static boolean isInterval(JsonNode type) {
-    return type.path("id").asText().equals("INTERVAL");
-  }
-
-  private static boolean isFloat(JsonNode type) {
-    return Set.of("FLOAT", "DOUBLE").contains(type.path("id").asText());
+  private static boolean hasInterval(JsonNode type) {
+    return JsonComparisons.containsType(part -> part.path("id").asText().equals("INTERVAL"), type);
   }
 }

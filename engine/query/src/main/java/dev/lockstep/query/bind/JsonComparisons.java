@@ -262,7 +262,7 @@ final class JsonComparisons {
         && readsJsonText(expression, scope);
   }
 
-  static boolean isText(JsonNode type) {
+  private static boolean isText(JsonNode type) {
     return type.path("id").asText().equals("VARCHAR");
   }
 

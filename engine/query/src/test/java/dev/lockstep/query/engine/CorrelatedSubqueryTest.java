@@ -4,6 +4,7 @@ import static dev.lockstep.query.engine.TestWarehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,15 +94,65 @@ final class CorrelatedSubqueryTest extends EngineTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"signbit(speed)", "speed::VARCHAR = '-0.0'", "atan2(speed, -1) < 0"})
-  void distinguishesTheSignsOfZero(String test) {
+  @ValueSource(
+      strings = {
+        "SELECT id, (SELECT term FROM f.allowed WHERE owner = 1) AS copy FROM %s",
+        "SELECT id, (SELECT term FROM f.allowed ORDER BY owner LIMIT 1) AS copy FROM %s",
+        "SELECT id, (SELECT (SELECT term)) AS copy FROM %s",
+        "SELECT id, copy FROM %s, LATERAL (SELECT owner, term AS copy FROM f.allowed WHERE owner = 1)",
+        "SELECT id, copy FROM %s LEFT JOIN LATERAL (SELECT term AS copy UNION SELECT term) ON true"
+      })
+  void returnsTheIntervalOfTheOuterRow(String format) {
+    assertBothExecutorsReturn(
+        "SELECT id, copy::VARCHAR FROM (%s) ORDER BY id".formatted(format.formatted(TERMS)),
+        "1,1 month;2,30 days");
+  }
+
+  /** DuckDB refuses the alias and the window key of a subquery that runs for each outer row. */
+  @ParameterizedTest
+  @ValueSource(strings = {"id::DOUBLE", "to_days(id::INTEGER)"})
+  void leavesASubqueryThatComparesAnOuterValue(String value) {
+    warehouse.createView(
+        "f.keys", "SELECT id, %s AS x FROM f.orders WHERE id < 4".formatted(value));
+    String count = "(SELECT count(*) FROM f.keys b WHERE b.x < a.x)";
+
+    assertBothExecutorsReturn(
+        "SELECT id / 2, %s AS n FROM f.keys a WHERE n > 0 ORDER BY id".formatted(count),
+        "1.0,1;1.5,2");
+    assertBothExecutorsReturn(
+        "SELECT id / 2, rank() OVER (ORDER BY %s) FROM f.keys a ORDER BY id".formatted(count),
+        "0.5,1;1.0,2;1.5,3");
+    assertBothExecutorsReturn(
+        "SELECT id / 2, EXISTS (FROM f.keys b WHERE b.x > a.x) AS e FROM f.keys a WHERE NOT e",
+        "1.5,false");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/correlation-on-equal-values.md",
+      withExceptions = LockstepException.class)
+  void filtersByTheAliasOfASubqueryThatComputesWithAnOuterInterval() {
+    assertBothExecutorsReturn(
+        "SELECT id, (SELECT DATE '2026-02-01' + term > DATE '2026-03-02') AS is_late FROM %s WHERE is_late"
+            .formatted(TERMS),
+        "2,true");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/correlation-on-equal-values.md",
+      withExceptions = AssertionError.class)
+  void distinguishesTheSignsOfZero() {
     warehouse.createTable("f.speeds", "id BIGINT, speed DOUBLE");
     warehouse.insert("f.speeds", row(1L, 0.0), row(2L, -0.0));
 
-    assertBothExecutorsReturn(
-        "SELECT id, (SELECT %s FROM f.allowed WHERE owner = 1) FROM f.speeds ORDER BY id"
-            .formatted(test),
-        "1,false;2,true");
+    for (String test :
+        new String[] {"signbit(speed)", "speed::VARCHAR = '-0.0'", "atan2(speed, -1) < 0"}) {
+      assertBothExecutorsReturn(
+          "SELECT id, (SELECT %s FROM f.allowed WHERE owner = 1) FROM f.speeds ORDER BY id"
+              .formatted(test),
+          "1,false;2,true");
+    }
   }
 
   @Test
