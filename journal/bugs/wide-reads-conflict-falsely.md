@@ -13,6 +13,9 @@
 - `year(column)`, its `extract` and `date_part` forms, and `time_bucket` with two arguments become exact ranges, as [the others do](time-filter-conflicts-falsely.md). A bucket with an origin, offset or zone still covers the table.
 - A rollback of row changes records the bounds of their keys as a read. The whole tables still count after a failed statement, which records no scans, and after undone DDL.
 
+**Failed attempt.** An independent tester (a model), testing conflicts, broke the first form twice. `year` of a `TIMESTAMPTZ` is 44 for 44 BC, so that row was pruned, also from a `DELETE`; its filter now includes all earlier times.
+And an undone write to a table without a key left no read of its schema, so it missed a concurrent `DROP COLUMN`.
+
 **Not attempted.** An exact read of a subquery would have to run the statement again at each later version. For catalogs, see [their revalidation](../postgres-catalog-conflicts.md).
 
 **Tests.** `TimeFilterTest` compares the ranges with DuckDB's evaluation. `ConflictModeTest` now expects the same verdict with rolled-back writes as without, and `ConflictLimitTest` a conflict for what they have read. Its `ignoresARowOutsideASubquery` is expected to fail.

@@ -62,6 +62,19 @@ class ConflictLimitTest extends WarehouseTestBase {
     }
   }
 
+  @Test
+  void conflictsWithADroppedColumnThatARolledBackInsertHasNamed() {
+    warehouse.execute("CREATE TABLE fleet.notes (id INTEGER, note VARCHAR)");
+    try (Transaction transaction = warehouse.begin()) {
+      transaction.apply(Operation.Sql.of("INSERT INTO fleet.notes (id, note) VALUES (1, 'a')"));
+      transaction.rollBackTo(Transaction.Savepoint.START);
+      transaction.apply(TestWarehouse.createAppend(EVENTS, "{'id':2}"));
+      warehouse.execute("ALTER TABLE fleet.notes DROP COLUMN note");
+
+      warehouse.assertRefused(ErrorCode.CONFLICT, () -> transaction.commit(""));
+    }
+  }
+
   /** The client has seen that each undone script succeeds, or fails, without the key 4. */
   @ParameterizedTest
   @ValueSource(

@@ -142,16 +142,21 @@ public final class FilterBinder {
     }
     boolean isYear = comparison.conversions().getLast() instanceof Conversion.Year;
     ColumnType type = ColumnType.of(isYear ? TypeKind.BIGINT : operand.kind());
-    return operand.createFilter(
-        comparison.operator(),
-        constants.stream()
-            .map(
-                value ->
-                    value instanceof Constant.Untyped(String sql, _)
-                        ? evaluate(SqlLiterals.cast(sql, type))
-                        : value)
-            .map(value -> isYear ? toStartOfYear(value) : value)
-            .toList());
+    Filter filter =
+        operand.createFilter(
+            comparison.operator(),
+            constants.stream()
+                .map(
+                    value ->
+                        value instanceof Constant.Untyped(String sql, _)
+                            ? evaluate(SqlLiterals.cast(sql, type))
+                            : value)
+                .map(value -> isYear ? toStartOfYear(value) : value)
+                .toList());
+    // The year of a TIMESTAMPTZ is that of its era, so any year can also be one before Christ.
+    return isYear && operand.kind() == TypeKind.TIMESTAMPTZ
+        ? Filter.or(List.of(filter, operand.createRangeBefore(LocalDate.of(2, 1, 1))))
+        : filter;
   }
 
   private static Constant toStartOfYear(Constant year) {

@@ -6,6 +6,7 @@ import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.format.schema.TypeKind;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -93,6 +94,10 @@ record TimeConversion(
       case GREATER -> createRange(getNext(times.getFirst()), null);
       case GREATER_OR_EQUAL -> createRange(times.getFirst(), null);
     };
+  }
+
+  Filter createRangeBefore(LocalDate end) {
+    return createRange(null, end.atStartOfDay());
   }
 
   private static LocalDateTime getNext(LocalDateTime time) {

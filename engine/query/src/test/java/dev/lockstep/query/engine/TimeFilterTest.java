@@ -10,6 +10,7 @@ import dev.lockstep.query.sql.FilterSql;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -104,6 +105,16 @@ final class TimeFilterTest extends EngineTestBase {
     assertThat(engine.listScans(createContext(), "FROM f.t WHERE " + condition, List.of()))
         .extracting(TableScan::filter)
         .containsExactly(Filter.all());
+  }
+
+  @Test
+  void findsAnInstantBeforeChristByItsYearOfTheEra() {
+    warehouse.createTable("f.t", "v TIMESTAMPTZ");
+    warehouse.insert("f.t", row(LocalDateTime.of(-43, 3, 15, 0, 0).toInstant(ZoneOffset.UTC)));
+
+    assertThat(query("SELECT year(v) FROM f.t")).isEqualTo("44");
+    assertThat(query("SELECT count(*) FROM f.t WHERE year(v) = 44")).isEqualTo("1");
+    assertThat(query("SELECT count(*) FROM f.t WHERE year(v) >= 40")).isEqualTo("1");
   }
 
   private static boolean hasTimeZone(InternalSession session, String operand) {

@@ -168,8 +168,9 @@ public final class ReadTracker {
 
   /** Replaces the read of the keys of an undone {@code write} by a read of their bounds. */
   void recordUndoneKeys(Change.WriteRows write, Snapshot snapshot) {
-    Reads reads = readsByTableId.get(write.target().tableId());
-    if (reads == null || !reads.coversWrittenKeys) {
+    // The entry also keeps the read of the table's schema, which only the write had carried.
+    Reads reads = getReads(write.target());
+    if (!reads.coversWrittenKeys) {
       return;
     }
     TableSchema schema = snapshot.getTable(write.target().name()).getSchema();
