@@ -139,6 +139,18 @@ class ReopenedBackupTest {
     assertThatThrownBy(this::restoreBackup).hasMessageContaining("two histories");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void refusesCopyWithoutVersionMarkersOverABackupRestoreWithoutAClaim(int forkPackCount) {
+    RootPointer forkRoot = forkBackup(/* hasClaim= */ false);
+    writePacks(backup, forkRoot, forkRoot.head().pack().epoch() + 1, forkPackCount);
+    writePacks(original, copiedRoot, 2, 5);
+    deleteVersionMarkers(original);
+    copyObjects();
+
+    assertThatThrownBy(this::restoreBackup).hasMessageContaining("two histories");
+  }
+
   @Test
   void refusesCopyOfAnIdleWarehouseOverABackupRestoreWithoutAClaim() {
     RootPointer forkRoot = forkBackup(/* hasClaim= */ false);
@@ -179,13 +191,16 @@ class ReopenedBackupTest {
         .isEqualTo(forkRoot.version());
   }
 
-  @Test
-  void restoresABackupRestoreBesideALatePackOfItsOriginal() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresABackupRestoreBesideALatePackOfItsOriginal(boolean hasMarker) {
     RootPointer forkRoot = forkBackup(/* hasClaim= */ true);
     RootPointer lateRoot = writePacks(original, copiedRoot, 1, 5);
     PackId pack = lateRoot.head().pack();
     backup.putIfAbsent(pack.getObjectKey(), original.getObject(pack.getObjectKey()));
-    new VersionMarker(pack, lateRoot.version(), lateRoot.version() - 1).writeMarker(backup);
+    if (hasMarker) {
+      new VersionMarker(pack, lateRoot.version(), lateRoot.version() - 1).writeMarker(backup);
+    }
 
     assertThat(restoreBackup().version()).isEqualTo(forkRoot.version());
   }
@@ -251,6 +266,12 @@ class ReopenedBackupTest {
     forkInto(backup, time.plusMillis(delayMillis));
     copyObjects(live);
     return liveCatalog;
+  }
+
+  private static void deleteVersionMarkers(ObjectStore store) {
+    List<String> keys = store.streamObjects("versions/").map(ObjectSummary::key).toList();
+    assertThat(keys).isNotEmpty();
+    store.deleteObjects(keys);
   }
 
   private void copyObjects() {
