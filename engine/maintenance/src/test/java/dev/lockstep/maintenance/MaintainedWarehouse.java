@@ -160,6 +160,11 @@ public final class MaintainedWarehouse implements AutoCloseable {
         scheduler);
   }
 
+  /** Returns a resolver that pins through {@code retention}. Close it. */
+  public SnapshotResolver startResolver(Retention retention) {
+    return SnapshotResolver.start(retention, commits, context.nodes(), scheduler);
+  }
+
   /** Returns a throttle that waits for all its samples, also on a loaded machine. */
   public UpsertThrottle createUpsertThrottle() {
     return new UpsertThrottle(engine, scheduler, Duration.ofMinutes(5));

@@ -205,10 +205,17 @@ public final class Retention {
             .isPinned(versions);
   }
 
-  /** Like {@link #pin}, and stores the pin at once, instead of with the next rotation check. */
+  /**
+   * Like {@link #pin}, and stores the pin at once if the store accepts it. Otherwise {@link
+   * #rotateIfDue} stores it, like that of a read.
+   */
   void pinDurably(VersionSet versions) {
     RetentionRecord record = update(current -> current.pin(versions));
-    PinBackups.writeBackups(store, record.rotationCount(), versions);
+    try {
+      PinBackups.writeBackups(store, record.rotationCount(), versions);
+    } catch (LockstepException e) {
+      LOG.warn("the pin of versions={} is not stored yet: {}", versions.ranges(), e.getMessage());
+    }
   }
 
   private boolean isConfirmed(Predicate<RetentionRecord> condition) {

@@ -16,6 +16,7 @@ import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.commit.proto.RetentionProtos;
 import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.RetentionPolicy;
+import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.common.ErrorCode;
@@ -260,16 +261,7 @@ class RetentionTest {
   void backsUpTagChangesWhoseFirstBackupFailed() {
     Retention healthy = context.retention();
     healthy.createTag("deleted", oldVersion);
-    ObjectStore unavailableStore =
-        new ForwardingObjectStore(warehouse.objects) {
-          @Override
-          public void putIfAbsent(String key, byte[] content) {
-            throw new LockstepException(ErrorCode.UNAVAILABLE, "injected outage");
-          }
-        };
-    Retention failing =
-        Retention.open(
-            context.catalog(), unavailableStore, context.heads(), null, warehouse.scheduler);
+    Retention failing = openWithFailingPuts();
 
     assertFails(ErrorCode.UNAVAILABLE, () -> failing.createTag("created", oldVersion));
     assertFails(ErrorCode.CONFLICT, () -> healthy.createTag("created", oldVersion + 1));
@@ -350,6 +342,18 @@ class RetentionTest {
         context.catalog(), warehouse.objects, context.heads(), nodePolicy, warehouse.scheduler);
   }
 
+  private Retention openWithFailingPuts() {
+    ObjectStore unavailableStore =
+        new ForwardingObjectStore(warehouse.objects) {
+          @Override
+          public void putIfAbsent(String key, byte[] content) {
+            throw new LockstepException(ErrorCode.UNAVAILABLE, "injected outage");
+          }
+        };
+    return Retention.open(
+        context.catalog(), unavailableStore, context.heads(), null, warehouse.scheduler);
+  }
+
   /** The next write is applied, {@code concurrentChange} runs, and the response is lost. */
   private Retention openWithLostResponse(Runnable concurrentChange) {
     AtomicBoolean isFirstWrite = new AtomicBoolean(true);
@@ -416,6 +420,23 @@ class RetentionTest {
     warehouse.passTime(RETENTION);
     assertThat(isRetained(oldVersion)).isFalse();
     assertThat(warehouse.listKeys("pins/")).isEmpty();
+  }
+
+  @Test
+  void pinsWhileTheStoreRefusesWritesAndStoresThePinLater() {
+    loseCatalogWrites(
+        () -> {
+          try (SnapshotResolver resolver = warehouse.startResolver(openWithFailingPuts())) {
+            assertThat(
+                    resolver
+                        .createPin(new VersionSelector.Exact(oldVersion), ReadRights.ALL)
+                        .version())
+                .isEqualTo(oldVersion);
+          }
+          context.retention().rotateIfDue();
+        });
+
+    assertThat(isRetained(oldVersion)).isTrue();
   }
 
   @Test
