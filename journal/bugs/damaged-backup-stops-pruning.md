@@ -1,18 +1,17 @@
-# One damaged backup within `--keep` stopped all pruning
+# One damaged backup within `--keep` stops all pruning
 
-- Status: fixed
+- Status: open
 - Ids: opstest-3
 - Rank: 3
 - Found by: an independent tester (a model), testing backup and operations
 
-**Symptom.** After the location lost the manifest of a kept backup, `backup prune` and the schedule failed with `DATA_CORRUPTED` until that backup had expired.
+**Symptom.** After the location loses the manifest or a ledger pack of a kept backup, `backup prune` and the schedule fail with `DATA_CORRUPTED` until that backup is repaired or has expired. Deleted rows can stay for twice `--keep`.
 
-**Cause.** The pruner reads the manifest and ledger of every kept backup, and any failure ended it.
+**Cause.** The pruner reads the manifest and ledger of every kept backup to learn which objects must stay, and any failure ends it.
 
-**Fix.** It skips a backup that is damaged in two reads, with a warning. A damaged newest backup still ends it, because the expired ones may then be the only whole ones; the next backup lifts that.
+**Failed attempt.** Skipping a backup that was unreadable in two reads [lost repairable backups](pruning-deletes-backup-under-repair.md), which is worse, and was undone.
 
-**Failed attempts.** None.
+**Why it is not fixed.** A failed read does not prove a permanent loss: the next backup copies a pack again, and an operator can recover a manifest.
+Left to try: while a kept backup is unreadable, delete only objects that an expired backup's ledger shows as dropped before its version. That also needs its tags, which only its manifest has.
 
-**Cost.** The objects that only the damaged backup needs are deleted, so recovering its lost object by hand no longer repairs it after a pruning.
-
-**Tests.** `BackupPruningTest.prunesBesideAnUnreadableKeptBackup` failed without the fix. `keepsEarlierBackupsWhileTheNewestIsUnreadable` covers the exception.
+**Tests.** `BackupPruningTest.prunesBesideAnUnreadableKeptBackup` is expected to fail. `prunesAnUnreadableBackupOnceItHasExpired` shows that pruning resumes.

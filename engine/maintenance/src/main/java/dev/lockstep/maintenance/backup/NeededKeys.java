@@ -3,27 +3,16 @@ package dev.lockstep.maintenance.backup;
 import com.google.common.collect.Range;
 import com.google.common.hash.BloomFilter;
 import com.google.common.hash.Funnels;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.maintenance.proto.BackupIndex;
 import dev.lockstep.maintenance.proto.IndexedBackup;
 import dev.lockstep.storage.ObjectSummary;
-import java.util.Collections;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A superset of the keys in one range of a location that its kept backups need. */
 final class NeededKeys {
-  private static final Logger LOG = LoggerFactory.getLogger(NeededKeys.class);
-
-  /** One wrong response of the store must not cost a whole backup its objects. */
-  private static final int READ_ATTEMPT_COUNT = 2;
-
   /** A false positive only keeps an object. */
   private static final double FALSE_POSITIVE_RATE = 1e-9;
 
@@ -53,20 +42,13 @@ final class NeededKeys {
   }
 
   /**
-   * Adds the kept backups of {@code index} that an earlier call has not, except damaged ones, which
-   * cannot be restored. Throws if the newest is damaged, because the expired ones may then be the
-   * only whole ones.
+   * Adds the kept backups of {@code index} that an earlier call has not. Throws if one is
+   * unreadable: a later backup can repair it, so its objects must stay.
    */
   void addBackups(BackupIndex index) {
-    List<IndexedBackup> backups = index.getBackupsList();
-    for (IndexedBackup indexed : backups) {
+    for (IndexedBackup indexed : index.getBackupsList()) {
       if (indexed.getId() >= nextId) {
-        String key = indexed.getManifestKey();
-        if (indexed.equals(Collections.max(backups, BackupRepository.VERSION_ORDER))) {
-          addBackup(key);
-        } else {
-          addUnlessDamaged(key);
-        }
+        addBackup(indexed.getManifestKey());
         nextId = indexed.getId() + 1;
       }
     }
@@ -83,23 +65,7 @@ final class NeededKeys {
         .streamObjects(BackupRepository.ATTACHMENT_PREFIX)
         .map(ObjectSummary::key)
         .filter(key -> key.endsWith(BackupRepository.MANIFEST_SUFFIX) && !listedKeys.contains(key))
-        .forEach(this::addUnlessDamaged);
-  }
-
-  private void addUnlessDamaged(String manifestKey) {
-    for (int attemptCount = 1; attemptCount <= READ_ATTEMPT_COUNT; attemptCount++) {
-      try {
-        addBackup(manifestKey);
-        return;
-      } catch (LockstepException e) {
-        if (e.getCode() != ErrorCode.DATA_CORRUPTED) {
-          throw e;
-        }
-        if (attemptCount == READ_ATTEMPT_COUNT) {
-          LOG.warn("pruning skips the damaged backup {}: {}", manifestKey, e.getMessage());
-        }
-      }
-    }
+        .forEach(this::addBackup);
   }
 
   private void addBackup(String manifestKey) {

@@ -3,6 +3,7 @@ package dev.lockstep.maintenance.backup;
 import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.ErrorCode;
@@ -19,6 +20,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Locations with many or old backups. */
 class BackupPruningTest extends BackupFixture {
@@ -144,11 +146,36 @@ class BackupPruningTest extends BackupFixture {
     assertThat(listIds()).containsExactly(2L);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void prunesBesideAnUnreadableKeptBackup(boolean isManifestLost) {
+  @Test
+  void keepsTheObjectsOfABackupThatIsRepairedLater() {
     createReplacedBackups();
-    deleteMetadata(/* backupIndex= */ 2, isManifestLost);
+    String packKey = getHeadPackKey(backups.listBackups(LOCATION).get(2).getManifestKey());
+
+    pruneWithoutObject(packKey, Duration.ofHours(36));
+
+    var _ = backups.pruneBackups(LOCATION, Duration.ofHours(36));
+    assertThat(listIds()).containsExactly(3L, 4L);
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @Test
+  void prunesAnUnreadableBackupOnceItHasExpired() {
+    createReplacedBackups();
+    deleteMetadata(/* backupIndex= */ 2, /* isManifest= */ true);
+
+    var _ = backups.pruneBackups(LOCATION, Duration.ofHours(1));
+
+    assertThat(listIds()).containsExactly(4L);
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/damaged-backup-stops-pruning.md",
+      withExceptions = LockstepException.class)
+  void prunesBesideAnUnreadableKeptBackup() {
+    createReplacedBackups();
+    deleteMetadata(/* backupIndex= */ 2, /* isManifest= */ true);
 
     PruneReport report = backups.pruneBackups(LOCATION, Duration.ofHours(36));
 
@@ -203,8 +230,62 @@ class BackupPruningTest extends BackupFixture {
   }
 
   /** The pruner of a full location cannot make the swap of the paused backup fail. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheObjectsOfAPausedBackupAtAFullLocation(boolean isPackBeingRepaired) {
+    runBeforePutAtAFullLocation(
+        "backup-index/",
+        () -> {
+          if (isPackBeingRepaired) {
+            String manifestKey =
+                listKeys(openRepository().getStore()).stream()
+                    .filter(key -> key.endsWith(BackupRepository.MANIFEST_SUFFIX))
+                    .toList()
+                    .getLast();
+            pruneWithoutObject(getHeadPackKey(manifestKey), Duration.ofHours(1));
+          } else {
+            assertPruningNeedsQuota();
+          }
+        });
+
+    createBackup();
+
+    var _ = backups.pruneBackups(LOCATION, Duration.ofHours(1));
+    assertThat(listIds()).containsExactly(2L, 3L);
+    assertThat(listProblems()).isEmpty();
+  }
+
   @Test
-  void keepsTheObjectsOfAPausedBackupAtAFullLocation() {
+  void failsABackupThatPausedBeforeItsManifestAtAFullLocation() {
+    runBeforePutAtAFullLocation("attachments/", this::assertPruningNeedsQuota);
+
+    assertThatThrownBy(this::createBackup).hasMessageContaining("expired during the backup");
+
+    var _ = backups.pruneBackups(LOCATION, Duration.ofHours(1));
+    assertThat(listIds()).containsExactly(2L);
+    assertThat(listProblems()).isEmpty();
+  }
+
+  private void assertPruningNeedsQuota() {
+    assertThatThrownBy(() -> backups.pruneBackups(LOCATION, Duration.ofHours(1)))
+        .hasMessageContaining("raise its quota");
+  }
+
+  /** Prunes between the delete and the PUT of a repair. The pruning may fail. */
+  private void pruneWithoutObject(String key, Duration keepDuration) {
+    ObjectStore objects = openRepository().getObjects();
+    byte[] content = objects.getObject(key);
+    var _ = objects.deleteObjects(List.of(key));
+    var _ = catchThrowable(() -> backups.pruneBackups(LOCATION, keepDuration));
+    refuseWritesWhile(() -> false);
+    objects.putIfAbsent(key, content);
+  }
+
+  /**
+   * Pauses the next backup before its PUT under {@code keyPrefix}, expires the version of its tag,
+   * and runs {@code action} while the location refuses writes.
+   */
+  private void runBeforePutAtAFullLocation(String keyPrefix, Runnable action) {
     long taggedVersion = writeRow(0);
     warehouse.context.retention().createTag("old", taggedVersion);
     createBackup();
@@ -214,23 +295,17 @@ class BackupPruningTest extends BackupFixture {
     warehouse.context.retention().deleteTag("old");
     createBackupAfter(Duration.ofDays(1));
     warehouse.context.retention().createTag("again", taggedVersion);
+    writeRow(2);
     putListener =
         key -> {
-          if (key.startsWith("backup-index/")) {
+          if (key.startsWith(keyPrefix)) {
             refuseWritesWhile(() -> true);
             warehouse.context.retention().deleteTag("again");
             warehouse.passTime(RETENTION.multipliedBy(4));
-            assertThatThrownBy(() -> backups.pruneBackups(LOCATION, Duration.ofHours(1)))
-                .hasMessageContaining("raise its quota");
+            action.run();
             refuseWritesWhile(() -> false);
           }
         };
-
-    createBackup();
-
-    var _ = backups.pruneBackups(LOCATION, Duration.ofHours(1));
-    assertThat(listIds()).containsExactly(2L, 3L);
-    assertThat(listProblems()).isEmpty();
   }
 
   @ParameterizedTest
@@ -267,11 +342,15 @@ class BackupPruningTest extends BackupFixture {
   private void deleteMetadata(int backupIndex, boolean isManifest) {
     BackupRepository repository = openRepository();
     IndexedBackup backup = backups.listBackups(LOCATION).get(backupIndex);
-    String packKey = repository.readBackup(backup).getPointer().head().pack().getObjectKey();
+    String packKey = getHeadPackKey(backup.getManifestKey());
     var _ =
         repository
             .getStore()
             .deleteObjects(List.of(isManifest ? backup.getManifestKey() : "objects/" + packKey));
+  }
+
+  private String getHeadPackKey(String manifestKey) {
+    return openRepository().readBackup(manifestKey).getPointer().head().pack().getObjectKey();
   }
 
   /** Creates four backups, a day apart, of which no two share a data file. */
