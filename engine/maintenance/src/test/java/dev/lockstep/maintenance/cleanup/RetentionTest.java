@@ -427,10 +427,7 @@ class RetentionTest {
     loseCatalogWrites(
         () -> {
           try (SnapshotResolver resolver = warehouse.startResolver(openWithFailingPuts())) {
-            assertThat(
-                    resolver
-                        .createPin(new VersionSelector.Exact(oldVersion), ReadRights.ALL)
-                        .version())
+            assertThat(resolver.createPin(new VersionSelector.Exact(oldVersion)).version())
                 .isEqualTo(oldVersion);
           }
           context.retention().rotateIfDue();
