@@ -10,7 +10,7 @@
 **Cause.** The delimiter with the most matches won, and the first after a tie. Only unknown names refused a wrong choice, and `ignore` turns that off. A row was compared with the header only field by field.
 
 **Fix.** The number of matches now only selects an error message. A file is refused if two delimiters give headers that could load, or if an ignored name contains a semicolon, tab or bar. A line below one with several known names is no candidate.
-If all loaded columns hold text, `LaterHeaders` also refuses [every row that would load as a header](second-header-with-ignored-column-loads.md). A column of any other type refuses a name by itself.
+If all loaded columns hold text, `LaterHeaders` also refuses [rows that would load as a header](second-header-with-ignored-column-loads.md). A column of any other type refuses a name by itself.
 
 **Failed attempts.** Refusing every row with two column names was rejected without a run: `email` and `active` are ordinary values.
 A second tester found two regressions in the first fix. With one loaded column, it stored `Email,phone` below `email,unused`, and a header under the option `columns`. It also refused the values `sms|email|push` and `u2,active,email`.

@@ -25,7 +25,9 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.temporal.Temporal;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Calendar;
+import java.util.Collection;
 import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
@@ -99,31 +101,54 @@ final class RowEncoder {
 
   /** Adds {@code value_types} for the fields whose JSON form could load as another value. */
   private static void declareTypes(ObjectNode operation, JsonNode rows) {
-    Map<String, List<Map.Entry<String, JsonNode>>> fieldsByName = new TreeMap<>();
-    for (JsonNode row : rows) {
-      for (Map.Entry<String, JsonNode> field : row.properties()) {
+    Map<String, Map<Integer, Map.Entry<String, JsonNode>>> fieldsByName = new TreeMap<>();
+    for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+      for (Map.Entry<String, JsonNode> field : rows.required(rowIndex).properties()) {
         if (!field.getValue().isNull()) {
           fieldsByName
-              .computeIfAbsent(Ascii.toLowerCase(field.getKey()), absentKey -> new ArrayList<>())
-              .add(field);
+              .computeIfAbsent(Ascii.toLowerCase(field.getKey()), absentKey -> new TreeMap<>())
+              .put(rowIndex, field);
         }
       }
     }
-    for (List<Map.Entry<String, JsonNode>> fields : fieldsByName.values()) {
+    for (var entry : fieldsByName.entrySet()) {
+      Collection<Map.Entry<String, JsonNode>> fields = entry.getValue().values();
+      String name = fields.iterator().next().getKey();
       List<JsonNode> values = fields.stream().map(Map.Entry::getValue).toList();
-      String type;
+      String type = null;
       if (values.stream().anyMatch(JsonNode::isBinary)) {
         type = "BLOB";
       } else if (values.stream().allMatch(JsonNode::isFloat)) {
         type = "FLOAT";
-      } else {
-        // Among other numbers a float has no type of its own, so it is sent with all its digits.
+      } else if (values.stream().anyMatch(RowEncoder::isNonFinite)) {
+        // Only FLOAT and DOUBLE take these values, and both keep a widened float.
         fields.stream().filter(field -> field.getValue().isFloat()).forEach(RowEncoder::widenFloat);
-        type = values.stream().anyMatch(RowEncoder::isNonFinite) ? "DOUBLE" : null;
+        type = "DOUBLE";
+      } else {
+        markFloats(operation, name, entry.getValue());
       }
       if (type != null) {
-        operation.withObjectProperty("value_types").put(fields.get(0).getKey(), type);
+        operation.withObjectProperty("value_types").put(name, type);
       }
+    }
+  }
+
+  /** Adds {@code float_rows} for the floats that the node must widen if their column is DOUBLE. */
+  private static void markFloats(
+      ObjectNode operation, String name, Map<Integer, Map.Entry<String, JsonNode>> fieldsByRow) {
+    BitSet floatRows = new BitSet();
+    fieldsByRow.forEach(
+        (rowIndex, field) -> {
+          if (field.getValue().isFloat()) {
+            if (Math.abs(field.getValue().floatValue()) >= MAX_EXACT_FLOAT) {
+              widenFloat(field);
+            } else {
+              floatRows.set(rowIndex);
+            }
+          }
+        });
+    if (!floatRows.isEmpty()) {
+      operation.withObjectProperty("float_rows").put(name, floatRows.toByteArray());
     }
   }
 

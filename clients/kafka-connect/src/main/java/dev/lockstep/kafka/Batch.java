@@ -26,7 +26,7 @@ final class Batch {
   /** With the deletes and the positions, this stays below the operation limit of a commit. */
   private static final int MAX_TABLE_COUNT = 1_000;
 
-  /** The positions of a partition take up to five operations. */
+  /** The positions of a partition take up to six operations. */
   static final int MAX_PARTITION_COUNT = 1_000;
 
   private static final int MAX_KEYS_PER_DELETE = 1_000;

@@ -89,8 +89,8 @@ final class KafkaTopicLogs implements TopicLogs {
               });
     } catch (AuthorizationException e) {
       throw new ConnectException(
-          "the sink needs the permission DescribeConfigs on topics=%s, to detect expired tombstones"
-              .formatted(topics),
+          "the sink needs the permission DescribeConfigs on topics=%s, to detect expired tombstones; if none of them is compacted, you can set %s=false instead"
+              .formatted(topics, SinkConfig.CHECK_TOMBSTONES),
           e);
     }
     return retentions;

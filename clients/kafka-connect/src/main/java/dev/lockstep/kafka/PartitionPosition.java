@@ -71,7 +71,9 @@ final class PartitionPosition {
             compactionPrefix,
             tombstoneRetentionMillis,
             selectPrefix(positions, compactionPrefix),
-            /* isFirstLoad= */ storedPosition == null);
+            /* isFirstLoad= */ storedPosition == null,
+            getOffset(),
+            range.startOffset());
   }
 
   private static NavigableMap<String, Long> selectPrefix(

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
@@ -30,6 +31,7 @@ final class SinkConfig extends AbstractConfig {
   static final String TABLES = "lockstep.tables";
   private static final String ROUTE_FIELD = "lockstep.route-field";
   static final String ADD_COLUMNS = "lockstep.add-columns";
+  static final String CHECK_TOMBSTONES = "lockstep.check-tombstones";
   private static final String COMMIT_INTERVAL_MS = "lockstep.commit-interval-ms";
   private static final String KAFKA_PREFIX = "lockstep.kafka.";
   private static final String CONSUMER_PREFIX = "consumer.override.";
@@ -75,6 +77,12 @@ final class SinkConfig extends AbstractConfig {
               false,
               Importance.MEDIUM,
               "Whether an unknown field adds a column. Otherwise its record is invalid.")
+          .define(
+              CHECK_TOMBSTONES,
+              ConfigDef.Type.BOOLEAN,
+              true,
+              Importance.LOW,
+              "Whether a task fails if compaction may have removed an unread tombstone.")
           .define(
               COMMIT_INTERVAL_MS,
               ConfigDef.Type.INT,
@@ -148,6 +156,21 @@ final class SinkConfig extends AbstractConfig {
     return tablesByRoute.isEmpty()
         ? List.of(new TableName(getDataset(), route))
         : tablesByRoute.getOrDefault(route, List.of());
+  }
+
+  /** Returns the tables that records of {@code topic} can reach, or empty if that can be any. */
+  Optional<List<TableName>> findReachableTables(String topic) {
+    // A transformation can change the topic.
+    if (getRouteField() == null && originalsStrings().getOrDefault("transforms", "").isBlank()) {
+      return Optional.of(listTables(topic));
+    }
+    return tablesByRoute.isEmpty()
+        ? Optional.empty()
+        : Optional.of(tablesByRoute.values().stream().flatMap(List::stream).toList());
+  }
+
+  boolean checksTombstones() {
+    return getBoolean(CHECK_TOMBSTONES);
   }
 
   HttpConfig getHttpConfig() {

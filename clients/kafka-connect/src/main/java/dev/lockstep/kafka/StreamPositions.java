@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import dev.lockstep.client.Changes;
+import dev.lockstep.common.LockstepException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -34,6 +35,9 @@ final class StreamPositions {
     // Positions first: another task may move one beyond an end offset that was read earlier.
     NavigableMap<String, Long> stored = new TreeMap<>(fetchPositions());
     tombstoneRetentions = fetchTombstoneRetentions(partitions);
+    TableCache tables = new TableCache(services.client());
+    Map<String, Long> checkedRetentions =
+        Map.copyOf(Maps.filterKeys(tombstoneRetentions, topic -> mayDeleteRows(topic, tables)));
     services
         .logs()
         .fetchRanges(partitions)
@@ -45,13 +49,34 @@ final class StreamPositions {
                         services,
                         partition,
                         range,
-                        tombstoneRetentions.getOrDefault(
+                        checkedRetentions.getOrDefault(
                             partition.topic(), TombstoneDeadline.UNLIMITED_RETENTION),
                         stored)));
     recordEndOffsets();
   }
 
+  /** A tombstone deletes only from a table with a primary key, which a missing table may get. */
+  private boolean mayDeleteRows(String topic, TableCache tables) {
+    try {
+      return services
+          .config()
+          .findReachableTables(topic)
+          .map(
+              names ->
+                  names.stream().anyMatch(name -> !tables.getTable(name).getKeyColumns().isEmpty()))
+          .orElse(true);
+    } catch (LockstepException e) {
+      if (LoadSession.isRecoverable(e)) {
+        throw e;
+      }
+      return true;
+    }
+  }
+
   private Map<String, Long> fetchTombstoneRetentions(Set<TopicPartition> partitions) {
+    if (!services.config().checksTombstones()) {
+      return Map.of();
+    }
     return services
         .logs()
         .fetchTombstoneRetentions(

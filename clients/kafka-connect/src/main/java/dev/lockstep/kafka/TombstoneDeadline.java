@@ -1,6 +1,5 @@
 package dev.lockstep.kafka;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.primitives.Longs;
@@ -21,7 +20,8 @@ import org.apache.kafka.connect.errors.DataException;
  * <p>The <i>read time</i> is a time at which the log ended at or before the position, or at which
  * its load began. A later tombstone stays for {@code delete.retention.ms} from then. The stream
  * {@code kafka-compaction/CONNECTOR/TOPIC/PARTITION/TOPIC_ID/RETENTION_MS} stores that time in
- * epoch milliseconds. See journal/bugs/kafka-expired-tombstone-is-skipped.md.
+ * epoch milliseconds, and the stream with the suffix {@code offset} stores the lowest position for
+ * which it holds. See journal/bugs/kafka-expired-tombstone-is-skipped.md.
  */
 final class TombstoneDeadline {
   /** The retention of a topic that is not compacted. */
@@ -29,6 +29,16 @@ final class TombstoneDeadline {
 
   /** The read time is sampled, and stored, about this often in each retention period. */
   private static final int UPDATES_PER_PERIOD = 20;
+
+  /**
+   * A running task samples the read time only at its idle checks, so it cannot tell a shorter lag
+   * from none.
+   */
+  private static final long MIN_DETECTED_LAG_MILLIS =
+      LoadSession.IDLE_CHECK_INTERVAL.multipliedBy(3).toMillis();
+
+  /** The read time after the position was moved back. */
+  private static final long UNKNOWN_TIME = 0;
 
   private final InstantSource wallClock;
   private final String dataset;
@@ -38,8 +48,14 @@ final class TombstoneDeadline {
   /** The times at which the log had end offsets that the position has not reached yet. */
   private final NavigableMap<Long, Long> timesByEndOffset = new TreeMap<>();
 
-  private Map<String, Long> storedTimes;
+  private Map<String, Long> storedValues;
   private long readMillis;
+
+  /** The lowest position for which the read time holds. */
+  private long readOffset;
+
+  /** Whether this session has sampled the read time, and has run since. */
+  private boolean isSampled = true;
 
   /** The topic's retention, or a shorter one that it had at the read time. */
   private long retentionMillis;
@@ -47,26 +63,39 @@ final class TombstoneDeadline {
   /**
    * @param positions the streams that start with {@code prefix}
    * @param isFirstLoad whether the partition has no position, so that no stored time applies
+   * @param startOffset the start of the log. A move back to it begins a new load
    */
   TombstoneDeadline(
       TaskServices services,
       String prefix,
       long topicRetentionMillis,
       Map<String, Long> positions,
-      boolean isFirstLoad) {
+      boolean isFirstLoad,
+      long position,
+      long startOffset) {
     this.wallClock = services.wallClock();
     this.dataset = services.config().getDataset();
     this.prefix = prefix;
     this.topicRetentionMillis = topicRetentionMillis;
-    this.storedTimes =
+    Map<String, Long> storedTimes =
+        Maps.filterKeys(positions, name -> Longs.tryParse(name.substring(prefix.length())) != null);
+    this.storedValues =
         Map.copyOf(
             Maps.filterKeys(
-                positions, name -> Longs.tryParse(name.substring(prefix.length())) != null));
+                positions,
+                name -> storedTimes.containsKey(name) || name.equals(formatOffsetStream())));
     this.readMillis = wallClock.millis();
+    this.readOffset = position;
     this.retentionMillis = topicRetentionMillis;
-    if (!isFirstLoad) {
+    long storedOffset = storedValues.getOrDefault(formatOffsetStream(), position);
+    boolean isMovedBack = position < storedOffset;
+    if (!isFirstLoad
+        && !(isMovedBack && position == startOffset)
+        && services.config().checksTombstones()) {
       for (var stored : storedTimes.entrySet()) {
-        readMillis = Math.min(readMillis, stored.getValue());
+        isSampled = false;
+        readOffset = Math.min(position, storedOffset);
+        readMillis = isMovedBack ? UNKNOWN_TIME : Math.min(readMillis, stored.getValue());
         retentionMillis =
             Math.min(retentionMillis, Long.parseLong(stored.getKey().substring(prefix.length())));
       }
@@ -75,20 +104,24 @@ final class TombstoneDeadline {
 
   /** Returns an error if {@code gap}, which was just fetched, may have held a tombstone. */
   Optional<DataException> checkGap(TopicPartition partition, Range<Long> gap) {
-    if (wallClock.millis() - readMillis < retentionMillis) {
+    if (wallClock.millis() - readMillis
+        < Math.max(retentionMillis, isSampled ? MIN_DETECTED_LAG_MILLIS : 0)) {
       return Optional.empty();
     }
     return Optional.of(
         new DataException(
-            "%s has no records from offset=%d to offset=%d, and was not read to its end since %s, for longer than delete.retention.ms=%d, so compaction may have removed unread tombstones. Empty its tables and delete its position to load it again; to keep rows that may be deleted, run 'lockstep position delete %s %s'. Then restart the task, and raise delete.retention.ms if this recurs"
+            "%s has no records from offset=%d to offset=%d, and was not read to its end since %s, so compaction with delete.retention.ms=%d may have removed unread tombstones. To load again, stop the connector, empty its tables, and delete the positions of all partitions of all topics that load into them, also those of other connectors. To keep rows that may be deleted, run 'lockstep position delete %s %s', and restart the task. If this recurs, raise delete.retention.ms, or accept all gaps with %s=false"
                 .formatted(
                     partition,
                     gap.lowerEndpoint(),
                     gap.upperEndpoint(),
-                    Instant.ofEpochMilli(readMillis),
+                    readMillis == UNKNOWN_TIME
+                        ? "its position was moved back"
+                        : Instant.ofEpochMilli(readMillis),
                     retentionMillis,
                     dataset,
-                    Iterables.getFirst(storedTimes.keySet(), formatStream()))));
+                    formatStream(),
+                    SinkConfig.CHECK_TOMBSTONES)));
   }
 
   boolean isLimited() {
@@ -110,22 +143,34 @@ final class TombstoneDeadline {
     Map<Long, Long> passed = timesByEndOffset.headMap(position, /* inclusive= */ true);
     if (!passed.isEmpty()) {
       readMillis = Collections.max(passed.values());
+      readOffset = Collections.max(passed.keySet());
+      isSampled = true;
       retentionMillis = topicRetentionMillis;
       passed.clear();
     }
   }
 
   boolean needsCommit() {
-    return !selectTimesToStore().equals(storedTimes);
+    return !selectValuesToStore().equals(storedValues);
   }
 
-  private Map<String, Long> selectTimesToStore() {
+  private Map<String, Long> selectValuesToStore() {
     if (!isLimited()) {
       return Map.of();
     }
-    long stored = storedTimes.getOrDefault(formatStream(), readMillis);
-    boolean isRecent = Math.abs(readMillis - stored) <= retentionMillis / UPDATES_PER_PERIOD;
-    return Map.of(formatStream(), isRecent ? stored : readMillis);
+    Long storedMillis = storedValues.get(formatStream());
+    Long storedOffset = storedValues.get(formatOffsetStream());
+    if (storedMillis != null
+        && storedOffset != null
+        && storedOffset <= readOffset
+        && Math.abs(readMillis - storedMillis) <= retentionMillis / UPDATES_PER_PERIOD) {
+      return Map.of(formatStream(), storedMillis, formatOffsetStream(), storedOffset);
+    }
+    return Map.of(formatStream(), readMillis, formatOffsetStream(), readOffset);
+  }
+
+  private String formatOffsetStream() {
+    return prefix + "offset";
   }
 
   private String formatStream() {
@@ -133,23 +178,23 @@ final class TombstoneDeadline {
   }
 
   void addAdvance(Changes changes) {
-    var difference = Maps.difference(storedTimes, selectTimesToStore());
+    var difference = Maps.difference(storedValues, selectValuesToStore());
     difference
         .entriesOnlyOnLeft()
-        .forEach((name, millis) -> changes.deletePosition(dataset, name, millis));
+        .forEach((name, value) -> changes.deletePosition(dataset, name, value));
     difference
         .entriesOnlyOnRight()
-        .forEach((name, millis) -> changes.advancePosition(dataset, name, null, millis));
+        .forEach((name, value) -> changes.advancePosition(dataset, name, null, value));
     difference
         .entriesDiffering()
         .forEach(
-            (name, times) ->
-                changes.advancePosition(dataset, name, times.leftValue(), times.rightValue()));
+            (name, values) ->
+                changes.advancePosition(dataset, name, values.leftValue(), values.rightValue()));
   }
 
   /** No other call may change this object between {@link #addAdvance} and this one. */
   void recordCommit(long position) {
-    storedTimes = selectTimesToStore();
+    storedValues = selectValuesToStore();
     passOffset(position);
   }
 }

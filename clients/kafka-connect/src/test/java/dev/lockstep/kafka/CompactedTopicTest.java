@@ -34,7 +34,10 @@ class CompactedTopicTest extends SinkTestBase {
     topics.now = topics.now.plus(RETENTION);
 
     assertThatThrownBy(startWorker()::loadAllRecords)
-        .hasMessageContainingAll("from offset=2 to offset=3", getReadTime().getKey());
+        .hasMessageContainingAll(
+            "from offset=2 to offset=3",
+            getReadTime().getKey(),
+            "positions of all partitions of all topics");
     assertThat(dataset.listPositions().values()).containsExactly(2L);
 
     cluster.client.commitChanges(
@@ -100,6 +103,84 @@ class CompactedTopicTest extends SinkTestBase {
     assertThat(dataset.countRows("vehicles")).isEqualTo(2);
   }
 
+  @Test
+  void failsAtAGapAfterThePositionIsMovedBack() throws Exception {
+    loadGapAndStoreLaterReadTime();
+    dataset.movePosition(1L);
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      assertThatThrownBy(startWorker()::loadAllRecords)
+          .hasMessageContainingAll("moved back", getReadTime().getKey());
+    }
+    assertThat(dataset.listPositions().values()).containsExactly(1L);
+  }
+
+  @Test
+  void loadsAgainAfterThePositionIsMovedToTheStart() throws Exception {
+    loadGapAndStoreLaterReadTime();
+    dataset.movePosition(0L);
+
+    startWorker().loadAllRecords();
+
+    assertThat(dataset.listPositions().values()).containsExactly(3L);
+  }
+
+  private void loadGapAndStoreLaterReadTime() throws Exception {
+    addVehicleAfterGap(2);
+    worker.loadAllRecords();
+    topics.now = topics.now.plus(RETENTION);
+    worker.triggerIdleCheck();
+    worker.pollUntil(() -> getReadTime().getValue() == topics.now.toEpochMilli());
+  }
+
+  @Test
+  void passesGapsBetweenTwoSamplesOfARunningTask() throws Exception {
+    log.tombstoneRetentionMillis = 0L;
+    FakeWorker restarted = startWorker();
+    restarted.loadAllRecords();
+    topics.now = topics.now.plus(LoadSession.IDLE_CHECK_INTERVAL);
+    addVehicleAfterGap(2);
+
+    restarted.loadAllRecords();
+
+    assertThat(dataset.countRows("vehicles")).isEqualTo(2);
+  }
+
+  @Test
+  void passesGapsIfNoTableHasAKey() throws Exception {
+    FakeWorker restarted = restartKeylessLoadAfterRetention();
+
+    restarted.loadAllRecords();
+
+    assertThat(dataset.countRows("vehicles")).isEqualTo(2);
+  }
+
+  @Test
+  void failsAtAGapIfATransformationCanSelectATableWithAKey() throws Exception {
+    FakeWorker restarted =
+        restartKeylessLoadAfterRetention("lockstep.tables=vehicles,depots", "transforms=route");
+
+    assertThatThrownBy(restarted::loadAllRecords).hasMessageContaining("unread tombstones");
+  }
+
+  private FakeWorker restartKeylessLoadAfterRetention(String... settings) throws Exception {
+    dataset = cluster.createDataset("vehicles (id BIGINT)", "depots (id BIGINT PRIMARY KEY)");
+    startWorker(settings).loadAllRecords();
+    addVehicleAfterGap(2);
+    topics.now = topics.now.plus(RETENTION);
+    return startWorker(settings);
+  }
+
+  @Test
+  void passesGapsIfTheCheckIsDisabled() throws Exception {
+    addVehicleAfterGap(2);
+    topics.now = topics.now.plus(RETENTION);
+
+    startWorker("lockstep.check-tombstones=false").loadAllRecords();
+
+    assertThat(dataset.countRows("vehicles")).isEqualTo(2);
+  }
+
   private void addVehicle(int id) {
     topics.addRecord("vehicles", null, Map.of("id", id));
   }
@@ -113,7 +194,7 @@ class CompactedTopicTest extends SinkTestBase {
     return Iterables.getOnlyElement(
         Maps.filterKeys(
                 cluster.client.listPositions(dataset.name),
-                stream -> stream.startsWith("kafka-compaction/"))
+                stream -> stream.matches("kafka-compaction/.*/\\d+"))
             .entrySet());
   }
 }

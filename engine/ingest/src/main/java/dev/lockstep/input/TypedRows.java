@@ -15,6 +15,7 @@ import dev.lockstep.staging.ColumnMatcher;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,15 +33,23 @@ public final class TypedRows implements RowSource {
 
   private final RowSource rows;
   private final SortedMap<String, String> typesByName;
+  private final SortedMap<String, BitSet> floatRowsByName;
 
-  /** {@code typesByName} maps the names of fields to the names of types. */
-  public TypedRows(RowSource rows, Map<String, String> typesByName) {
+  /**
+   * Both maps have the names of fields as keys.
+   *
+   * @param typesByName the names of the declared types
+   * @param floatRowsByName the indexes of the rows in which a field of mixed types is a float
+   */
+  public TypedRows(
+      RowSource rows, Map<String, String> typesByName, Map<String, BitSet> floatRowsByName) {
     if (!TYPE_NAMES.containsAll(typesByName.values())) {
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST, "each type in value_types must be one of " + TYPE_NAMES);
     }
     this.rows = rows;
     this.typesByName = new TreeMap<>(typesByName);
+    this.floatRowsByName = new TreeMap<>(floatRowsByName);
   }
 
   @Override
@@ -64,13 +73,23 @@ public final class TypedRows implements RowSource {
           declared.set(index, new Column(column.id(), column.name(), type, column.nullable()));
           convertedIndexes.add(index);
         });
-    return convertedIndexes.isEmpty()
+    // Every other type takes the shortest text of a float.
+    Map<Integer, BitSet> widenedRowsByIndex = new TreeMap<>();
+    floatRowsByName.forEach(
+        (name, floatRows) -> {
+          Integer index = matcher.findIndex(name);
+          if (index != null && matcher.getColumn(index).type().kind() == TypeKind.DOUBLE) {
+            widenedRowsByIndex.put(index, floatRows);
+          }
+        });
+    return convertedIndexes.isEmpty() && widenedRowsByIndex.isEmpty()
         ? rows.openReader(schema)
         : new Reader(
             rows.openReader(
                 TableSchema.create(declared, listUnconvertedKeys(schema, declared), List.of())),
             schema,
-            convertedIndexes);
+            convertedIndexes,
+            widenedRowsByIndex);
   }
 
   /** The reader needs the key columns, which refuse fractions of a microsecond. */
@@ -90,15 +109,23 @@ public final class TypedRows implements RowSource {
   public void updateFingerprint(Hasher hasher) {
     rows.updateFingerprint(hasher);
     hasher.putString(typesByName.toString(), UTF_8);
+    hasher.putString(floatRowsByName.toString(), UTF_8);
   }
 
   private static final class Reader implements RowReader {
     private final RowReader source;
     private final List<Column> columns;
     private final Set<Integer> convertedIndexes;
+    private final Map<Integer, BitSet> widenedRowsByIndex;
     private final ValueConverter converter;
+    private int rowIndex;
 
-    Reader(RowReader source, TableSchema schema, Set<Integer> convertedIndexes) {
+    Reader(
+        RowReader source,
+        TableSchema schema,
+        Set<Integer> convertedIndexes,
+        Map<Integer, BitSet> widenedRowsByIndex) {
+      this.widenedRowsByIndex = widenedRowsByIndex;
       this.source = source;
       this.columns = schema.columns();
       this.convertedIndexes = convertedIndexes;
@@ -116,9 +143,17 @@ public final class TypedRows implements RowSource {
           Object value = row[index];
           row[index] = value == null ? null : converter.convertValue(value, columns.get(index));
         }
+        for (var widened : widenedRowsByIndex.entrySet()) {
+          int index = widened.getKey();
+          if (widened.getValue().get(rowIndex) && row[index] instanceof Double number) {
+            // A cast to float would round a second time.
+            row[index] = (double) Float.parseFloat(number.toString());
+          }
+        }
       } catch (InvalidInputException e) {
         throw e.withPosition(describePosition());
       }
+      rowIndex++;
       return row;
     }
 

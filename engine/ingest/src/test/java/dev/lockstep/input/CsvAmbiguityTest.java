@@ -68,6 +68,8 @@ class CsvAmbiguityTest {
         "sender,recipient\nann,bob\n\uFEFFRecipient,Sender\nbob,ann\n",
         "sender,recipient\nann,bob\nfolder,sender\ninbox,ann\n",
         "sender,recipient\nann,bob\nsender,phone\nann,555\n",
+        "sender,recipient\nann,bob\nphone,recipient\n555,bob\n",
+        "sender,recipient,folder\nann,bob,inbox\nsender,phone,fax\nann,555,556\n",
         "sender\nann\nsender\nbob\n",
         "sender\nann\nrecipient\nbob\n"
       })
@@ -82,6 +84,9 @@ class CsvAmbiguityTest {
         "sender,subject,recipient\nann,hello,bob\nsender,recipient,size\nann,bob,3\n",
         "sender,recipient\nann,bob\nphone,sender\n555,ann\n",
         "sender,subject\nann,hello\nsubject,sender\nhello,bob\n",
+        "sender,recipient,total\nann,bob,6\nFolder,2024,2025-01\ninbox,7,8\n",
+        "sender,recipient,total\nann,bob,6\nfolder,0,1\ninbox,7,8\n",
+        "sender,recipient,total\nann,bob,6\nSender,0,1\nann,7,8\n",
         "Folder,North\nsender,recipient\nann,bob\n",
         "Folder,North\nsender,subject\nann,hello\n",
         "Folder,North\nMonth,May\nsender,recipient\nann,bob\n"
@@ -135,6 +140,15 @@ class CsvAmbiguityTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/csv-value-is-taken-for-a-header.md",
+      withExceptions = AssertionError.class)
+  void refusesSecondHeaderWithAnotherCaseAndAnUnknownName() {
+    assertThatThrownBy(() -> readRows("sender,recipient\nann,bob\nSender,phone\n", Map.of()))
+        .isInstanceOf(InvalidInputException.class);
+  }
+
+  @Test
   void refusesSecondHeaderWithAnotherCaseAndANumericName() {
     assertThatThrownBy(() -> readRows("sender,total\nann,6\nSender,2024\nbob,7\n", IGNORE))
         .isInstanceOf(InvalidInputException.class);
@@ -148,6 +162,26 @@ class CsvAmbiguityTest {
                     "sender,recipient,source\nann,bob,web\nfolder,id,source\ninbox,7,web\n",
                     IGNORE))
         .isInstanceOf(InvalidInputException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sender,recipient\nann,bob\nSENDER,bob\n",
+        "sender,recipient,folder\nann,bob,inbox\nann,bob,folder\n"
+      })
+  void readsRowWithOneValueThatIsItsColumnsName(String text) {
+    assertThat(readRows(text, Map.of())).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sender,recipient,group\nann,bob@example.com,folder\n",
+        "sender,recipient,rank\nID,Idaho,2\n"
+      })
+  void readsRowWithAColumnNameBesideDataAmongIgnoredColumns(String text) {
+    assertThat(readRows(text, IGNORE)).hasSize(1);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +23,14 @@ import org.jspecify.annotations.Nullable;
 final class LaterHeaders {
   private static final CharMatcher BYTE_ORDER_MARK = CharMatcher.is('\uFEFF');
 
+  /** An email address, or a number that does not start like the year in a pivot table's header. */
+  private static final Pattern DATA_VALUE =
+      Pattern.compile("[^@\\s]++@\\S++|(?!(19|20)\\d\\d)-?\\d[\\d.,]*+");
+
   private final List<String> names;
   private final int[] loadedIndexes;
   private final Set<String> columnNames;
-
+  private final Set<String> exactColumnNames;
   private final Set<String> headerNames;
   private final boolean ignoresUnknownColumns;
 
@@ -42,6 +47,7 @@ final class LaterHeaders {
             .filter(index -> matcher.hasColumn(header.names().get(index)))
             .toArray();
     columnNames = createNameSet(matcher.listColumnNames());
+    exactColumnNames = Set.copyOf(matcher.listColumnNames());
     headerNames = createNameSet(names);
     ignoresUnknownColumns = options.ignoresUnknownColumns();
     checksOtherHeaders =
@@ -91,11 +97,31 @@ final class LaterHeaders {
     if (foundNames.isEmpty()) {
       return false;
     }
-    return ignoresUnknownColumns
+    return (ignoresUnknownColumns && (foundNames.size() > 1 || !isDataRow(fields)))
         || foundNames.size() == valueCount
-        || Arrays.stream(loadedIndexes).anyMatch(index -> repeatsName(fields, index))
+        || continuesHeader(fields)
         || (2 * foundNames.size() > loadedIndexes.length
             && foundNames.stream().anyMatch(headerNames::contains));
+  }
+
+  /** Files of one writer keep the letter case of their names, and mostly their first column. */
+  private boolean continuesHeader(@Nullable String[] fields) {
+    int[] repeatedIndexes =
+        Arrays.stream(loadedIndexes)
+            .filter(index -> trimField(fields[index]).equals(names.get(index)))
+            .toArray();
+    return repeatedIndexes.length > 0
+        && (repeatedIndexes[0] == 0 || 2 * repeatedIndexes.length >= loadedIndexes.length);
+  }
+
+  /** Returns whether the line has a data value, and no loaded field that indicates a header. */
+  private boolean isDataRow(@Nullable String[] fields) {
+    return Arrays.stream(fields).anyMatch(field -> DATA_VALUE.matcher(trimField(field)).matches())
+        && Arrays.stream(loadedIndexes)
+            .noneMatch(
+                index ->
+                    repeatsName(fields, index)
+                        || exactColumnNames.contains(trimField(fields[index])));
   }
 
   private static Set<String> createNameSet(List<String> names) {

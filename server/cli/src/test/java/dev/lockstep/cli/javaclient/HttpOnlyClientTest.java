@@ -175,6 +175,29 @@ class HttpOnlyClientTest extends JavaClientTestBase {
   }
 
   @Test
+  void storesFloatsAmongOtherNumbersAlikeAfterSql() {
+    String table = createTable("id INT, a DECIMAL(38,18), b DECIMAL(10,2), c JSON, d DOUBLE");
+    List<Map<String, ?>> rows =
+        List.of(
+            Map.of("id", 1, "a", 20, "b", "20", "c", 20, "d", 19.99),
+            Map.of("id", 2, "a", 19.99f, "b", 19.99f, "c", 19.99f, "D", 19.99f));
+
+    http.commitChanges(table, new Changes().appendRows(table, rows));
+    http.commitChanges(
+        table + "-sql",
+        new Changes().executeSql("DELETE FROM " + table + " WHERE id = 0").appendRows(table, rows));
+
+    String sql =
+        "SELECT a::VARCHAR, b::VARCHAR, c::VARCHAR, d, count(*) FROM %s GROUP BY ALL ORDER BY 1"
+            .formatted(table);
+    assertThat(http.query(Query.of(sql)).getRows())
+        .map(List::toArray)
+        .containsExactly(
+            new Object[] {"19.990000000000000000", "19.99", "19.99", (double) 19.99f, 2L},
+            new Object[] {"20.000000000000000000", "20.00", "20", 19.99, 2L});
+  }
+
+  @Test
   void storesFloatsAndBytesInColumnsThatTheCommitReplaces() {
     String table = createTable("a FLOAT");
     Function<List<Map<String, ?>>, Changes> createChanges =

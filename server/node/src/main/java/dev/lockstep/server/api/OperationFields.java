@@ -26,6 +26,8 @@ import dev.lockstep.staging.StagedFile;
 import dev.lockstep.transaction.Operation;
 import dev.lockstep.transaction.RowInput;
 import java.io.IOException;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +41,16 @@ import org.jspecify.annotations.Nullable;
 /** One element of {@code operations}. Its fields may come in any order. */
 final class OperationFields {
   private static final Set<String> ROW_FIELDS =
-      Set.of("table", "rows", "value_types", "part", "options", "table_id", "files", "key_hashes");
+      Set.of(
+          "table",
+          "rows",
+          "value_types",
+          "float_rows",
+          "part",
+          "options",
+          "table_id",
+          "files",
+          "key_hashes");
   private static final Map<String, Set<String>> FIELDS_BY_OPERATION =
       Map.of(
           "append",
@@ -79,6 +90,7 @@ final class OperationFields {
   private @Nullable RowSource rows;
   private @Nullable String part;
   private Map<String, String> valueTypes = Map.of();
+  private final Map<String, BitSet> floatRows = new HashMap<>();
   private Map<String, String> optionTexts = Map.of();
   private InputOptions options = InputOptions.DEFAULT;
   private @Nullable Long tableId;
@@ -144,6 +156,8 @@ final class OperationFields {
       case "rows" -> rows = JsonRows.read(reader.getParser());
       case "part" -> part = reader.readString();
       case "value_types" -> valueTypes = reader.readStringMap();
+      case "float_rows" ->
+          reader.readObject(field -> floatRows.put(field, reader.readEncoded(BitSet::valueOf)));
       case "options" -> {
         optionTexts = reader.readStringMap();
         options = InputOptions.parse(optionTexts);
@@ -185,8 +199,9 @@ final class OperationFields {
     if (Sets.intersection(names, Set.of("rows", "part", "files")).size() != 1) {
       throw createError("needs exactly one of \"rows\", \"part\" and \"files\"");
     }
-    if (!valueTypes.isEmpty() && rows == null) {
-      throw createError("has \"value_types\", which apply only to \"rows\"");
+    boolean declaresTypes = !valueTypes.isEmpty() || !floatRows.isEmpty();
+    if (declaresTypes && rows == null) {
+      throw createError("has \"value_types\" or \"float_rows\", which apply only to \"rows\"");
     }
     if (part != null) {
       return RowInput.of(parts.openPart(part, options));
@@ -197,7 +212,7 @@ final class OperationFields {
     if (rows == null) {
       return getStagedRows(requireNonNull(files));
     }
-    return RowInput.of(valueTypes.isEmpty() ? rows : new TypedRows(rows, valueTypes));
+    return RowInput.of(declaresTypes ? new TypedRows(rows, valueTypes, floatRows) : rows);
   }
 
   private RowInput getStagedRows(List<DataFile> dataFiles) {
