@@ -26,6 +26,19 @@ They are then cast to 38 digits with the largest scale, so a value is exact or a
 - Pruning and stored deletes evaluate constants on their own, and still rounded them. Such a constant now counts as unknown.
 - DuckDB cannot serialize the scan of a system table, so the check missed those statements. They now get a stub.
 
+## Gaps in the first fix
+
+Found by: an independent tester (a model), testing this fix.
+
+- atksql-1, rank 2: `VALUES (sum), (0.250), (0.125)` still gave 0.13, and was refused in the other order. The probe omits a row with the shape of an earlier one, so 0.125 was never seen, or got no cast.
+  A shape now includes trailing zeros and short arguments, a row with an inner operand stays, and all cells of a column or list are cast. Keeping every marked row would make the plan grow with the data.
+- atksql-2, rank 3: a materialized view of release 0.3.0 with such an expression blocked the restore and replacement of its table, which define its rollup again.
+  If that fails, the old rollup is now kept, provided that its columns have the same ids, names and types.
+- atksql-7, rank 3: `UNPIVOT`, fields of structs, the `ORDER BY sum(x)` of a union, and a `GROUP BY` expression with other qualifiers were refused.
+  The first two are now operands, such a key becomes an ordinal (`SetOperationKeys`), and the alias of a query's only table is ignored when expressions are matched.
+
+Each has a test in `CommonDecimalTypeTest` that failed without the fix, and the three scripts hold. [Some refusals](wide-decimals-are-refused.md) remain, and [strings](string-beside-decimal-is-rounded.md) are rounded.
+
 ## Cost
 
 A statement with a decimal is planned once more: per shape if Java runs it, else each time. One that needs the casts runs in DuckDB, reads no partial aggregates, and cannot define a materialized view.

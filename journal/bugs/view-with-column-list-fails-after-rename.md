@@ -14,3 +14,7 @@
 **Cost.** Two optional fields. A node or a signature without them refuses the view as before, so they need no feature. The columns of an inner view have no ids, so a rename that reaches the view through one still makes it fail, as the manual says.
 
 **Tests.** `ViewSignatureTest.followsARenamedColumnThatItReadsByPosition` failed without the fix. `doesNotTakeAnotherColumnForARenamedOne` and `failsIfARenamedColumnCapturesAnAlias` check the refusals.
+
+**A regression of this fix** (atksql-3, rank 2; found by an independent tester, a model). `CREATE VIEW v(tax, gross) AS SELECT COLUMNS('^eur_') FROM t` returned other columns after `net` was renamed to `eur_net`: the ids were in place, but the pattern selects by name.
+A view now records ids only if it has nothing but plain stars, and no `BY NAME`, `NATURAL`, `USING` or `PIVOT`; and an id does not count if the text has the column's old name. Other views fail after a rename, as before the fix.
+`failsAfterARenameIfItAlsoSelectsColumnsByName` (three of four cases) and `failsIfAColumnThatItFiltersSwapsItsName` failed without that, and the script holds.

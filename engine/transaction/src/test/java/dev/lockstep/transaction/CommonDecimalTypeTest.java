@@ -4,11 +4,21 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.commit.Attempt;
+import dev.lockstep.commit.Committer;
+import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ReadSet;
+import dev.lockstep.format.schema.TableName;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** DuckDB would round a value to the scale of a 38-digit DECIMAL beside it. */
 class CommonDecimalTypeTest extends WarehouseTestBase {
@@ -112,6 +122,99 @@ class CommonDecimalTypeTest extends WarehouseTestBase {
             warehouse.query(
                 "SELECT min(coalesce(wide, x)) FROM d.t, (VALUES %s, (0, 0.001, NULL)) v(k, x, s)"
                     .formatted(rows)))
+        .containsExactly("0.001");
+  }
+
+  @Test
+  void keepsTheLargestScaleAmongRowsOfOneShape() {
+    assertResults(
+        """
+        SELECT min(x) FROM (VALUES ((SELECT sum(wide) FROM d.t)), (0.250), (0.125)) v(x) => [0.125]
+        SELECT min(x) FROM (VALUES ((SELECT sum(wide) FROM d.t)), (0.125), (0.250), (0.375), (7), (NULL)) v(x) => [0.125]
+        SELECT min(x) FROM (VALUES ((SELECT sum(wide) FROM d.t)), (0.250::DECIMAL(9,3)), (0.125::DECIMAL(9,3))) v(x) => [0.125]
+        SELECT min(x) FROM (VALUES ((SELECT sum(wide) FROM d.t)), ('0.250'::DECIMAL(9,3)), ('0.125'::DECIMAL(9,3))) v(x) => [0.125]
+        SELECT sum(x) FROM (VALUES (least(1::DECIMAL(38,2), 0.001)), (least(1::DECIMAL(38,2), 0.002))) v(x) => [0.003]
+        SELECT min(x) FROM (VALUES (1::DECIMAL(38,2)), %s(0.125)) v(x) => [0.125]
+        SELECT list_min([wide, %s0.125]) FROM d.t WHERE id = 1 => [0.125]
+        """
+            .formatted("(0.250), ".repeat(1_500), "0.250, ".repeat(1_500)));
+  }
+
+  @Test
+  void keepsTheLargestScaleInUnpivot() {
+    assertResults(
+        """
+        SELECT k, x FROM (SELECT sum(wide) AS a, sum(fine) AS b FROM d.t) UNPIVOT (x FOR k IN (a, b)) ORDER BY k => [a|1.250, b|1.252]
+        SELECT id, k, x FROM d.t UNPIVOT (x FOR k IN (wide AS w, fine)) ORDER BY x => [2|fine|0.001, 1|w|1.250, 1|fine|1.251]
+        UNPIVOT (SELECT wide, fine FROM d.t) ON wide, fine INTO NAME k VALUE x ORDER BY x => [fine|0.001, wide|1.250, fine|1.251]
+        UNPIVOT (SELECT id, wide, fine FROM d.t) ON COLUMNS(* EXCLUDE id) INTO NAME k VALUE x ORDER BY x => [2|fine|0.001, 1|wide|1.250, 1|fine|1.251]
+        UNPIVOT (SELECT wide, fine FROM d.t) ON * INTO NAME k VALUE x ORDER BY x => [fine|0.001, wide|1.250, fine|1.251]
+        """);
+  }
+
+  @Test
+  void keepsTheKeysOfOrderByAndGroupBy() {
+    assertResults(
+        """
+        SELECT 9, sum(wide) FROM d.t UNION ALL SELECT 0, sum(fine) FROM d.t ORDER BY sum(wide) => [9|1.250, 0|1.252]
+        SELECT wide, t.id FROM d.t t UNION ALL SELECT 0.001, 0 UNION ALL SELECT 5, 7 ORDER BY t.id DESC => [5.000|7, null|2, 1.250|1, 0.001|0]
+        SELECT wide, id AS k FROM d.t UNION ALL SELECT 0.001, 3 ORDER BY id => [1.250|1, null|2, 0.001|3]
+        SELECT id AS k, wide AS id FROM d.t UNION ALL SELECT 3, 0.001 ORDER BY id => [3|0.001, 1|1.250, 2|null]
+        SELECT coalesce(t.wide, fine) FROM d.t t GROUP BY coalesce(wide, t.fine) ORDER BY 1 => [0.001, 1.250]
+        """);
+  }
+
+  @Test
+  void keepsTheLargestScaleInFieldsOfStructs() {
+    assertResults(
+        """
+        SELECT [{'k': 'a', 'v': sum(wide)}, {'k': 'b', 'v': sum(fine)}][2].v FROM d.t => [1.252]
+        SELECT (CASE WHEN id = 1 THEN {'v': wide} ELSE {'v': fine} END).v FROM d.t ORDER BY id => [1.250, 0.001]
+        """);
+  }
+
+  @Test
+  void keepsAMaterializedViewOfAnEarlierReleaseOnANewTable() {
+    String query = "SELECT least(sum(wide), sum(fine) * 0.5) AS x FROM d.t";
+    long version =
+        warehouse.execute(
+            "CREATE MATERIALIZED VIEW d.m AS SELECT sum(wide) + sum(fine) AS x FROM d.t");
+    // Release 0.3.0 accepted query, and stored the same partial aggregates for it.
+    Change change = new Change.PutView(TableName.parse("d.m"), query, List.of(), "", "t", true);
+    Committer committer = warehouse.getCommitService().getCommitter();
+    try (Attempt attempt = committer.openMaintenanceAttempt()) {
+      ChangeSet changes = new ChangeSet(List.of(change), ReadSet.EMPTY, "");
+      assertThat(committer.submit(attempt, changes, ConflictChecker.CONSERVATIVE))
+          .isInstanceOf(Outcome.Committed.class);
+    }
+
+    warehouse.execute("CREATE OR REPLACE TABLE d.t AS FROM d.t WHERE id = 2");
+    assertThat(warehouse.query("FROM d.m")).containsExactly("0.0005");
+    warehouse.commit(
+        BaseVersion.OMITTED, new Operation.Restore(List.of(TableName.parse("d.t")), version));
+    assertThat(warehouse.query("FROM d.m")).containsExactly("0.6260");
+    assertThatThrownBy(() -> warehouse.execute("CREATE OR REPLACE TABLE d.t (wide DECIMAL(38,2))"))
+        .hasMessageContaining("does not fit");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/string-beside-decimal-is-rounded.md",
+      withExceptions = AssertionError.class)
+  void keepsTheDecimalsOfAString() {
+    assertThat(warehouse.query("SELECT coalesce(wide, '0.001') FROM d.t WHERE id = 2"))
+        .containsExactly("0.001");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/wide-decimals-are-refused.md",
+      withExceptions = LockstepException.class)
+  void keepsTheLargestScaleInALongStatement() {
+    assertThat(
+            warehouse.query(
+                "SELECT coalesce(wide, fine) FROM d.t WHERE id = 2 AND day::TEXT IS DISTINCT FROM '%s'"
+                    .formatted("x".repeat(256 << 10))))
         .containsExactly("0.001");
   }
 

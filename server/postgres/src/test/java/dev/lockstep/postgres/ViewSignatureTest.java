@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -259,6 +260,33 @@ class ViewSignatureTest extends EndpointTestBase {
     assertThat(queryInEngine("SELECT q FROM v")).containsExactly("2");
     executeInEngine("ALTER TABLE r RENAME COLUMN c TO b");
     Splitter.on(';').split(ddl).forEach(this::executeInEngine);
+
+    assertThatThrownBy(() -> queryInEngine("SELECT q FROM v")).hasMessageContaining(LOST_MEANING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT COLUMNS('^eur_') FROM r",
+        "SELECT * LIKE 'eur_%' FROM r",
+        "SELECT * FROM r UNION ALL BY NAME SELECT * FROM s",
+        "SELECT * FROM r NATURAL JOIN s"
+      })
+  void failsAfterARenameIfItAlsoSelectsColumnsByName(String query) {
+    executeInEngine("CREATE TABLE r AS SELECT 100 AS net, 19 AS eur_tax, 119 AS eur_gross");
+    executeInEngine("CREATE TABLE s AS SELECT 50 AS net, 19 AS eur_tax");
+    executeInEngine("CREATE VIEW v(p, q) AS " + query);
+    executeInEngine("ALTER TABLE r RENAME COLUMN net TO eur_net");
+
+    assertThatThrownBy(() -> queryInEngine("SELECT p FROM v")).hasMessageContaining(LOST_MEANING);
+  }
+
+  @Test
+  void failsIfAColumnThatItFiltersSwapsItsName() {
+    executeInEngine("CREATE TABLE r AS SELECT 1 AS a, 2 AS b");
+    executeInEngine("CREATE VIEW v(p, q) AS SELECT * FROM r WHERE a = 1");
+    Stream.of("a TO c", "b TO a", "c TO b")
+        .forEach(names -> executeInEngine("ALTER TABLE r RENAME COLUMN " + names));
 
     assertThatThrownBy(() -> queryInEngine("SELECT q FROM v")).hasMessageContaining(LOST_MEANING);
   }

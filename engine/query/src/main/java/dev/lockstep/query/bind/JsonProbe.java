@@ -3,6 +3,7 @@ package dev.lockstep.query.bind;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.CharMatcher;
+import dev.lockstep.query.sql.CommonTypeOperands;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -98,17 +99,30 @@ final class JsonProbe {
   }
 
   private static String createShape(List<Token> element) {
-    boolean hasDecimalType = element.stream().anyMatch(token -> token.matches("DECIMAL"));
-    return element.stream().map(token -> getShape(token, hasDecimalType)).collect(joining(" "));
+    boolean hasArguments = element.stream().anyMatch(token -> token.matches("("));
+    // An element is cast like the others of its list, but an operand inside it needs its own type.
+    boolean hasInnerOperand =
+        element.stream()
+                .filter(token -> token.text().contains(CommonTypeOperands.MARKER_PREFIX))
+                .count()
+            > 1;
+    return element.stream()
+        .map(token -> hasInnerOperand ? token.text() : getShape(token, hasArguments))
+        .collect(joining(" "));
   }
 
-  /** A type depends on the digits on each side of a point, and on a precision and a scale. */
-  private static String getShape(Token token, boolean hasDecimalType) {
+  /**
+   * A type depends on the digits on each side of a point, and on a scale as in {@code round(x, 2)}.
+   * Trailing zeros decide whether {@link DecimalScales} finds a constant rounded.
+   */
+  private static String getShape(Token token, boolean hasArguments) {
     String text = token.text();
     if (token.kind() == Token.Kind.NUMBER) {
-      return hasDecimalType && text.length() <= 2
+      String digits = CharMatcher.is('0').trimTrailingFrom(text);
+      return hasArguments && text.length() <= 2
           ? text
-          : CharMatcher.inRange('0', '9').replaceFrom(text, '0');
+          : CharMatcher.inRange('0', '9').replaceFrom(digits, '9')
+              + text.substring(digits.length());
     }
     return token.isIdentifier() || token.kind() == Token.Kind.SYMBOL ? text : token.kind().name();
   }

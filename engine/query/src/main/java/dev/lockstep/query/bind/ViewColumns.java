@@ -117,6 +117,7 @@ final class ViewColumns {
     return resolver
         .findTable(name)
         .filter(_ -> usage == Usage.LEADING_POSITIONS || usage == Usage.ALL_POSITIONS)
+        .filter(_ -> !StarPositions.dependsOnNames(execution, parsed.sql()))
         .map(AuthorizedTable::table)
         .map(
             table ->
@@ -211,6 +212,7 @@ final class ViewColumns {
             index < commonCount
                 && (oldNames.get(index).equals(newNames.get(index))
                     || (index < keptCount
+                        && !identifiers.contains(oldNames.get(index))
                         && (!signature.hasFixedTypes()
                             || source
                                 .columns()

@@ -39,7 +39,11 @@ public final class CommonTypeOperands {
 
   private record Operand(ObjectNode node, String marker, boolean isQuery, boolean isList) {}
 
-  private record Group(List<Operand> operands, boolean isByName) {}
+  /**
+   * @param castsAll whether an operand is cast even without a single known type, as the rows that a
+   *     probe omits and {@code COLUMNS} in UNPIVOT are
+   */
+  private record Group(List<Operand> operands, boolean isByName, boolean castsAll) {}
 
   private final Execution execution;
   private final ObjectNode query;
@@ -51,18 +55,24 @@ public final class CommonTypeOperands {
   public CommonTypeOperands(Execution execution, String sql) {
     this.execution = execution;
     this.query = Ast.parse(execution, sql);
-    collectGroups(query, 0);
+    Ast.listNodes(query).forEach(SetOperationKeys::replaceWithOrdinals);
+    collectGroups(query, 0, "");
   }
 
-  private void collectGroups(JsonNode node, int outerQueryId) {
+  private void collectGroups(JsonNode node, int outerQueryId, String outerAlias) {
     int queryId = node.has("cte_map") ? getGroupId(List.of(groupIds.size())) : outerQueryId;
-    node.forEach(child -> collectGroups(child, queryId));
-    for (List<JsonNode> operands : listOperandLists(node)) {
+    String alias = node.has("cte_map") ? node.at("/from_table/alias").asText() : outerAlias;
+    node.forEach(child -> collectGroups(child, queryId, alias));
+    for (List<JsonNode> operands :
+        listOperandLists(node).stream().flatMap(CommonTypeOperands::addFieldLists).toList()) {
       // An expression that GROUP BY repeats must stay equal to it.
       int id =
           getGroupId(
               node.has("class")
-                  ? List.of(queryId, Lists.transform(operands, Ast::listScalars).toString())
+                  ? List.of(
+                      queryId,
+                      Lists.transform(operands, each -> listUnqualifiedScalars(each, alias))
+                          .toString())
                   : List.of(groupIds.size()));
       groups.add(
           new Group(
@@ -76,8 +86,44 @@ public final class CommonTypeOperands {
                               index == 0
                                   && MEMBERSHIP_FUNCTIONS.contains(Ast.getFunctionName(node))))
                   .toList(),
-              Ast.getText(node, "setop_type").equals("UNION_BY_NAME")));
+              Ast.getText(node, "setop_type").equals("UNION_BY_NAME"),
+              Set.of("EXPRESSION_LIST", "ARRAY_CONSTRUCTOR", "PIVOT")
+                      .contains(Ast.getText(node, "type"))
+                  || Ast.getFunctionName(node).equals("list_value")));
     }
+  }
+
+  private static List<String> listUnqualifiedScalars(JsonNode expression, String tableAlias) {
+    return Ast.listScalars(expression).stream()
+        .filter(scalar -> !scalar.equalsIgnoreCase("column_names=" + tableAlias))
+        .toList();
+  }
+
+  /**
+   * Returns {@code operands} and, if all construct structs with equal names, each of their fields.
+   */
+  private static Stream<List<JsonNode>> addFieldLists(List<JsonNode> operands) {
+    List<List<String>> names =
+        operands.stream()
+            .map(
+                operand ->
+                    Ast.getFunctionName(operand).equals("struct_pack")
+                        ? operand
+                            .path("arguments")
+                            .valueStream()
+                            .map(field -> Ast.getText(field, "name"))
+                            .toList()
+                        : List.<String>of())
+            .distinct()
+            .toList();
+    return Stream.concat(
+        IntStream.range(0, names.size() == 1 ? names.getFirst().size() : 0)
+            .mapToObj(
+                index ->
+                    operands.stream()
+                        .map(operand -> operand.path("arguments").path(index).path("expression"))
+                        .toList()),
+        Stream.of(operands));
   }
 
   private int getGroupId(List<Object> key) {
@@ -114,6 +160,15 @@ public final class CommonTypeOperands {
           IntStream.range(0, rows.path(0).size())
               .mapToObj(index -> rows.valueStream().map(row -> row.path(index)).toList())
               .toList();
+      case "PIVOT" ->
+          node.path("unpivot_names").size() == 1
+              ? List.of(
+                  node.at("/pivots/0/entries")
+                      .valueStream()
+                      .map(entry -> entry.path("star_expr"))
+                      .filter(JsonNode::isObject)
+                      .toList())
+              : List.of();
       default -> List.of();
     };
   }
@@ -152,6 +207,14 @@ public final class CommonTypeOperands {
     for (Group group : groups) {
       Map<Object, List<JsonNode>> typesByKey = new HashMap<>();
       for (Operand operand : group.operands) {
+        if (group.castsAll) {
+          typesByKey
+              .computeIfAbsent(0, _ -> new ArrayList<>())
+              .addAll(
+                  Lists.transform(
+                      columnsByMarker.getOrDefault(operand.marker, List.of()), Column::type));
+          continue;
+        }
         indexColumns(group, operand, columnsByMarker)
             .forEach(
                 (key, column) ->
@@ -169,7 +232,11 @@ public final class CommonTypeOperands {
         if (isProbe) {
           markOperand(operand);
         }
-        castOperand(operand, indexColumns(group, operand, columnsByMarker), targets);
+        if (group.castsAll && !targets.isEmpty()) {
+          castExpression(operand, targets);
+        } else {
+          castOperand(operand, indexColumns(group, operand, columnsByMarker), targets);
+        }
       }
     }
     nameRestorer.run();
@@ -200,10 +267,7 @@ public final class CommonTypeOperands {
       return;
     }
     if (!operand.isQuery) {
-      wrapExpression(
-          operand.node,
-          parseExpression("CAST(0 AS %s%s)".formatted(targets.get(0), operand.isList ? "[]" : "")),
-          "child");
+      castExpression(operand, targets);
       return;
     }
     var _ =
@@ -220,8 +284,19 @@ public final class CommonTypeOperands {
                 .collect(Collectors.joining(", ", "* REPLACE (", ")")));
   }
 
+  private void castExpression(Operand operand, Map<Object, String> targets) {
+    wrapExpression(
+        operand.node,
+        parseExpression("CAST(0 AS %s%s)".formatted(targets.get(0), operand.isList ? "[]" : "")),
+        "child");
+  }
+
   /** Turns {@code node} into {@code wrapper}, whose {@code field} gets the former content. */
   private static void wrapExpression(ObjectNode node, ObjectNode wrapper, String field) {
+    if (Ast.hasClass(node, "STAR")) {
+      // Only COLUMNS(*) can be an operand.
+      node.put("columns", true);
+    }
     wrapper.remove("alias");
     wrapper.set(field, node.objectNode().<ObjectNode>setAll(node).put("alias", ""));
     Ast.replaceExpression(node, wrapper);

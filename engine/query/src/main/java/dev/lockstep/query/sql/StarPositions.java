@@ -48,16 +48,31 @@ public final class StarPositions {
    */
   public static int countUsedPositions(Execution execution, String sql) {
     List<ObjectNode> nodes = Ast.listNodes(Ast.parse(execution, sql));
+    return mayOmitColumns(nodes)
+        ? Integer.MAX_VALUE
+        : nodes.stream().mapToInt(StarPositions::findLastPosition).max().orElse(0);
+  }
+
+  /** Returns whether renaming a column of a source can move the columns of a star. */
+  public static boolean dependsOnNames(Execution execution, String sql) {
+    List<ObjectNode> nodes = Ast.listNodes(Ast.parse(execution, sql));
+    return mayOmitColumns(nodes)
+        || nodes.stream()
+            .anyMatch(
+                node ->
+                    Ast.getText(node, "setop_type").equals("UNION_BY_NAME")
+                        || Ast.getText(node, "ref_type").equals("NATURAL")
+                        || !node.path("using_columns").isEmpty());
+  }
+
+  private static boolean mayOmitColumns(List<ObjectNode> nodes) {
     long plainStarCount =
         nodes.stream()
             .flatMap(node -> node.path("select_list").valueStream())
             .filter(StarPositions::isPlainStar)
             .count();
-    if (nodes.stream().filter(node -> Ast.hasClass(node, "STAR")).count() != plainStarCount
-        || nodes.stream().anyMatch(node -> Ast.hasType(node, "PIVOT"))) {
-      return Integer.MAX_VALUE;
-    }
-    return nodes.stream().mapToInt(StarPositions::findLastPosition).max().orElse(0);
+    return nodes.stream().filter(node -> Ast.hasClass(node, "STAR")).count() != plainStarCount
+        || nodes.stream().anyMatch(node -> Ast.hasType(node, "PIVOT"));
   }
 
   /** Returns whether {@code item} is a star that omits no column. */
@@ -150,7 +165,7 @@ public final class StarPositions {
                     && relationNames.contains(Identifiers.normalize(names.getFirst())));
   }
 
-  private static boolean selectsStar(JsonNode query) {
+  static boolean selectsStar(JsonNode query) {
     return query.has("cte_map")
         && (query.path("select_list").valueStream().anyMatch(StarPositions::isStar)
             || Stream.concat(

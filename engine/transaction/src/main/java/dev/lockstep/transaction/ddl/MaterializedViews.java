@@ -15,6 +15,7 @@ import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Keeps the rollups of tables in step with their materialized views. A view is bound like any
@@ -98,9 +99,25 @@ record MaterializedViews(Workspace workspace) {
           name,
           "the new table " + replaced.name(),
           () -> {
-            var _ = addRollup(name, view.sql());
+            transferRollup(replaced, rollup, view);
             bindView(name);
           });
+    }
+  }
+
+  /** An earlier release may have accepted a view that could not be created today. */
+  private void transferRollup(BoundTable replaced, Rollup rollup, Relation.View view) {
+    try {
+      var _ = addRollup(getViewName(replaced, rollup), view.sql());
+    } catch (LockstepException e) {
+      BoundTable table = workspace.resolveTable(replaced.name());
+      if (e.getCode() != ErrorCode.INVALID_SQL
+          || findChangedColumn(rollup, replaced.schema(), table.schema()).isPresent()) {
+        throw e;
+      }
+      List<Rollup> rollups = new ArrayList<>(table.schema().rollups());
+      rollups.add(rollup);
+      replaceRollups(table, rollups);
     }
   }
 
@@ -143,15 +160,25 @@ record MaterializedViews(Workspace workspace) {
   /** Refuses {@code newSchema} if it drops, renames or widens a column that a view reads. */
   static void checkColumnsKept(BoundTable table, TableSchema newSchema) {
     for (Rollup rollup : table.schema().rollups()) {
-      for (Column column : RollupDefinition.decode(rollup).listSourceColumns(table.schema())) {
-        if (newSchema
-            .findColumn(column.id())
-            .filter(kept -> kept.name().equals(column.name()) && kept.type().equals(column.type()))
-            .isEmpty()) {
-          throw createDependencyError(table, rollup, "column '%s'".formatted(column.name()));
-        }
+      Optional<Column> changed = findChangedColumn(rollup, table.schema(), newSchema);
+      if (changed.isPresent()) {
+        throw createDependencyError(table, rollup, "column '%s'".formatted(changed.get().name()));
       }
     }
+  }
+
+  private static Optional<Column> findChangedColumn(
+      Rollup rollup, TableSchema oldSchema, TableSchema newSchema) {
+    return RollupDefinition.decode(rollup).listSourceColumns(oldSchema).stream()
+        .filter(
+            column ->
+                newSchema
+                    .findColumn(column.id())
+                    .filter(
+                        kept ->
+                            kept.name().equals(column.name()) && kept.type().equals(column.type()))
+                    .isEmpty())
+        .findFirst();
   }
 
   private static LockstepException createDependencyError(
