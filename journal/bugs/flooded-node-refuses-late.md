@@ -39,8 +39,7 @@ With 15,000 clients and a seventeenth of a core, refusals had a median of 12 s. 
 The server accepts any number of connections. A limit would move the wait into the kernel's queue of connections, unless it closed them without a 429; it has not been tried.
 On a later run, that median was 6 s, the maximum 12 s, and the node recovered in 14 s.
 
-A node with a fifth of a core that follows 60 commits a second (liveness-9) left probes unanswered in one run at `2899c701`, and in one of two at `99ef01d7`, on a busy machine.
-It answered all once it had a whole core. The cause of those delays was not examined.
+A [starved node](started-queries-fill-heap.md#what-remains) has the same delay at 40 queries a second, because its loop gets less than a hundredth of a core.
 
 ## Failed attempts
 
@@ -55,4 +54,5 @@ None.
 `CarrierBacklogTest.refusesAQueryWhoseConnectionWaitsForACarrier` occupies all carriers instead of sending a flood, and expects a refusal.
 `QueryQueueTest.startsOneBatchForEachRoundOfTheEventLoop` and `shortensAQueueThatAFloodHasFilledAtOnce` cover the batches.
 
-No small test shows what remains: on a whole core, a delay of 5 s needs about 400,000 waiting requests.
+`RefusalBacklogTest` is expected to fail. On a whole core, a delay of 5 s needs about 400,000 waiting requests, so it makes each refusal take 20 ms of the loops' time.
+Of 300 requests that wait in their sockets, the last then gets its 429 after 6 s or more.

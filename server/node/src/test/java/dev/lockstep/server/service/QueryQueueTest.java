@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QueryQueueTest {
   private static final int PERMIT_COUNT = 4;
@@ -102,16 +103,8 @@ class QueryQueueTest {
 
   @Test
   void boundsStartedQueriesByHeapWhateverThePermitCount() {
-    QueryQueue smallHeapQueue =
-        new QueryQueue(
-            /* permitCount= */ 128,
-            /* coreCount= */ 16,
-            /* heapBytes= */ 64 << 20,
-            startedThreads::add,
-            (task, _) -> eventLoopTasks.add(task),
-            () -> backlog,
-            () -> true,
-            () -> nanos);
+    areCarriersBusy = true;
+    QueryQueue smallHeapQueue = createSmallHeapQueue();
     for (int index = 0; index < 10; index++) {
       smallHeapQueue.submitQuery(() -> tenant, () -> {}, _ -> {});
     }
@@ -122,6 +115,20 @@ class QueryQueueTest {
     runEventLoopRound();
     assertThat(startedThreads).hasSize(4);
     assertThat(smallHeapQueue.getQueuedCount()).isEqualTo(5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/started-queries-fill-heap.md",
+      withExceptions = AssertionError.class)
+  void boundsStartedQueriesByHeapWhileACarrierIsIdle() {
+    QueryQueue smallHeapQueue = createSmallHeapQueue();
+    for (int index = 0; index < 100; index++) {
+      smallHeapQueue.submitQuery(() -> tenant, () -> {}, _ -> {});
+    }
+    runEventLoopRound();
+
+    assertThat(startedThreads).as("twice the bound of busy carriers").hasSizeBetween(1, 8);
   }
 
   @Test
@@ -307,6 +314,18 @@ class QueryQueueTest {
     while (!startedThreads.isEmpty()) {
       runNextThread();
     }
+  }
+
+  private QueryQueue createSmallHeapQueue() {
+    return new QueryQueue(
+        /* permitCount= */ 128,
+        /* coreCount= */ 16,
+        /* heapBytes= */ 64 << 20,
+        startedThreads::add,
+        (task, _) -> eventLoopTasks.add(task),
+        () -> backlog,
+        () -> areCarriersBusy,
+        () -> nanos);
   }
 
   private void submitQueries(int queryCount) {
