@@ -118,15 +118,31 @@ public final class CorrelatedSubqueries {
     return Ast.hasType(node, "SUBQUERY") || Ast.hasType(node, "TABLE_FUNCTION");
   }
 
-  /** Inner nodes come first. Equal nodes change together, since GROUP BY matches by equality. */
+  /** Each table reference has its own slot, so a repeated subquery differs in its slot numbers. */
   private void tryRewrite(
       Predicate<JsonNode> isCandidate,
+      Consumer<ObjectNode> rewriter,
+      ToIntFunction<Defects> counter) {
+    tryGroups(isCandidate, CorrelatedSubqueries::createKey, rewriter, counter);
+    tryGroups(
+        isCandidate,
+        node -> createKey(node).stream().map(Slots::removeNumbers).toList(),
+        rewriter,
+        counter);
+  }
+
+  /**
+   * Inner nodes come first. Equal nodes change together, since ORDER BY and GROUP BY match them.
+   */
+  private void tryGroups(
+      Predicate<JsonNode> isCandidate,
+      Function<ObjectNode, List<String>> keyFunction,
       Consumer<ObjectNode> rewriter,
       ToIntFunction<Defects> counter) {
     for (List<ObjectNode> nodes :
         Ast.listNodes(query).reversed().stream()
             .filter(isCandidate)
-            .collect(groupingBy(CorrelatedSubqueries::createKey, LinkedHashMap::new, toList()))
+            .collect(groupingBy(keyFunction, LinkedHashMap::new, toList()))
             .values()) {
       int defectCount = counter.applyAsInt(defects);
       if (defectCount == 0) {

@@ -17,6 +17,7 @@ import java.util.Optional;
 /** The tokens that stand for the variable parts of one statement while DuckDB formats it. */
 final class Slots {
   private static final int FIRST_NUMBER_PLACEHOLDER = 731_000_000;
+  private static final String IDENTIFIER_PREFIX = ErrorTranslator.INTERNAL_PREFIX + "slot_";
 
   private final Map<String, Fragment.Part> partsByToken = new HashMap<>();
 
@@ -34,9 +35,14 @@ final class Slots {
 
   /** Returns a unique identifier that stands for {@code part}. */
   String addIdentifier(Fragment.Part part) {
-    String placeholder = ErrorTranslator.INTERNAL_PREFIX + "slot_" + partsByToken.size();
+    String placeholder = IDENTIFIER_PREFIX + partsByToken.size();
     partsByToken.put(placeholder, part);
     return placeholder;
+  }
+
+  /** Makes all results of {@link #addIdentifier} in {@code text} equal. */
+  static String removeNumbers(String text) {
+    return text.replaceAll(IDENTIFIER_PREFIX + "\\d+", IDENTIFIER_PREFIX);
   }
 
   /**

@@ -67,6 +67,21 @@ final class CorrelatedSubqueryTest extends EngineTestBase {
   }
 
   @Test
+  void rewritesASubqueryThatOrderByRepeats() {
+    assertBothExecutorsReturn(
+        "SELECT id, %1$s FROM f.orders WHERE id < 3 ORDER BY %1$s DESC"
+            .formatted(
+                "item IN (SELECT product FROM f.allowed WHERE owner = customer AND random() < 2)"),
+        "1,true;2,false");
+    assertBothExecutorsReturn(
+        "SELECT id, %1$s FROM %2$s ORDER BY %1$s"
+            .formatted(
+                "EXISTS (FROM f.allowed WHERE DATE '2026-02-01' + term > DATE '2026-03-02')",
+                TERMS),
+        "1,false;2,true");
+  }
+
+  @Test
   void findsTheVolatileCallOfAView() {
     warehouse.createView(
         "f.checked", "SELECT owner, " + GUARDED_PRODUCT + " AS product FROM f.allowed");
