@@ -7,6 +7,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With several grouping sets, an expression reads the key that PostgreSQL reads. */
 class GroupingSetsTest extends EndpointTestBase {
@@ -46,5 +47,63 @@ class GroupingSetsTest extends EndpointTestBase {
   void treatsAllSpellingsOfAKeyAsOne(String sets) throws SQLException {
     assertThat(query("SELECT code AS name FROM sales GROUP BY GROUPING SETS (" + sets + ")"))
         .containsExactly("a", "a");
+  }
+
+  @Test
+  void keepsTwoOutputsOfOneColumnApart() throws SQLException {
+    assertThat(query("SELECT code a, code b FROM sales GROUP BY GROUPING SETS ((a), (b), (2))"))
+        .containsExactlyInAnyOrder("a|null", "null|a", "null|a");
+  }
+
+  @Test
+  void readsNoLiteralFromAConstantKey() throws SQLException {
+    assertThat(
+            query(
+                "SELECT 1 AS source, count(*) + 1 FROM sales GROUP BY ROLLUP (1) HAVING count(*) = 1"))
+        .containsExactlyInAnyOrder("1|2", "null|2");
+    assertThat(
+            query(
+                "SELECT 'All' AS channel, coalesce(code, 'All') FROM sales GROUP BY ROLLUP (channel, code) ORDER BY channel, 2 DESC"))
+        .containsExactly("All|a", "All|All", "null|All");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT code FROM sales s JOIN (SELECT 10 AS price) r USING (price) GROUP BY GROUPING SETS ((s.code, ts), (code))",
+        "SELECT coalesce(s.code, code) FROM sales s GROUP BY GROUPING SETS ((coalesce(s.code, code), ts), (coalesce(code, s.code)))"
+      })
+  void ignoresTheQualifierOfAnUnambiguousColumn(String sql) throws SQLException {
+    assertThat(query(sql)).containsExactly("a", "a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/grouping-sets-match-translation.md",
+      withExceptions = AssertionError.class)
+  void treatsAColumnOfUsingAsItsLeftColumn() throws SQLException {
+    assertThat(
+            query(
+                "SELECT code FROM sales s JOIN sales r USING (code) GROUP BY GROUPING SETS ((s.code, s.ts), (code))"))
+        .containsExactly("a", "a");
+  }
+
+  @Test
+  void acceptsAnotherSpellingOfACast() throws SQLException {
+    assertThat(
+            query(
+                "SELECT price::integer, date(ts) FROM sales GROUP BY ROLLUP ((price::int, price, ts::date, ts))"))
+        .containsExactlyInAnyOrder("10|2026-03-01", "null|null");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/grouping-sets-match-translation.md",
+      withExceptions = SQLException.class)
+  void acceptsADerivedKeyInAnIndependentSubquery() throws SQLException {
+    assertThat(
+            query(
+                "SELECT count(*) FROM sales GROUP BY ROLLUP (ts::date, ts) HAVING EXISTS (SELECT ts::date FROM sales)"))
+        .containsExactly("1", "1", "1");
   }
 }

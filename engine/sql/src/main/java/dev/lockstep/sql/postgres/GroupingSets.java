@@ -1,6 +1,9 @@
 package dev.lockstep.sql.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
+import com.google.common.collect.Streams;
 import dev.lockstep.sql.postgres.function.FunctionRules;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -8,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -20,6 +25,21 @@ import java.util.stream.IntStream;
 final class GroupingSets {
   private static final Pattern QUALIFIER = Pattern.compile("\"[^\"]*\"\\.");
   private static final Set<String> CAST_SYNTAX = Set.of("(", ")", "::", "cast", "as", ".");
+  private static final Pattern COLUMN = Pattern.compile("(\"[^\"]*\"\\.)*+\"([^\"]*)\"");
+  private static final Map<String, String> TYPE_SYNONYMS =
+      Map.of(
+          "int",
+          "integer",
+          "int4",
+          "integer",
+          "int8",
+          "bigint",
+          "int2",
+          "smallint",
+          "decimal",
+          "numeric",
+          "bool",
+          "boolean");
 
   /**
    * The translation of the tokens from {@code start} to before {@code end}. The column of a star
@@ -39,6 +59,7 @@ final class GroupingSets {
   private final List<Part> outputs = new ArrayList<>();
   private final Map<Part, String> spellings = new LinkedHashMap<>();
   private final Set<Part> keys = spellings.keySet();
+  private final List<Expression> constantKeys = new ArrayList<>();
   private boolean isRecording;
   private boolean hasSeveralSets;
 
@@ -66,14 +87,14 @@ final class GroupingSets {
    * others.
    *
    * @param output the item that {@code key} names, by its position or alias
-   * @param hasMergedColumns whether a name can differ from its qualified form, as after USING
+   * @param isMerged whether a name can differ from its qualified form, as after USING
    */
   String addKey(
       Cursor cursor,
       int start,
       Expression key,
       Optional<Expression> output,
-      boolean hasMergedColumns) {
+      Predicate<String> isMerged) {
     Part part =
         output
             .map(
@@ -83,23 +104,49 @@ final class GroupingSets {
                         .findFirst()
                         .orElse(new Part(start, start, value)))
             .orElse(new Part(start, cursor.getPosition(), key));
-    String sql = part.value.getSql();
+    BiPredicate<Part, Part> isEqual =
+        (left, right) -> isSame(cursor, left, right) && hasSameColumns(left, right, isMerged);
+    // An expression means the first equal output. A later one is a key of its own.
+    Predicate<Part> isRepeated =
+        item ->
+            outputs.subList(0, Math.max(outputs.indexOf(item), 0)).stream()
+                .anyMatch(earlier -> isEqual.test(earlier, item));
     String spelling =
         !hasSeveralSets
             ? key.getSql()
             : keys.stream()
-                .filter(other -> isSame(cursor, part, other))
+                .filter(other -> isEqual.test(part, other))
                 .filter(
                     other ->
-                        sql.equals(other.value.getSql())
-                            || (!hasMergedColumns
-                                && (sql.equals(other.getSql())
-                                    || other.value.getSql().equals(part.getSql()))))
+                        other.equals(part) || !(isRepeated.test(part) || isRepeated.test(other)))
                 .findFirst()
                 .map(spellings::get)
                 .orElse(key.getSql());
     spellings.put(part, spelling);
+    if (hasSeveralSets
+        && output.isPresent()
+        && part.value.isConstant()
+        && spelling.equals(key.getSql())) {
+      constantKeys.add(part.value);
+    }
     return spelling;
+  }
+
+  /** DuckDB would read every literal that equals such an output from its key, which can be NULL. */
+  boolean isConstantKey(Expression output) {
+    return constantKeys.contains(output);
+  }
+
+  /** {@code left} and {@code right} must be equal without their qualifiers. */
+  private static boolean hasSameColumns(Part left, Part right, Predicate<String> isMerged) {
+    return Streams.zip(
+            COLUMN.matcher(left.value.getSql()).results(),
+            COLUMN.matcher(right.value.getSql()).results(),
+            (first, second) ->
+                first.group().equals(second.group())
+                    || ((first.group(1) == null || second.group(1) == null)
+                        && !isMerged.test(requireNonNull(first.group(2)))))
+        .allMatch(Boolean::booleanValue);
   }
 
   void markSeveralSets() {
@@ -185,13 +232,17 @@ final class GroupingSets {
             || listWords(cursor, left).equals(listWords(cursor, right)));
   }
 
-  /** Returns the source without qualifiers, parentheses and the syntax of casts. */
+  /**
+   * Returns the sorted words of the source without qualifiers, parentheses and the syntax of casts.
+   */
   private static List<String> listWords(Cursor cursor, Part part) {
     return IntStream.range(part.start - cursor.getPosition(), part.end - cursor.getPosition())
         .filter(distance -> !CAST_SYNTAX.contains(cursor.peekKeyword(distance)))
         .filter(distance -> !cursor.peekKeyword(distance + 1).equals("."))
         .mapToObj(
             distance -> Ascii.toLowerCase(cursor.peekToken(distance).text()).replace("\"", ""))
+        .map(word -> TYPE_SYNONYMS.getOrDefault(word, word))
+        .sorted()
         .toList();
   }
 }

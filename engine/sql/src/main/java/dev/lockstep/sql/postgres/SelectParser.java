@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +83,10 @@ final class SelectParser {
     Function<List<Item>, Query> factory =
         list ->
             new Query(
-                conversion -> prefix + renderItems(list, conversion) + suffix,
+                conversion ->
+                    prefix
+                        + renderItems(list, conversion, scope.getGroupingSets()::isConstantKey)
+                        + suffix,
                 () -> listValues(list),
                 false);
     Query query = factory.apply(items);
@@ -293,7 +297,9 @@ final class SelectParser {
 
   private static String renderColumns(List<Expression> columns) {
     return renderItems(
-        Lists.transform(columns, column -> new Item(column, null)), Query.Conversion.NONE);
+        Lists.transform(columns, column -> new Item(column, null)),
+        Query.Conversion.NONE,
+        _ -> false);
   }
 
   private static boolean hasDistinctNames(List<Expression> columns) {
@@ -301,7 +307,8 @@ final class SelectParser {
         == columns.size();
   }
 
-  private static String renderItems(List<Item> items, Query.Conversion conversion) {
+  private static String renderItems(
+      List<Item> items, Query.Conversion conversion, Predicate<Expression> isConstantKey) {
     List<String> parts = new ArrayList<>();
     int index = 0;
     for (Item item : items) {
@@ -316,6 +323,9 @@ final class SelectParser {
           conversion.equals(Query.Conversion.NONE)
               && value.getSql().equals(Expression.NULL.getSql());
       String sql = (isUntypedNull ? Casts.renderCast(value, SqlType.TEXT) : value).getSql();
+      if (isConstantKey.test(item.value())) {
+        sql = "CASE WHEN true THEN " + sql + " END";
+      }
       String label = Cursor.quoteName(item.value().getLabel());
       // A column keeps the letter case that it is stored with.
       parts.add(sql.startsWith("\"") && sql.endsWith(label) ? sql : sql + " AS " + label);
@@ -393,7 +403,7 @@ final class SelectParser {
             start,
             key,
             isInputColumn ? Optional.empty() : Query.findOutput(listOutputs(), key),
-            scope.hasMergedColumns());
+            name -> scope.hasMergedColumns() && scope.listLocalColumns(name).size() != 1);
   }
 
   /** Returns whether {@code (key, key, ...)} is a whole grouping element. */
