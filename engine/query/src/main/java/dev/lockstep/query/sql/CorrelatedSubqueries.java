@@ -29,11 +29,15 @@ public final class CorrelatedSubqueries {
   private static final String VOLATILE_VALUE =
       "CASE WHEN false THEN error('') ELSE " + OPERAND + " END";
 
-  /** The operand stays outside the subquery and the lambda, since it can be an aggregate. */
+  /**
+   * The operand stays outside the subquery and the lambda, since it can be an aggregate. Without IS
+   * NULL, DuckDB drops the row of an aggregate that has no input.
+   */
   private static final String LIST_TEST =
       """
       list_transform(
-        [{'operand': %1$s, 'elements': coalesce((SELECT list(element) FROM %2$s AS q(element)), [])}],
+        [{'operand': %1$s, 'elements': coalesce(
+          (SELECT list(element) FILTER (element IS NULL OR true) FROM %2$s AS q(element)), [])}],
         lambda %3$sinputs: list_reduce(
           list_transform(%3$sinputs['elements'], lambda %3$selement: %3$sinputs['operand'] = %3$selement),
           lambda %3$sleft, %3$sright: %3$sleft OR %3$sright,

@@ -82,6 +82,23 @@ final class CorrelatedSubqueryTest extends EngineTestBase {
   }
 
   @Test
+  void comparesWithTheNullOfAnAggregateWithoutInput() {
+    assertBothExecutorsReturn(
+        "SELECT id, item NOT IN (SELECT max(product) FROM f.allowed WHERE owner = customer AND random() < 2) FROM f.orders WHERE id < 5 ORDER BY id",
+        "1,false;2,true;3,true;4,null");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/correlated-list-drops-null-aggregate.md",
+      withExceptions = AssertionError.class)
+  void listsTheNullOfAnAggregateWithoutInput() {
+    assertBothExecutorsReturn(
+        "SELECT len((SELECT list(top) FROM (SELECT max(product) AS top FROM f.allowed WHERE owner = customer))) FROM f.orders WHERE id = 4",
+        "1");
+  }
+
+  @Test
   void findsTheVolatileCallOfAView() {
     warehouse.createView(
         "f.checked", "SELECT owner, " + GUARDED_PRODUCT + " AS product FROM f.allowed");
