@@ -38,8 +38,8 @@ Commits lose CPU time to those pages: 201 requests succeeded in the third row, a
 
 Two cold nodes on two cores got 100 commits and 667 queries a second. `Dispatcher` gave each commit a thread at once, so one that got no carrier was neither answered nor refused.
 
-An HTTP commit now waits in `CommitQueue`, a second instance of the queries' queue, which refuses from the event loop. While all carriers are busy, it starts no commit beside 16 per core, or 32, that are younger than 5 s.
-Callers that are not known writers bypass it, so they cannot fill it. One run each, on a busy machine:
+`CommitQueue` now refuses an HTTP commit from the event loop if its thread has not started within 3 s.
+Its first version also bounded the commits in progress, which [refused ordinary writers](commit-queue-refuses-writers.md). The table is of that version, with one run each on a busy machine:
 
 | | Slowest refusal of a commit | Slowest commit | Short queries that succeeded | Recovery after the load dropped |
 |---|--:|--:|--:|--:|
@@ -52,7 +52,7 @@ The generator's own retries last 30 s. Commit throughput at the reference load w
 
 Most queries are still refused, within 3 s. So the guess that unbounded commits cause those refusals is not supported; that load is several times what two cold cores serve.
 
-Only queries and commits have a queue. Other requests, such as the lookup of a key or the opening of an attempt, still wait for a carrier without a timeout.
+Only queries and commits have a start timeout, and nothing but the limit on requests bounds the commits in progress. Other requests, such as the lookup of a key or the opening of an attempt, still wait for a carrier without a timeout.
 A session on the PostgreSQL port reads its socket on a virtual thread. While it gets no carrier, its statement is neither read nor refused. A fix needs that port on the event loop.
 
 ## Tests

@@ -18,7 +18,7 @@ The backlog then raises ZGC's cost from about 3 cores to 4 or 5, and the generat
 
 ## Fix
 
-None. HTTP commits now [wait in a queue that refuses them](cold-cluster-starves-pages.md#commits); this load was not repeated with it.
+None. HTTP commits now [have a start timeout](cold-cluster-starves-pages.md#commits); this load was not repeated with it.
 
 ## Failed attempts
 

@@ -253,7 +253,7 @@ final class NodeAssembly {
         new Admission(
             engine.getMemoryBudget(),
             shutdown.add(QueryQueue.start(scheduler, Futures.VIRTUAL_THREADS, eventLoops)),
-            shutdown.add(CommitQueue.start(scheduler, Futures.VIRTUAL_THREADS, eventLoops)),
+            CommitQueue.start(Futures.VIRTUAL_THREADS, eventLoops),
             tenantShares);
 
     TokenStore tokens =
@@ -382,7 +382,7 @@ final class NodeAssembly {
     metrics.addGauge(
         "queued_requests",
         "Requests that wait for a core",
-        () -> queue.getQueuedCount() + commitQueue.getQueuedCount() + scheduler.getWaiterCount());
+        () -> queue.getQueuedCount() + scheduler.getWaiterCount());
     metrics.addCounter(
         "refused_requests",
         "Requests that got no core",

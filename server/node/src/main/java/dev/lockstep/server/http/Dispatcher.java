@@ -163,7 +163,7 @@ final class Dispatcher {
         admission
             .getQueryQueue()
             .submitQuery(this::findShare, () -> runHandler(match), this::refuseRequest);
-      } else if (match.route().queue() == Route.Queue.COMMITS && isKnownWriter()) {
+      } else if (match.route().queue() == Route.Queue.COMMITS) {
         admission.getCommitQueue().submitCommit(() -> runHandler(match), this::refuseRequest);
       } else {
         Futures.VIRTUAL_THREADS.execute(() -> runHandler(match));
@@ -227,14 +227,6 @@ final class Dispatcher {
           .findHeader(HttpHeaderNames.AUTHORIZATION)
           .filter(header -> header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length()))
           .map(header -> header.substring(BEARER_PREFIX.length()).strip());
-    }
-
-    /** Other callers must not be able to fill the queue of the writers. */
-    private boolean isKnownWriter() {
-      return findToken()
-          .flatMap(tokens::findKnownHolder)
-          .filter(holder -> holder.grants().canWriteAny())
-          .isPresent();
     }
 
     private TenantShare findShare() {

@@ -1,97 +1,63 @@
 package dev.lockstep.server.service;
 
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.MonotonicClock;
-import dev.lockstep.common.TenantShare;
 import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Where HTTP commits wait while the node is busy, as queries do in their own {@link QueryQueue}. A
- * commit holds no slot after its first wait, so only this bounds the commits that compete for the
- * carrier threads. See journal/bugs/cold-cluster-starves-pages.md. Thread-safe.
+ * Bounds the time that an HTTP commit waits for a carrier thread. It does not limit their number:
+ * group commit releases writers in waves, which a queue with controlled delay takes for an
+ * overload. See journal/bugs/commit-queue-refuses-writers.md. Thread-safe.
  */
-public final class CommitQueue implements AutoCloseable {
-  /** An older commit waits for its client or for a long load, and must not keep others out. */
-  static final Duration MAX_COUNTED_AGE = Duration.ofSeconds(5);
+public final class CommitQueue {
+  /** A client expects a refusal within 5 s, and the event loop of a saturated node runs late. */
+  static final Duration START_TIMEOUT = Duration.ofSeconds(3);
 
-  private final int maxStartedCount;
-  private final MonotonicClock clock;
-  private final QueryQueue queue;
-  private final Map<Thread, Long> startNanosByThread = new ConcurrentHashMap<>();
+  private final Executor threads;
+  private final QueryQueue.EventLoop eventLoop;
+  private final LongAdder refusalCount = new LongAdder();
 
-  CommitQueue(
-      int coreCount,
-      Executor threads,
-      QueryQueue.EventLoop eventLoop,
-      BooleanSupplier areCarriersBusy,
-      MonotonicClock clock) {
-    int permitCount = QueryQueue.computePermitCount(coreCount);
-    this.maxStartedCount = QueryQueue.MAX_STARTED_QUERIES_PER_PERMIT * permitCount;
-    this.clock = clock;
-    // With no heap, the queue's own limit is zero, and the condition alone decides.
-    this.queue =
-        new QueryQueue(
-            permitCount,
-            coreCount,
-            /* heapBytes= */ 0,
-            threads,
-            eventLoop,
-            () -> SlotBacklog.NONE,
-            () -> hasMaxStartedCount() && areCarriersBusy.getAsBoolean(),
-            clock);
+  CommitQueue(Executor threads, QueryQueue.EventLoop eventLoop) {
+    this.threads = threads;
+    this.eventLoop = eventLoop;
   }
 
   /** {@code threads} must give each task its own thread. */
-  public static CommitQueue start(
-      SlotScheduler scheduler, Executor threads, ScheduledExecutorService eventLoops) {
-    CommitQueue commits =
-        new CommitQueue(
-            scheduler.getCoreCount(),
-            threads,
-            QueryQueue.EventLoop.wrapExecutor(eventLoops),
-            QueryQueue.createCarrierCheck(),
-            MonotonicClock.SYSTEM);
-    commits.queue.expireUnstartedQueries();
-    return commits;
+  public static CommitQueue start(Executor threads, ScheduledExecutorService eventLoops) {
+    return new CommitQueue(threads, QueryQueue.EventLoop.wrapExecutor(eventLoops));
   }
 
-  /** Like {@link QueryQueue#submitQuery}. */
+  /**
+   * Runs {@code handler} on a virtual thread, or else gives {@code OVERLOADED} to {@code
+   * refusalHandler}, which must not block. Event loops may call this.
+   */
   public void submitCommit(Runnable handler, Consumer<LockstepException> refusalHandler) {
-    queue.submitQuery(() -> TenantShare.UNATTRIBUTED, () -> runHandler(handler), refusalHandler);
-  }
-
-  public int getQueuedCount() {
-    return queue.getQueuedCount();
+    // Whoever clears it owns the request. So the timer does not retain a started request either.
+    AtomicReference<@Nullable Consumer<LockstepException>> unclaimedRefusalHandler =
+        new AtomicReference<>(refusalHandler);
+    eventLoop.scheduleTask(
+        () -> {
+          Consumer<LockstepException> claimedHandler = unclaimedRefusalHandler.getAndSet(null);
+          if (claimedHandler != null) {
+            refusalCount.increment();
+            claimedHandler.accept(QueryQueue.createRefusal());
+          }
+        },
+        START_TIMEOUT);
+    threads.execute(
+        () -> {
+          if (unclaimedRefusalHandler.getAndSet(null) != null) {
+            handler.run();
+          }
+        });
   }
 
   public long getRefusalCount() {
-    return queue.getRefusalCount();
-  }
-
-  private void runHandler(Runnable handler) {
-    startNanosByThread.put(Thread.currentThread(), clock.getNanos());
-    try {
-      handler.run();
-    } finally {
-      startNanosByThread.remove(Thread.currentThread());
-    }
-  }
-
-  private boolean hasMaxStartedCount() {
-    if (startNanosByThread.size() >= maxStartedCount) {
-      startNanosByThread.values().removeIf(nanos -> clock.hasElapsed(nanos, MAX_COUNTED_AGE));
-    }
-    return startNanosByThread.size() >= maxStartedCount;
-  }
-
-  @Override
-  public void close() {
-    queue.close();
+    return refusalCount.sum();
   }
 }

@@ -155,12 +155,12 @@ public final class QueryQueue implements AutoCloseable {
     return queue;
   }
 
-  static int computePermitCount(int coreCount) {
+  private static int computePermitCount(int coreCount) {
     return Math.max(MIN_PERMIT_COUNT, PERMITS_PER_CORE * coreCount);
   }
 
   /** Returns a check of whether every carrier thread is running a virtual thread. */
-  static BooleanSupplier createCarrierCheck() {
+  private static BooleanSupplier createCarrierCheck() {
     VirtualThreadSchedulerMXBean carriers =
         requireNonNull(ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class));
     return () -> carriers.getMountedVirtualThreadCount() >= carriers.getParallelism();
@@ -347,7 +347,7 @@ public final class QueryQueue implements AutoCloseable {
     query.refusalHandler.accept(createRefusal());
   }
 
-  private static LockstepException createRefusal() {
+  static LockstepException createRefusal() {
     return new LockstepException(
         ErrorCode.OVERLOADED,
         "requests arrive faster than this node can run them; retry later or add nodes");

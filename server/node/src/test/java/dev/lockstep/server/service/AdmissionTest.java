@@ -15,23 +15,20 @@ class AdmissionTest {
   @Test
   void refusesACallerAsUnavailableWhileTheDrainHoldsAllPermits() {
     try (QueryQueue queue =
-            new QueryQueue(
-                1,
-                1,
-                /* heapBytes= */ 1 << 30,
-                Runnable::run,
-                (task, _) -> task.run(),
-                () -> SlotBacklog.NONE,
-                () -> false,
-                MonotonicClock.SYSTEM);
-        CommitQueue commitQueue =
-            new CommitQueue(
-                1, Runnable::run, (task, _) -> task.run(), () -> false, MonotonicClock.SYSTEM)) {
+        new QueryQueue(
+            1,
+            1,
+            /* heapBytes= */ 1 << 30,
+            Runnable::run,
+            (task, _) -> task.run(),
+            () -> SlotBacklog.NONE,
+            () -> false,
+            MonotonicClock.SYSTEM)) {
       Admission admission =
           new Admission(
               new MemoryBudget(1 << 20),
               queue,
-              commitQueue,
+              new CommitQueue(Runnable::run, (task, _) -> task.run()),
               new TenantShares(MonotonicClock.SYSTEM));
 
       admission.startDraining();
