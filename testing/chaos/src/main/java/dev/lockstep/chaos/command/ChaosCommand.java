@@ -83,6 +83,11 @@ public final class ChaosCommand implements CommandPlugin {
     Namespaces namespaces =
         withoutNamespaces ? null : Namespaces.createForCluster(directory, PROCESSES_PER_ROLE);
     PrintWriter output = command.commandLine().getOut();
+    if (faultKinds.isEmpty() && !withoutNamespaces && !kinds.contains(FaultKind.NODE_CLOCK_AHEAD)) {
+      output.printf(
+          "skipping the fault %s: libfaketime is not installed%n", FaultKind.NODE_CLOCK_AHEAD);
+      output.flush();
+    }
     Path historyFile = new ChaosRun(directory, load, output).executeRun(options, namespaces, kinds);
     return ChaosCheckCommand.checkFiles(List.of(historyFile), output);
   }

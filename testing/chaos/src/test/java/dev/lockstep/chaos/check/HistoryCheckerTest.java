@@ -132,6 +132,38 @@ final class HistoryCheckerTest {
     assertViolations(Promise.ROW_POLICY);
   }
 
+  @ParameterizedTest
+  @CsvSource({"LATEST, 0", "VERSION, 2", "MIN_VERSION, 2", "TIMESTAMP, 0"})
+  void acceptsPostgresSerializationFailureOfPageDuringDrop(Selector.Kind kind, long version) {
+    addDiscardedPage(
+        "postgresql://node", new Selector(kind, version, ""), /* overlapsDrop= */ true);
+    assertViolations();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LATEST, 0", "VERSION, 2", "MIN_VERSION, 2", "TIMESTAMP, 0"})
+  void detectsPostgresSerializationFailureOfPageAfterDrop(Selector.Kind kind, long version) {
+    addDiscardedPage(
+        "postgresql://node", new Selector(kind, version, ""), /* overlapsDrop= */ false);
+    assertViolations(Promise.ROW_POLICY);
+  }
+
+  @Test
+  void detectsDiscardedHttpPageDuringDrop() {
+    addDiscardedPage("http://node", Selector.LATEST, /* overlapsDrop= */ true);
+    assertViolations(Promise.ROW_POLICY);
+  }
+
+  private void addDiscardedPage(String node, Selector selector, boolean overlapsDrop) {
+    Call beforeDrop = history.createCall();
+    history.addCommit("second", 3, Commit.forLatest(List.of(new ReplaceTable(EVENTS))));
+    Call afterDrop = history.createCall();
+    long startMicros = (overlapsDrop ? beforeDrop : afterDrop).startMicros();
+    Call call = new Call(node, startMicros, afterDrop.endMicros(), "ATTEMPT_DISCARDED", null);
+    history.addEvent(new Denial(call, selector, List.of(EVENTS)));
+    history.addRead(Selector.LATEST, 3, createResult(EVENTS));
+  }
+
   private void addDenial(Selector selector, Table table) {
     history.addEvent(new Denial(history.createCall("TABLE_NOT_FOUND"), selector, List.of(table)));
   }
