@@ -39,7 +39,7 @@ import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTSessionCatalog;
 
 /** Two nodes without maintenance over in-memory backends, and Iceberg clients of them. */
-final class TestWarehouse implements AutoCloseable {
+public final class TestWarehouse implements AutoCloseable {
   static final String ADMIN_TOKEN = "admin-token-for-tests";
   static final String IMPORT_PREFIX = "s3://archive/";
 
@@ -50,7 +50,7 @@ final class TestWarehouse implements AutoCloseable {
   private final List<Node> nodes = new ArrayList<>();
   private final List<RESTSessionCatalog> clients = new ArrayList<>();
 
-  TestWarehouse(Path directory) {
+  public TestWarehouse(Path directory) {
     InMemoryCatalog catalog = new InMemoryCatalog();
     for (String name : List.of("node-0", "node-1")) {
       nodes.add(
@@ -80,7 +80,7 @@ final class TestWarehouse implements AutoCloseable {
         NodeConfig.Tuning.EMBEDDED);
   }
 
-  NodeServices getServices() {
+  public NodeServices getServices() {
     return nodes.getFirst().getServices();
   }
 
@@ -122,7 +122,7 @@ final class TestWarehouse implements AutoCloseable {
   }
 
   /** Commits {@code statements} together and returns the version. */
-  long commitSql(String... statements) throws Exception {
+  public long commitSql(String... statements) throws Exception {
     List<JsonNode> operations = new ArrayList<>();
     for (String sql : statements) {
       operations.add(Json.createObject().put("op", "sql").put("sql", sql));
@@ -133,6 +133,12 @@ final class TestWarehouse implements AutoCloseable {
   void importFile(String table, String uri) throws Exception {
     ObjectNode operation = Json.createObject().put("op", "import").put("table", table);
     operation.putArray("uris").add(uri);
+    commit(List.of(operation));
+  }
+
+  public void appendRow(String table, JsonNode row) throws Exception {
+    ObjectNode operation = Json.createObject().put("op", "append").put("table", table);
+    operation.putArray("rows").add(row);
     commit(List.of(operation));
   }
 

@@ -104,12 +104,18 @@ final class Materializer {
 
   private Optional<DataFile> writeFile(
       String key, Snapshot snapshot, Table table, List<FileEntry> inputs) {
-    permits.acquireUninterruptibly();
-    try {
-      return maintenance.runRewrite(inputs, () -> rewriteInputs(key, snapshot, table, inputs));
-    } finally {
-      permits.release();
-    }
+    // A rewrite that waits for heap holds no permit, so that small ones, which reserve none, pass
+    // it.
+    return maintenance.runRewrite(
+        inputs,
+        () -> {
+          permits.acquireUninterruptibly();
+          try {
+            return rewriteInputs(key, snapshot, table, inputs);
+          } finally {
+            permits.release();
+          }
+        });
   }
 
   private Optional<DataFile> rewriteInputs(
