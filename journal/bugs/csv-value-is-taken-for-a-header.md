@@ -2,7 +2,7 @@
 
 - Status: open
 - Ids: retest-ingest-5, part of sinks-9
-- Rank: 3
+- Rank: 2
 - Found by: an independent tester (a model), testing [the fix of guessed headers](csv-header-is-guessed.md)
 
 **Symptom.** With `unknown_columns=ignore`, `u1,email` below `id,contact` is refused if the table has the text columns `id` and `email`. So is `Status,7` below `status,trace_id`, and the one-column file `channel` above `active|email`, if those are columns. 0.3.0 loads the first and the last, and also `A2,active` below `sku,active`, which is refused with any options. The error names the option that loads the file: `header_like_rows` or `delimiter`.

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gap in a compacted topic may have held a tombstone, once the retention has passed. */
 class CompactedTopicTest extends SinkTestBase {
@@ -144,6 +145,21 @@ class CompactedTopicTest extends SinkTestBase {
     restarted.loadAllRecords();
 
     assertThat(dataset.countRows("vehicles")).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/kafka-short-retention-hides-tombstone.md",
+      withExceptions = AssertionError.class)
+  void noticesATombstoneThatExpiresBetweenTwoSamples() throws Exception {
+    log.tombstoneRetentionMillis = 0L;
+    FakeWorker restarted = startWorker();
+    restarted.loadAllRecords();
+    topics.now = topics.now.plus(LoadSession.IDLE_CHECK_INTERVAL);
+    // The gap held the tombstone of the first vehicle.
+    addVehicleAfterGap(2);
+
+    assertThatThrownBy(restarted::loadAllRecords).hasMessageContaining("unread tombstones");
   }
 
   @Test
