@@ -21,6 +21,18 @@ The deletion of an issuer works alike. It names the log's sequence number, so th
 
 [Delays on a saturated node](revocation-waits-in-run-queue.md) were fixed earlier.
 
+## Bugs in the first fix
+
+Both have rank 2. Found by: an independent tester (a model), testing this fix.
+
+- **A replacement cancelled a pending deletion.** An `issuer replace` failed although its PUT landed, and the issuer was then deleted during the outage. Afterwards its JWTs worked again:
+  the state kept the sequence number of an issuer's last change, so the replaced issuer counted as a successor. A snapshot had the same effect on a node that loaded it.
+  The state now keeps the sequence number of the creation, and snapshots store it. `issuer replace` and `issuer enable` refuse an issuer whose deletion is pending.
+- **An idle node never stored a pending revocation.** Only requests started a refresh. A node now refreshes every 5 s while it knows of a revocation that the log lacks.
+
+A limit remains during a rolling upgrade: an access change on a node of 0.3.0 drops the pending revocations from the pointer, and its snapshots lack the creation's sequence number.
+If that happens in the seconds between the store's recovery and the next retry, and all newer nodes then restart before they store it, the revocation is lost. Its response said that it was not durable and must be repeated.
+
 ## Cost
 
 None while the store answers. A node of 0.3.0 ignores a pending revocation until it is stored. `issuer replace` still needs the store; delete an issuer whose key has leaked.
@@ -28,3 +40,5 @@ None while the store answers. A node of 0.3.0 ignores a pending revocation until
 ## Tests
 
 `RevocationFaultTest.revokesATokenWhileTheStoreRefusesWrites` and `revokesManyTokensWhileTheStoreHangs`, and `JwtTest.deletesAnIssuerWhileTheStoreRefusesWritesButNotItsSuccessor`.
+For the bugs in the first fix: `JwtTest.deletesAnIssuerAfterAFailedReplacementThatWasStored`, `refusesToChangeAnIssuerWhoseDeletionIsPending` and `keepsTheCreationSequenceOfAnIssuerInASnapshot`,
+and `RevocationFaultTest.storesAPendingRevocationWithoutFurtherRequests`.

@@ -75,7 +75,9 @@ public final class AccessLog implements AutoCloseable {
   private final AtomicBoolean isRefreshing = new AtomicBoolean();
   private final PendingRevocations pendingRevocations = new PendingRevocations();
   private final AtomicBoolean isStoringRevocations = new AtomicBoolean();
+  private final AtomicBoolean isRetryScheduled = new AtomicBoolean();
   private final Catalog.Subscription subscription;
+  private volatile boolean isClosed;
 
   /** The state has every change that was acknowledged before this time. */
   private volatile long confirmedNanos;
@@ -135,6 +137,7 @@ public final class AccessLog implements AutoCloseable {
 
   @Override
   public void close() {
+    isClosed = true;
     subscription.close();
   }
 
@@ -206,6 +209,7 @@ public final class AccessLog implements AutoCloseable {
       return;
     }
     pendingRevocations.addRevocation(revocation);
+    scheduleRevocationRetry();
     CompletableFuture<?> announcement = announcements.submitRequest(revocation);
     try {
       // A refusal means that another node has stored the revocation first.
@@ -226,6 +230,29 @@ public final class AccessLog implements AutoCloseable {
 
   PendingRevocations getPendingRevocations() {
     return pendingRevocations;
+  }
+
+  /** Refreshes until the log has every pending revocation, because an idle node does not. */
+  private void scheduleRevocationRetry() {
+    if (!pendingRevocations.areAllObsoleteIn(getState())
+        && isRetryScheduled.compareAndSet(false, true)) {
+      CompletableFuture.delayedExecutor(
+              REFRESH_INTERVAL.toMillis(), TimeUnit.MILLISECONDS, Futures.VIRTUAL_THREADS)
+          .execute(this::retryRevocations);
+    }
+  }
+
+  private void retryRevocations() {
+    if (!isClosed) {
+      var _ =
+          refreshes
+              .submitRequest(true)
+              .whenComplete(
+                  (_, _) -> {
+                    isRetryScheduled.set(false);
+                    scheduleRevocationRetry();
+                  });
+    }
   }
 
   /** Does not block. A failure is left to the next refresh. */
@@ -320,6 +347,7 @@ public final class AccessLog implements AutoCloseable {
 
   private void followPointer(AccessEntry pointer) {
     pendingRevocations.addRevocations(pointer);
+    scheduleRevocationRetry();
     AccessState current = getState();
     if (pointer.getSequence() > current.sequence()) {
       advanceState(
@@ -344,7 +372,12 @@ public final class AccessLog implements AutoCloseable {
         update.refusal = null;
         AccessChange change = update.function.apply(current);
         current =
-            current.applyEntries(List.of(AccessEntry.newBuilder().addChanges(change).build()));
+            current.applyEntries(
+                List.of(
+                    AccessEntry.newBuilder()
+                        .setSequence(base.sequence() + 1)
+                        .addChanges(change)
+                        .build()));
         changes.add(change);
       } catch (LockstepException e) {
         update.refusal = e;

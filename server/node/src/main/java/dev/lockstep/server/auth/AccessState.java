@@ -1,11 +1,14 @@
 package dev.lockstep.server.auth;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import dev.lockstep.format.Messages;
 import dev.lockstep.server.proto.AccessChange;
 import dev.lockstep.server.proto.AccessEntry;
 import dev.lockstep.server.proto.CopySentinel;
+import dev.lockstep.server.proto.IssuerMessage;
 import dev.lockstep.server.proto.StoreAddresses;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -16,7 +19,7 @@ import java.util.Optional;
 /**
  * The result of the entries 1 to {@code sequence} of the {@link AccessLog}.
  *
- * @param issuerSequencesByName the entry or snapshot that last set each issuer
+ * @param issuerSequencesByName the entry that created each issuer; a replacement keeps it
  * @param storeAddresses where the log has been written; anywhere else it may be a backup
  * @param copyId random for a new log, and changes whenever the log is opened as a backup
  */
@@ -73,8 +76,11 @@ record AccessState(
               tokens.put(change.getToken().getId(), StoredToken.fromMessage(change.getToken()));
           case REVOKED_TOKEN_ID -> tokens.remove(change.getRevokedTokenId());
           case ISSUER -> {
-            issuers.put(change.getIssuer().getName(), Issuer.fromMessage(change.getIssuer()));
-            issuerSequences.put(change.getIssuer().getName(), entry.getSequence());
+            IssuerMessage issuer = change.getIssuer();
+            issuers.put(issuer.getName(), Issuer.fromMessage(issuer));
+            issuerSequences.putIfAbsent(
+                issuer.getName(),
+                issuer.hasCreationSequence() ? issuer.getCreationSequence() : entry.getSequence());
           }
           case DELETED_ISSUER_NAME -> {
             issuers.remove(change.getDeletedIssuerName());
@@ -109,8 +115,16 @@ record AccessState(
         .addAllChanges(copyId.stream().map(AccessState::createCopyChange).toList())
         .addAllChanges(sentinel.stream().map(AccessState::createSentinelChange).toList())
         .addAllChanges(tokensById.values().stream().map(StoredToken::toChange).toList())
-        .addAllChanges(issuersByName.values().stream().map(Issuer::toChange).toList())
+        .addAllChanges(issuersByName.values().stream().map(this::createSnapshotChange).toList())
         .addAllChanges(quotasBySubject.values().stream().map(Quota::toChange).toList())
         .build();
+  }
+
+  private AccessChange createSnapshotChange(Issuer issuer) {
+    AccessChange.Builder change = issuer.toChange().toBuilder();
+    change
+        .getIssuerBuilder()
+        .setCreationSequence(requireNonNull(issuerSequencesByName.get(issuer.name())));
+    return change.build();
   }
 }

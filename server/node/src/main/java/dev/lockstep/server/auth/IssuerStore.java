@@ -70,14 +70,24 @@ public final class IssuerStore {
   private static Issuer getIssuer(AccessState state, String name) {
     Issuer issuer = state.issuersByName().get(name);
     if (issuer == null) {
-      throw new LockstepException(
-          ErrorCode.INVALID_REQUEST, "no issuer has this name; list the issuers");
+      throw createUnknownIssuerError();
     }
     return issuer;
   }
 
+  private static LockstepException createUnknownIssuerError() {
+    return new LockstepException(
+        ErrorCode.INVALID_REQUEST, "no issuer has this name; list the issuers");
+  }
+
   private void changeIssuer(String name, Function<Issuer, AccessChange> change) {
-    log.applyChange(state -> change.apply(getIssuer(state, name)));
+    log.applyChange(
+        state -> {
+          if (log.getPendingRevocations().containsIssuer(state, name)) {
+            throw createUnknownIssuerError();
+          }
+          return change.apply(getIssuer(state, name));
+        });
     Uninterruptibles.sleepUninterruptibly(TokenStore.REVOCATION_DELIVERY_TIME);
   }
 }

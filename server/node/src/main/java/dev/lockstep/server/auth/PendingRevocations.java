@@ -36,6 +36,10 @@ final class PendingRevocations {
     return revocation != null && revocation.appliesTo(state);
   }
 
+  boolean areAllObsoleteIn(AccessState state) {
+    return revocations.values().stream().allMatch(each -> each.isObsoleteIn(state));
+  }
+
   /** Returns those that {@code state} lacks. */
   List<PendingRevocation> listApplicable(AccessState state) {
     return revocations.values().stream().filter(each -> each.appliesTo(state)).toList();

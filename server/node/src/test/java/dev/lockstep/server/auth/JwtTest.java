@@ -47,6 +47,7 @@ class JwtTest {
 
   private final InMemoryCatalog catalog = new InMemoryCatalog();
   private volatile boolean failsPuts;
+  private volatile boolean failsAfterNextEntry;
   private final ObjectStore objects =
       new ForwardingObjectStore(new InMemoryObjectStore()) {
         @Override
@@ -55,6 +56,11 @@ class JwtTest {
             throw new LockstepException(ErrorCode.UNAVAILABLE, "injected failure");
           }
           super.putIfAbsent(objectKey, content);
+          if (failsAfterNextEntry && objectKey.contains("access/log/")) {
+            failsAfterNextEntry = false;
+            failsPuts = true;
+            throw new LockstepException(ErrorCode.UNAVAILABLE, "injected failure");
+          }
         }
       };
   private Instant now = Instant.parse("2027-01-07T12:00:00Z");
@@ -253,6 +259,50 @@ class JwtTest {
     issuers.createIssuer(ADMIN, defineIssuer("fleet", key.toPublicKey()));
     assertThat(node.authenticate(jwt).tenantId()).isEqualTo(principal.tenantId());
     assertThat(node.getIssuers().listIssuers(ADMIN)).hasSize(1);
+  }
+
+  @Test
+  void deletesAnIssuerAfterAFailedReplacementThatWasStored() throws JOSEException {
+    Issuer replacement = defineIssuer("other", key.toPublicKey());
+    failsAfterNextEntry = true;
+    assertThatThrownBy(() -> issuers.replaceIssuer(ADMIN, replacement))
+        .hasMessageContaining("injected failure");
+    assertThatThrownBy(() -> issuers.deleteIssuer(ADMIN, NAME)).hasMessageContaining("in effect");
+
+    failsPuts = false;
+
+    TestCluster.waitUntil(() -> issuers.listIssuers(ADMIN).isEmpty());
+    assertRefused(startNode(catalog, "store"), signJwt(key, createClaims()));
+  }
+
+  @Test
+  void refusesToChangeAnIssuerWhoseDeletionIsPending() throws JOSEException {
+    Issuer replacement = defineIssuer("other", key.toPublicKey());
+    failsPuts = true;
+    assertThatThrownBy(() -> issuers.deleteIssuer(ADMIN, NAME)).hasMessageContaining("in effect");
+
+    failsPuts = false;
+
+    assertThatThrownBy(() -> issuers.replaceIssuer(ADMIN, replacement))
+        .hasMessageContaining("no issuer has this name");
+    TestCluster.waitUntil(() -> issuers.listIssuers(ADMIN).isEmpty());
+  }
+
+  @Test
+  void keepsTheCreationSequenceOfAnIssuerInASnapshot() throws JOSEException {
+    AccessEntry creation =
+        AccessEntry.newBuilder()
+            .setSequence(2)
+            .addChanges(defineIssuer("fleet", key.toPublicKey()).toChange())
+            .build();
+    AccessEntry laterEntry = AccessEntry.newBuilder().setSequence(3).build();
+    AccessEntry snapshot =
+        AccessState.EMPTY.applyEntries(List.of(creation, laterEntry)).toSnapshot();
+
+    AccessState loaded = AccessState.EMPTY.applyEntries(List.of(snapshot));
+
+    assertThat(new PendingRevocation(/* isIssuer= */ true, NAME, 2).appliesTo(loaded)).isTrue();
+    assertThat(new PendingRevocation(/* isIssuer= */ true, NAME, 1).appliesTo(loaded)).isFalse();
   }
 
   @Test

@@ -191,6 +191,24 @@ class RevocationFaultTest {
     assertThat(other.listTokens(ADMIN)).isEmpty();
   }
 
+  @Test
+  void storesAPendingRevocationWithoutFurtherRequests() {
+    TokenStore node = startNode(catalog);
+    TokenStore.IssuedToken token = createToken(node);
+    failsPuts = true;
+    assertThatThrownBy(() -> node.revokeToken(ADMIN, token.info().id()))
+        .hasMessageContaining("in effect");
+
+    failsPuts = false;
+
+    TestCluster.waitUntil(
+        () ->
+            AccessPointer.parseEntry(catalog.read(AccessPointer.PATH))
+                .getPendingRevocationsList()
+                .isEmpty());
+    assertRefused(startNode(new InMemoryCatalog()), token);
+  }
+
   private static boolean isRefused(TokenStore node, TokenStore.IssuedToken token) {
     return catchThrowable(() -> node.authenticate(token.token())) instanceof LockstepException error
         && error.getCode() == ErrorCode.UNAUTHENTICATED;
