@@ -1,6 +1,6 @@
 # A revocation needed the store
 
-- Status: fixed
+- Status: fixed, except beside nodes of 0.3.0, which only a cluster of two releases can show
 - Ids: K45
 - Rank: 2
 - Found by: an independent tester (a model), testing the known issues
