@@ -13,6 +13,6 @@
 **Failed attempts.** The first form also refused a table of the list that does not read itself; another tester found that. Merely skipping the check there gave what 0.3.0 gave:
 DuckDB takes each union of the list for a recursion, and cut timestamps to dates. Such a union is now wrapped in a subquery.
 
-**Cost.** Cast the first anchor. A `date` anchor whose step adds an interval is now refused, as in PostgreSQL.
+**Cost.** Cast the first anchor. Any use of the table's name counts as a recursion, also as a column's name; that refusal is listed. A `date` anchor whose step adds an interval is now refused, as in PostgreSQL.
 
 **Tests.** Its row in `testing/postgresql/refusals.md`, and two cases in `rewrites.sql`.

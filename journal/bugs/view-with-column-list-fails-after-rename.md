@@ -1,6 +1,6 @@
 # A view that reads a star by position failed after `RENAME COLUMN`
 
-- Status: fixed
+- Status: open
 - Ids: the rest of retest-answers-2
 - Rank: 3
 - Found by: an independent tester (a model), testing the fixes of views and of the translator
@@ -18,3 +18,5 @@
 **A regression of this fix** (atksql-3, rank 2; found by an independent tester, a model). `CREATE VIEW v(tax, gross) AS SELECT COLUMNS('^eur_') FROM t` returned other columns after `net` was renamed to `eur_net`: the ids were in place, but the pattern selects by name.
 A view now records ids only if it has nothing but plain stars, and no `BY NAME`, `NATURAL`, `USING` or `PIVOT`; and an id does not count if the text has the column's old name. Other views fail after a rename, as before the fix.
 `failsAfterARenameIfItAlsoSelectsColumnsByName` (three of four cases) and `failsIfAColumnThatItFiltersSwapsItsName` failed without that, and the script holds.
+
+**What remains.** Those other views include some that 0.3.0 answers rightly, such as `sum(n)` over a union of two stars after the second table's `n` is renamed. `followsARenamedColumnWhoseNameItTakesFromAnotherTable` is expected to fail.

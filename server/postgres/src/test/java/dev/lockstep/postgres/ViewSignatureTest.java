@@ -28,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After any DDL, a view means what it meant at its creation, or the DDL or the view fails. */
 class ViewSignatureTest extends EndpointTestBase {
@@ -236,6 +237,17 @@ class ViewSignatureTest extends EndpointTestBase {
     executeInEngine("CREATE OR REPLACE TABLE u AS SELECT n, x FROM u");
 
     assertThatThrownBy(() -> queryInEngine("FROM v")).hasMessageContaining(LOST_MEANING);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/view-with-column-list-fails-after-rename.md")
+  void followsARenamedColumnWhoseNameItTakesFromAnotherTable() throws SQLException {
+    executeInEngine("CREATE TABLE r AS SELECT 1 AS n");
+    executeInEngine("CREATE TABLE s AS SELECT 2 AS n");
+    executeInEngine("CREATE VIEW v AS SELECT sum(n) AS total FROM (FROM r UNION ALL FROM s)");
+    executeInEngine("ALTER TABLE s RENAME COLUMN n TO amount");
+
+    assertThat(queryInEngine("SELECT total FROM v")).containsExactly("3");
   }
 
   @Test

@@ -24,7 +24,7 @@ class CommitQueueTest {
   void runsEveryCommitThatGetsACarrierBeforeTheTimeout() {
     submitCommits();
 
-    runTimers(CommitQueue.START_TIMEOUT.minusMillis(1));
+    runTimers(Duration.ofMillis(2_999));
     unstartedThreads.forEach(Runnable::run);
     runTimers(CommitQueue.START_TIMEOUT);
 
