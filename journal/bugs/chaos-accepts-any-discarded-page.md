@@ -16,3 +16,5 @@ It accepts the error only on the PostgreSQL port, and only after a drop that the
 ## Test
 
 `HistoryCheckerTest.detectsDiscardedHttpPageDuringDrop` and `detectsPostgresSerializationFailureOfPageAfterDrop`.
+
+**Cost.** Not measured.

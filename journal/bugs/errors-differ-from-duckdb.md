@@ -18,3 +18,5 @@ Seed 9100147 passes.
 
 Both tests of `ValidJoinTest` failed without the fixes.
 A key is recognized by its name within one statement or view, and a cast only if it is written. Elsewhere the error is DuckDB's own, in a row that the result does not need, which the manual allows.
+
+**Cost.** Not measured.

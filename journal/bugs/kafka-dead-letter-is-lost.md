@@ -14,3 +14,5 @@
 **Failed attempts.** Two fixes took a future that was finished when `report` returned for a refusal. With three attempts, a tester saw a busy machine acknowledge all three in time, and the task failed on a stored dead letter. Sixteen attempts, 50 ms apart, made that rare, and could store a record 16 times.
 
 **Test.** `KafkaLogIT.stopsAtAnInvalidRecordThatTheDeadLetterQueueRefuses`, with a real worker, and `DeadLetterTest`. The earlier test passed because its fake worker returned the failed future.
+
+**Cost.** Not measured.

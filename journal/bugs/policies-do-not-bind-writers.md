@@ -26,3 +26,5 @@ An old version is read with its own columns, and clients such as `psql` show a v
 ## Tests
 
 `TenantTest.namesNoHiddenTableInTheErrorOfAView`, on both ports, with nested views and another dataset. No test can tell a writer's copy from an intended one.
+
+**Cost.** Not measured.

@@ -12,3 +12,5 @@
 **Fix.** `UNPIVOT` expands any expression of `COLUMNS`, as a select list does. A column of `USING` stays until it is excluded for each side, as in DuckDB, but keeps PostgreSQL's position. Repeated names of cells are numbered.
 
 **Tests.** `EngineSyntaxTest.unpivotsACastOfColumns` and `excludesAQualifiedColumnOfUsing` failed without the fix. The three tests after them check values and names.
+
+**Cost.** Not measured.

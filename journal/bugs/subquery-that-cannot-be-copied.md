@@ -22,3 +22,5 @@ The tester also saw DuckDB crash on many `(SELECT column)` operands. That did no
 ## Tests
 
 `CorrelatedSubqueryTest.refusesASubqueryAsTheKeyOfARange`.
+
+**Cost.** Not measured.
