@@ -327,6 +327,9 @@ public final class MemoryBudget {
     }
 
     private LockstepException createRefusal(long newBytes) {
+      if (kind == Kind.SESSION) {
+        return createSessionRefusal(newBytes);
+      }
       return newBytes <= maxBytes
           ? new LockstepException(
               ErrorCode.OVERLOADED,
@@ -334,10 +337,21 @@ public final class MemoryBudget {
                   .formatted(kind == Kind.WINDOW ? getMaxSmallBytes(kind) : heapBytes / 4))
           : new LockstepException(
               ErrorCode.LIMIT_EXCEEDED,
-              (kind == Kind.SESSION
-                      ? "the session's statements and portals need more than %d bytes of heap; deallocate some"
-                      : "the request needs more than %d bytes of heap; send rows as multipart file parts, or request results as Arrow")
+              "the request needs more than %d bytes of heap; send rows as multipart file parts, or request results as Arrow"
                   .formatted(maxBytes));
+    }
+
+    /** A session that needs most of the sessions' memory cannot expect others to free it. */
+    private LockstepException createSessionRefusal(long newBytes) {
+      return newBytes <= maxBytes / 2
+          ? new LockstepException(
+              ErrorCode.OVERLOADED,
+              "other sessions' statements and portals hold this tenant's share of %d bytes of heap on this node; retry later"
+                  .formatted(maxBytes))
+          : new LockstepException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "the session's statements and portals need %d bytes of heap, more than its share of the %d bytes for all sessions; deallocate some"
+                  .formatted(newBytes, maxBytes));
     }
 
     /** A failure empties the lease at once, so that the competing requests can finish. */

@@ -141,6 +141,26 @@ class MemoryBudgetTest {
     assertThat(budget.openLease().tryReserveBytes(9 * MIB)).isTrue();
   }
 
+  @Test
+  void asksOnlyTheLargestSessionToDeallocateBesideOtherTenants() {
+    TenantShares shares = new TenantShares(() -> 0);
+    MemoryBudget.Lease large = budget.openSessionLease();
+    large.setTenant(shares.getShare("first"));
+    MemoryBudget.Lease small = budget.openSessionLease();
+    small.setTenant(shares.getShare("second"));
+    small.retainBytes(15 * MIB);
+    large.retainBytes(90 * MIB);
+
+    assertThatThrownBy(() -> large.retainBytes(MIB))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED)
+        .hasMessageContaining("deallocate");
+    assertThatThrownBy(() -> small.retainBytes(40 * MIB))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED)
+        .hasMessageContaining(150 * MIB + " bytes");
+    large.releaseBytes(90 * MIB);
+    assertThat(small.tryRetainBytes(40 * MIB)).isTrue();
+  }
+
   private int countSessionLeases(TenantShare tenant) {
     for (int leaseCount = 0; ; leaseCount++) {
       MemoryBudget.Lease lease = budget.openSessionLease();
