@@ -1,15 +1,20 @@
-# A CSV file of text columns is refused if a value is a column's name
+# In a CSV file of text columns, a row and a second header can have the same form
 
 - Status: open
 - Ids: retest-ingest-5, part of sinks-9
 - Rank: 2
 - Found by: an independent tester (a model), testing [the fix of guessed headers](csv-header-is-guessed.md)
 
-**Symptom.** With `unknown_columns=ignore`, `u1,email` below `id,contact` is refused if the table has the text columns `id` and `email`. So is `Status,7` below `status,trace_id`, and the one-column file `channel` above `active|email`, if those are columns. 0.3.0 loads the first and the last, and also `A2,active` below `sku,active`, which is refused with any options. The error names the option that loads the file: `header_like_rows` or `delimiter`.
-Conversely, and as in 0.3.0, the second header `Name,phone` below `name,email` loads as a row if `phone` is no column, because it has the form of `ID,Idaho` below `id,name`.
+**Symptom.** As in 0.3.0, the second header `phone,name` below `name,email` loads as a row if `phone` is no column.
 
-**Cause.** Each of these files is also a title above a header, or two concatenated files.
+**Cause.** It has the form of the row `ann,user` in a table with the column `user`. The bytes, the table and the options are the same under both readings.
 
-**Why it has no fix.** The bytes, the table and the options are the same under both readings. Each rule that let some of these files load also [loaded a header as a row](text-with-two-readings-loads.md), and [its rows into wrong columns](second-header-with-ignored-column-loads.md).
+**Partial fix.** Lines with two plausible readings are refused, and the error names the option that loads them: `header_like_rows` or `delimiter`. That covers a line that would load as a header, and one that repeats the first name or half of the names at their position. Letter case no longer decides, so `Name,phone` is refused like `name,phone`.
 
-**Tests.** `CsvAmbiguityTest.readsFirstRowWithAColumnNameInAnIgnoredField` and `refusesSecondHeaderWithAnotherCaseAndAnUnknownName`, expected failures.
+**Why the rest has no fix.** Refusing every line with one column's name in any field would refuse ordinary files, such as page views with the page `user`. A header without any known name cannot be told from a row at all. Neither header could load as a file of its own without `unknown_columns`.
+
+**Failed attempts.** Each rule that let more files load also [loaded a header as a row](text-with-two-readings-loads.md), and [its rows into wrong columns](second-header-with-ignored-column-loads.md).
+
+**Cost.** Some files that 0.3.0 loads need the option: `ID,Idaho` below `id,name` and `A2,active` below `sku,active`, if all columns hold text; and with `unknown_columns=ignore`, `u1,email` below `id,contact` if the table has the column `email`, or `Status,7` below `status,trace_id`. The one-column file `channel` above `active|email` needs `delimiter` if those are columns.
+
+**Tests.** `CsvAmbiguityTest.needsOptionForLineThatRepeatsANameInAnotherCase`. `refusesSecondHeaderWithAMovedNameAndAnUnknownName` is an expected failure.

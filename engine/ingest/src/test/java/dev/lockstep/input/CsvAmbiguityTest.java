@@ -131,20 +131,31 @@ class CsvAmbiguityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/csv-value-is-taken-for-a-header.md",
-      withExceptions = InvalidInputException.class)
-  void readsFirstRowWithAColumnNameInAnIgnoredField() {
-    assertThat(readRows("sender,group\nann,folder\n", IGNORE))
+  void needsOptionForFirstRowWithAColumnNameInAnIgnoredField() {
+    String text = "sender,group\nann,folder\n";
+
+    assertThatThrownBy(() -> readRows(text, IGNORE))
+        .hasMessageContainingAll("line 2", "header_like_rows");
+    assertThat(readRows(text, IGNORE_AND_LOAD))
         .containsExactly(Arrays.asList("ann", null, null, null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Sender,phone", "SENDER,bob", "phone,Recipient"})
+  void needsOptionForLineThatRepeatsANameInAnotherCase(String line) {
+    String text = "sender,recipient\nann,bob\n" + line + "\n";
+
+    assertThatThrownBy(() -> readRows(text, Map.of()))
+        .hasMessageContainingAll("line 3", "header_like_rows");
+    assertThat(readRows(text, Map.of("header_like_rows", "load"))).hasSize(2);
   }
 
   @Test
   @ExpectedToFail(
       value = "journal/bugs/csv-value-is-taken-for-a-header.md",
       withExceptions = AssertionError.class)
-  void refusesSecondHeaderWithAnotherCaseAndAnUnknownName() {
-    assertThatThrownBy(() -> readRows("sender,recipient\nann,bob\nSender,phone\n", Map.of()))
+  void refusesSecondHeaderWithAMovedNameAndAnUnknownName() {
+    assertThatThrownBy(() -> readRows("sender,recipient\nann,bob\nphone,sender\n", Map.of()))
         .isInstanceOf(InvalidInputException.class);
   }
 
@@ -164,14 +175,10 @@ class CsvAmbiguityTest {
         .isInstanceOf(InvalidInputException.class);
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "sender,recipient\nann,bob\nSENDER,bob\n",
-        "sender,recipient,folder\nann,bob,inbox\nann,bob,folder\n"
-      })
-  void readsRowWithOneValueThatIsItsColumnsName(String text) {
-    assertThat(readRows(text, Map.of())).hasSize(2);
+  @Test
+  void readsRowWithOneValueThatIsItsColumnsName() {
+    assertThat(readRows("sender,recipient,folder\nann,bob,inbox\nann,bob,folder\n", Map.of()))
+        .hasSize(2);
   }
 
   @ParameterizedTest

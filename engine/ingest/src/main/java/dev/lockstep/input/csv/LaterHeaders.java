@@ -104,12 +104,10 @@ final class LaterHeaders {
             && foundNames.stream().anyMatch(headerNames::contains));
   }
 
-  /** Files of one writer keep the letter case of their names, and mostly their first column. */
+  /** Files of one writer mostly keep their first column. */
   private boolean continuesHeader(@Nullable String[] fields) {
     int[] repeatedIndexes =
-        Arrays.stream(loadedIndexes)
-            .filter(index -> trimField(fields[index]).equals(names.get(index)))
-            .toArray();
+        Arrays.stream(loadedIndexes).filter(index -> repeatsName(fields, index)).toArray();
     return repeatedIndexes.length > 0
         && (repeatedIndexes[0] == 0 || 2 * repeatedIndexes.length >= loadedIndexes.length);
   }
