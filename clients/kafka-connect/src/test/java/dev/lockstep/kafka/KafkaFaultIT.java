@@ -18,19 +18,16 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 
 /**
- * Loads each record into three tables while workers and the sequencer fail. Invalid records and
- * tombstones lie between them.
+ * Loads each record into three tables while workers and the sequencer fail. Tombstones lie between
+ * them. The connector has the worker's ByteArrayConverter, and tolerates no error.
  */
 class KafkaFaultIT extends KafkaTestBase {
   private static final int STAGE_COUNT = 5;
@@ -49,8 +46,6 @@ class KafkaFaultIT extends KafkaTestBase {
       UNION ALL SELECT count(*), coalesce(sum(cents), 0) // 3 FROM ds.charges
       UNION ALL SELECT coalesce(sum(sequence), 0), coalesce(sum(total_m), 0) FROM ds.vehicles
       """;
-
-  private static final String DEAD_LETTER_TOPIC = "invalid";
 
   /** Rounds between the invalid records and tombstones, of which each stage has five sets. */
   private static final long EXTRA_RECORD_INTERVAL = Math.max(1, ROUNDS_PER_STAGE / 5);
@@ -90,16 +85,13 @@ class KafkaFaultIT extends KafkaTestBase {
             "tags (tag_id BIGINT PRIMARY KEY)");
     kafka.createTopic(dataset.name, 8);
     kafka.createTopic("tags", 2);
-    kafka.createConnector(
+    Map<String, String> config =
         dataset.createConnectorConfig(
             "tasks.max=4",
             "lockstep.tables=%1$s=events,%1$s=charges,%1$s=vehicles,tags".formatted(dataset.name),
-            "topics=tags," + dataset.name,
-            "value.converter=org.apache.kafka.connect.json.JsonConverter",
-            "value.converter.schemas.enable=false",
-            "errors.tolerance=all",
-            "errors.deadletterqueue.topic.name=" + DEAD_LETTER_TOPIC,
-            "errors.deadletterqueue.topic.replication.factor=1"));
+            "topics=tags," + dataset.name);
+    config.putAll(getErrorSettings());
+    kafka.createConnector(config);
     reader = executor.submit(this::checkVersions);
 
     for (int workerIndex : List.of(0, 1)) {
@@ -139,21 +131,18 @@ class KafkaFaultIT extends KafkaTestBase {
             .formatted(recordCount, invalidValues.size(), observedCounts.size()));
   }
 
-  private Set<String> readDeadLetters() {
-    TopicPartition partition = new TopicPartition(DEAD_LETTER_TOPIC, 0);
-    Set<String> values = new HashSet<>();
-    try (var consumer =
-        new KafkaConsumer<>(
-            kafka.createClientConfig(Map.of("auto.offset.reset", "earliest")),
-            new StringDeserializer(),
-            new StringDeserializer())) {
-      consumer.assign(Set.of(partition));
-      long endOffset = consumer.endOffsets(Set.of(partition)).get(partition);
-      while (consumer.position(partition) < endOffset) {
-        consumer.poll(Duration.ofSeconds(1)).forEach(record -> values.add(record.value()));
-      }
-    }
-    return values;
+  Map<String, String> getErrorSettings() {
+    return Map.of();
+  }
+
+  /** Returns values of the main topic that no table may get. */
+  List<String> createInvalidValues(long round) {
+    return List.of();
+  }
+
+  /** Returns the values that the connector has rejected. */
+  Set<String> readDeadLetters() {
+    return Set.of();
   }
 
   private void runStage(String name, Executable fault) throws Throwable {
@@ -244,13 +233,8 @@ class KafkaFaultIT extends KafkaTestBase {
     }
   }
 
-  /** The converter rejects the first record, the sink the second, and a node the third. */
   private void produceInvalidRecords(Producer<String, String> producer) {
-    for (String template :
-        List.of(
-            "{\"vehicle_id\":%d",
-            "{\"vehicle_id\":0,\"unknown\":%d}", "{\"vehicle_id\":0,\"cents\":\"text %d\"}")) {
-      String value = template.formatted(roundCount);
+    for (String value : createInvalidValues(roundCount)) {
       invalidValues.add(value);
       sendExtraRecord(producer, dataset.name, roundCount % VEHICLE_COUNT, value);
     }
