@@ -30,13 +30,6 @@ final class TombstoneDeadline {
   /** The read time is sampled, and stored, about this often in each retention period. */
   private static final int UPDATES_PER_PERIOD = 20;
 
-  /**
-   * A running task samples the read time only at its idle checks, so it cannot tell a shorter lag
-   * from none.
-   */
-  private static final long MIN_DETECTED_LAG_MILLIS =
-      LoadSession.IDLE_CHECK_INTERVAL.multipliedBy(3).toMillis();
-
   /** The read time after the position was moved back. */
   private static final long UNKNOWN_TIME = 0;
 
@@ -53,9 +46,6 @@ final class TombstoneDeadline {
 
   /** The lowest position for which the read time holds. */
   private long readOffset;
-
-  /** Whether this session has sampled the read time, and has run since. */
-  private boolean isSampled = true;
 
   /** The topic's retention, or a shorter one that it had at the read time. */
   private long retentionMillis;
@@ -93,7 +83,6 @@ final class TombstoneDeadline {
         && !(isMovedBack && position == startOffset)
         && services.config().checksTombstones()) {
       for (var stored : storedTimes.entrySet()) {
-        isSampled = false;
         readOffset = Math.min(position, storedOffset);
         readMillis = isMovedBack ? UNKNOWN_TIME : Math.min(readMillis, stored.getValue());
         retentionMillis =
@@ -104,8 +93,7 @@ final class TombstoneDeadline {
 
   /** Returns an error if {@code gap}, which was just fetched, may have held a tombstone. */
   Optional<DataException> checkGap(TopicPartition partition, Range<Long> gap) {
-    if (wallClock.millis() - readMillis
-        < Math.max(retentionMillis, isSampled ? MIN_DETECTED_LAG_MILLIS : 0)) {
+    if (wallClock.millis() - readMillis < retentionMillis) {
       return Optional.empty();
     }
     return Optional.of(
@@ -144,7 +132,6 @@ final class TombstoneDeadline {
     if (!passed.isEmpty()) {
       readMillis = Collections.max(passed.values());
       readOffset = Collections.max(passed.keySet());
-      isSampled = true;
       retentionMillis = topicRetentionMillis;
       passed.clear();
     }

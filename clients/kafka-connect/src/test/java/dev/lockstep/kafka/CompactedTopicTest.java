@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gap in a compacted topic may have held a tombstone, once the retention has passed. */
 class CompactedTopicTest extends SinkTestBase {
@@ -135,8 +134,8 @@ class CompactedTopicTest extends SinkTestBase {
   }
 
   @Test
-  void passesGapsBetweenTwoSamplesOfARunningTask() throws Exception {
-    log.tombstoneRetentionMillis = 0L;
+  void passesGapsBetweenTwoSamplesWithinTheRetention() throws Exception {
+    log.tombstoneRetentionMillis = LoadSession.IDLE_CHECK_INTERVAL.toMillis() + 1;
     FakeWorker restarted = startWorker();
     restarted.loadAllRecords();
     topics.now = topics.now.plus(LoadSession.IDLE_CHECK_INTERVAL);
@@ -148,9 +147,6 @@ class CompactedTopicTest extends SinkTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/kafka-short-retention-hides-tombstone.md",
-      withExceptions = AssertionError.class)
   void noticesATombstoneThatExpiresBetweenTwoSamples() throws Exception {
     log.tombstoneRetentionMillis = 0L;
     FakeWorker restarted = startWorker();
