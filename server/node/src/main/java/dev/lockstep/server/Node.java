@@ -89,10 +89,10 @@ public final class Node implements AutoCloseable {
   }
 
   /**
-   * Starts a node, and returns once it serves requests.
+   * Starts a node, and returns once it serves requests. It waits while a backend is unreachable.
    *
-   * @throws LockstepException if a backend is unreachable, if the store ignores conditional PUTs,
-   *     or if the catalog and the store belong to different warehouses
+   * @throws LockstepException if the store ignores conditional PUTs, or if the catalog and the
+   *     store belong to different warehouses
    */
   public static Node start(NodeConfig config, Backends backends) {
     return start(config, backends, _ -> List.of());
@@ -106,6 +106,16 @@ public final class Node implements AutoCloseable {
 
   /** Starts a node whose warm-up also sends queries through one of {@code warmUpClients}. */
   public static Node start(
+      NodeConfig config,
+      Backends backends,
+      Function<NodeServices, List<RouteGroup>> extensions,
+      Function<NodeServices, SyntheticClient> warmUpClients) {
+    return StartupChecks.callWhileRetryable(
+        () -> attemptStart(config, backends, extensions, warmUpClients));
+  }
+
+  /** A failed attempt stops every component that it has started. */
+  private static Node attemptStart(
       NodeConfig config,
       Backends backends,
       Function<NodeServices, List<RouteGroup>> extensions,

@@ -39,6 +39,7 @@ import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.sequencer.SequencerHooks;
 import dev.lockstep.commit.warehouse.IdentityCheckingStore;
 import dev.lockstep.commit.warehouse.Warehouse;
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
@@ -232,6 +233,11 @@ final class NodeAssembly {
     // The sequencer's recovery needs the resolver, which needs the commit service.
     CompletableFuture<ConflictChecker> recoveryChecker = new CompletableFuture<>();
     CommitService commits = shutdown.add(startCommitService(recoveryChecker));
+    // After a failed start, a recovery that waits for the checker would keep the sequencer running.
+    shutdown.add(
+        () ->
+            recoveryChecker.completeExceptionally(
+                new LockstepException(ErrorCode.UNAVAILABLE, "the node has not started")));
     HeadTracker heads = commits.getHeadTracker();
     RetentionPolicy nodePolicy =
         config.retention() == null ? null : new RetentionPolicy(config.retention());

@@ -17,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * Delays the start of a node until the store answers and the cluster accepts its secret. Refuses it
  * beside a node of another storage format.
  */
-final class StartupChecks {
+public final class StartupChecks {
   private static final Logger LOG = LoggerFactory.getLogger(StartupChecks.class);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
@@ -82,10 +83,19 @@ final class StartupChecks {
   }
 
   static void repeatWhileRetryable(Runnable step) {
+    var _ =
+        callWhileRetryable(
+            () -> {
+              step.run();
+              return true;
+            });
+  }
+
+  /** Repeats {@code step} after each retryable error, which it logs. */
+  public static <T> T callWhileRetryable(Supplier<T> step) {
     while (true) {
       try {
-        step.run();
-        return;
+        return step.get();
       } catch (LockstepException e) {
         if (!e.getCode().isRetryable() || Thread.currentThread().isInterrupted()) {
           throw e;

@@ -26,9 +26,9 @@ import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.runtime.ConcurrentRangeReader;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.SystemScheduler;
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.server.StartupChecks;
 import dev.lockstep.storage.ObjectStore;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -37,7 +37,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.Supplier;
 
 /**
  * Runs a query node's own code for membership, the feed, version checks, clocks and retention, with
@@ -46,7 +45,6 @@ import java.util.function.Supplier;
  */
 final class LightweightMember {
   private static final Scheduler SCHEDULER = SystemScheduler.INSTANCE;
-  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final Duration REPORTED_QUERY_TIME = Duration.ofMillis(1);
 
   private final ZooKeeperCatalog catalog;
@@ -85,9 +83,10 @@ final class LightweightMember {
             .withWitnesses(new WitnessClient(catalog, catalogConfig))
             .withSequencerDuty(false);
     CommitService commits =
-        callWithRetries(() -> CommitService.start(commitConfig, catalog, store, nodeCache));
+        StartupChecks.callWhileRetryable(
+            () -> CommitService.start(commitConfig, catalog, store, nodeCache));
     Retention retention =
-        callWithRetries(
+        StartupChecks.callWhileRetryable(
             () -> Retention.open(catalog, store, commits.getHeadTracker(), null, SCHEDULER));
     var _ = SnapshotResolver.start(retention, commits, nodeCache, SCHEDULER);
     feed =
@@ -101,20 +100,6 @@ final class LightweightMember {
     new FileReceiver((_, _) -> {}, _ -> true, SCHEDULER).register(server, (_, _) -> {});
     LookupColumnClient.registerHandler(server, _ -> OptionalInt.empty());
     membership.start(() -> false);
-  }
-
-  /** A thousand joins saturate one machine, so that requests to the catalog time out. */
-  private static <T> T callWithRetries(Supplier<T> step) {
-    while (true) {
-      try {
-        return step.get();
-      } catch (LockstepException e) {
-        if (!e.getCode().isRetryable()) {
-          throw e;
-        }
-        SCHEDULER.sleep(RETRY_INTERVAL);
-      }
-    }
   }
 
   String getName() {
