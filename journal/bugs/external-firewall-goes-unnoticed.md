@@ -21,3 +21,4 @@ A busy node is not deposed: its event loop answers pings, which have 5 s, and a 
 **Cost.** Each node keeps one more connection, with two small calls every 2 s. Of only two nodes, the blocked one stays ready, and commits through the other. With two real nodes and such a rule, a commit through the standby succeeded after 11 s.
 
 **Test.** `ReachabilityCheckTest.isUnreachableIfItReachesItselfButPeersKeepFailing` replaces the expected failure, which asked for the verdict after one round.
+`UnreachableSequencerTest.resignsOnceItsOnlyPeerCannotReachIt` covers the sequencer's use of it.

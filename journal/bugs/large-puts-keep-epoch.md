@@ -30,3 +30,4 @@ An error that is not retryable, such as a proxy's 413, ends the term at once, an
 ## Tests
 
 `UnreachableSequencerTest.replacesSequencerWhoseLargePutsAloneFail` was an expected failure. It now keeps the fault until the commit has succeeded. `keepsSequencerWhileLargePutsOfAllNodesFail` is its control.
+`PutComparisonTest` covers the 3 s of confirmation.

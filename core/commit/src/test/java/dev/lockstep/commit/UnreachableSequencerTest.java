@@ -48,6 +48,7 @@ class UnreachableSequencerTest {
   private final Set<String> namesWithPutLimit = ConcurrentHashMap.newKeySet();
   private final Multiset<String> failedPutCountsByName = ConcurrentHashMultiset.create();
   private volatile boolean isFirstSelfUnreachable;
+  private volatile boolean isFirstUnreachableForPeers;
   private volatile boolean isStandbyCutOff;
 
   @AfterEach
@@ -82,6 +83,17 @@ class UnreachableSequencerTest {
     requireNonNull(nodes.remove(STANDBY)).close();
     // An unreachable sequencer still serves its own clients, so it is better than none.
     waitUntil(getNode(FIRST)::isSequencer);
+  }
+
+  /** A firewall that spares the node's own traffic lets it reach itself. */
+  @Test
+  void resignsOnceItsOnlyPeerCannotReachIt() {
+    startNodes(Set.of(STANDBY));
+
+    isFirstUnreachableForPeers = true;
+
+    waitUntil(getNode(STANDBY)::isSequencer);
+    assertThat(Lease.readLatest(catalog).holder().name()).isEqualTo(STANDBY);
   }
 
   @Test
@@ -178,6 +190,11 @@ class UnreachableSequencerTest {
           @Override
           public boolean isSelfUnreachable() {
             return name.equals(FIRST) && isFirstSelfUnreachable;
+          }
+
+          @Override
+          public boolean isUnreachableForPeers() {
+            return isSelfUnreachable() || (name.equals(FIRST) && isFirstUnreachableForPeers);
           }
         };
     CommitConfig config =
