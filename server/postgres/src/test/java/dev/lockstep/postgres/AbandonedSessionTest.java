@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -27,6 +28,7 @@ class AbandonedSessionTest extends EndpointTestBase {
 
   enum Stage {
     RUNNING_QUERY,
+    RUNNING_QUERY_BEFORE_LONG_PIPELINE,
     RUNNING_WRITE,
     PAUSED_RESULT,
     OPEN_CURSOR,
@@ -94,6 +96,25 @@ class AbandonedSessionTest extends EndpointTestBase {
     assertThat(query("SELECT id FROM t")).containsExactly("1");
   }
 
+  @Test
+  void answersLongPipelineOfClientThatStays() throws Exception {
+    execute("CREATE TABLE t AS SELECT 1 AS id");
+    try (RawClient client = new RawClient(endpoint).logIn(dataset);
+        RawClient canceller = new RawClient(endpoint)) {
+      client.send(encodeMessage('Q', ENDLESS_SQL), encodeLongQuery());
+      assertThat(client.readUntil('S')).containsExactly("S");
+
+      canceller.cancelSession(client);
+
+      assertThat(client.readUntil('Z')).endsWith("E:57014", "Z:I");
+      assertThat(client.readUntil('Z')).endsWith("D", "C:SELECT 1", "Z:I");
+    }
+  }
+
+  private static byte[] encodeLongQuery() {
+    return encodeMessage('Q', "SELECT length('%s')".formatted("x".repeat(50_000)));
+  }
+
   private static void reachStage(Stage stage, RawClient client, NodeServices services)
       throws IOException {
     switch (stage) {
@@ -104,6 +125,10 @@ class AbandonedSessionTest extends EndpointTestBase {
                 stage == Stage.RUNNING_QUERY
                     ? ENDLESS_SQL
                     : "INSERT INTO t SELECT length((%s))".formatted(ENDLESS_SQL)));
+        waitUntil(() -> !hasZeroMetric(services, "active_requests"));
+      }
+      case RUNNING_QUERY_BEFORE_LONG_PIPELINE -> {
+        client.send(encodeMessage('Q', ENDLESS_SQL), encodeLongQuery());
         waitUntil(() -> !hasZeroMetric(services, "active_requests"));
       }
       case PAUSED_RESULT -> {
