@@ -1,6 +1,6 @@
 # A node that starts under load can hang in a class initializer
 
-- Status: open
+- Status: fixed
 - Ids: K38
 - Rank: 3; it was 2 while the hang was permanent
 - Found by: a developer, in a run of `bin/test-upgrade` beside a second one on three cores
@@ -17,7 +17,10 @@ We infer that the JVM had chosen the unmounted thread as the monitor's next owne
 
 ## Fix
 
-`CarrierWatchdog` starts a virtual thread every second. If that has not run after 3 s, and [the carriers are idle](overload-adds-carriers.md), it allows 64 more carriers until it has.
+`CarrierWatchdog` starts a virtual thread every 100 ms. In a deadlock, it allows 64 more carriers until that thread has run. It assumes one if the thread still waits, and either:
+
+- For 100 ms no carrier has used CPU time, Linux shows all of them asleep, and a quarter of the heap is free. A starved carrier is runnable, one that waits for a disk is in another state, and only a full heap makes it wait for the collector.
+- For 4 s [the carriers were almost idle](overload-adds-carriers.md). This was the only rule at first, so the process paused for that long.
 
 ## Failed attempts
 
@@ -28,9 +31,9 @@ Not built: initializing classes at the start would cover only a listed set, and 
 
 ## Cost
 
-One sleeping thread for each server. The deadlock still pauses the process for about 4 s.
+One sleeping thread for each server. The deadlock pauses the process for about 0.3 s, or for 4 s on other systems or with a nearly full heap.
 
 ## Tests
 
 `CarrierWatchdogTest` pins all carriers in one initializer, and failed without the watchdog. The race on the monitor was seen once, and was not reproduced.
-`runsTheThreadThatAClassInitializerNeedsWithinASecond` is expected to fail for the remaining pause. A shorter probe would take a starved process for a deadlocked one.
+`runsTheThreadThatAClassInitializerNeedsWithinASecond` was an expected failure.

@@ -14,15 +14,16 @@ import jdk.management.VirtualThreadSchedulerMXBean;
  * needs an unmounted thread. See journal/bugs/class-initializer-pins-all-carriers.md.
  */
 public final class CarrierWatchdog {
-  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
 
-  static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
+  /** Applies if the states of the carriers prove no deadlock. */
+  static final Duration STALL_TIMEOUT = Duration.ofSeconds(4);
 
   /**
    * Carriers that use more during a stall are overloaded, not deadlocked. More of them would starve
    * the collector and the feed; see journal/bugs/overload-adds-carriers.md.
    */
-  private static final Duration MAX_DEADLOCK_CPU_TIME = Duration.ofMillis(20);
+  private static final Duration MAX_DEADLOCK_CPU_TIME = Duration.ofMillis(40);
 
   private static final String CARRIER_CLASS_NAME = "jdk.internal.misc.CarrierThread";
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -37,7 +38,10 @@ public final class CarrierWatchdog {
     if (IS_STARTED.compareAndSet(false, true)) {
       VirtualThreadSchedulerMXBean carriers =
           requireNonNull(ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class));
-      var _ = sumCarrierCpuNanos(); // Initializes its classes before any deadlock.
+      // These calls initialize their classes before any deadlock.
+      Thread.startVirtualThread(() -> {});
+      var _ = sumCarrierCpuNanos();
+      var _ = areCarriersBlocked();
       Thread.ofPlatform().daemon().name("carrier-watchdog").start(() -> runProbes(carriers));
     }
   }
@@ -49,10 +53,7 @@ public final class CarrierWatchdog {
         Thread probe = Thread.startVirtualThread(() -> {});
         probe.join(PROBE_INTERVAL);
         while (probe.isAlive()) {
-          long startCpuNanos = sumCarrierCpuNanos();
-          if (!probe.join(STALL_TIMEOUT)
-              // The sum falls if a carrier ends.
-              && Math.abs(sumCarrierCpuNanos() - startCpuNanos) < MAX_DEADLOCK_CPU_TIME.toNanos()) {
+          if (isDeadlocked(probe)) {
             addTemporaryCarriers(carriers, probe);
           }
         }
@@ -63,11 +64,46 @@ public final class CarrierWatchdog {
     }
   }
 
+  /** Watches the carriers until {@code probe} has run, for at most {@link #STALL_TIMEOUT}. */
+  private static boolean isDeadlocked(Thread probe) throws InterruptedException {
+    long startCpuNanos = sumCarrierCpuNanos();
+    long cpuNanos = startCpuNanos;
+    for (long index = 0; index < STALL_TIMEOUT.toMillis() / PROBE_INTERVAL.toMillis(); index++) {
+      if (probe.join(PROBE_INTERVAL)) {
+        return false;
+      }
+      long previousCpuNanos = cpuNanos;
+      cpuNanos = sumCarrierCpuNanos();
+      if (cpuNanos == previousCpuNanos && areCarriersBlocked()) {
+        return probe.isAlive();
+      }
+    }
+    // The sum falls if a carrier ends.
+    return Math.abs(cpuNanos - startCpuNanos) < MAX_DEADLOCK_CPU_TIME.toNanos();
+  }
+
+  /**
+   * Returns whether Linux shows that no carrier waits for a core or a disk, while the heap has too
+   * much room for them to wait for the collector.
+   */
+  private static boolean areCarriersBlocked() {
+    Runtime runtime = Runtime.getRuntime();
+    return NativeThreads.areAllCarriersSleeping()
+        && runtime.totalMemory() - runtime.freeMemory() < runtime.maxMemory() / 4 * 3;
+  }
+
+  /** Unlike a thread dump, it stops no thread. */
   private static long sumCarrierCpuNanos() {
+    ThreadGroup group = requireNonNull(Thread.currentThread().getThreadGroup());
+    while (group.getParent() != null) {
+      group = group.getParent();
+    }
+    Thread[] threads = new Thread[2 * group.activeCount()];
+    int threadCount = group.enumerate(threads);
     long nanos = 0;
-    for (Thread thread : Thread.getAllStackTraces().keySet()) {
-      if (thread.getClass().getName().equals(CARRIER_CLASS_NAME)) {
-        nanos += THREADS.getThreadCpuTime(thread.threadId());
+    for (int index = 0; index < threadCount; index++) {
+      if (threads[index].getClass().getName().equals(CARRIER_CLASS_NAME)) {
+        nanos += THREADS.getThreadCpuTime(threads[index].threadId());
       }
     }
     return nanos;

@@ -2,7 +2,6 @@ package dev.lockstep.common;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -14,7 +13,8 @@ import java.util.function.BooleanSupplier;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class CarrierWatchdogTest {
   private static final VirtualThreadSchedulerMXBean CARRIERS =
@@ -33,16 +33,16 @@ class CarrierWatchdogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/class-initializer-pins-all-carriers.md",
-      withExceptions = AssertionError.class)
-  void runsTheThreadThatAClassInitializerNeedsWithinASecond() {
+  @Timeout(120)
+  @EnabledOnOs(OS.LINUX)
+  void runsTheThreadThatAClassInitializerNeedsWithinASecond() throws Exception {
+    int parallelism = CARRIERS.getParallelism();
     CarrierWatchdog.startWatching();
 
-    boolean hasRun = BrieflyBlockedInitializer.HAS_RUN_VIRTUAL_THREAD;
-
-    assumeFalse(hasRun, "a carrier that an earlier test added can run the thread");
-    assertThat(hasRun).isTrue();
+    assertThat(BrieflyBlockedInitializer.HAS_RUN_VIRTUAL_THREAD).isTrue();
+    while (CARRIERS.getParallelism() != parallelism) {
+      Thread.sleep(10);
+    }
   }
 
   @Test
