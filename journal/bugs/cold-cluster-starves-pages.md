@@ -38,7 +38,7 @@ Commits lose CPU time to those pages: 201 requests succeeded in the third row, a
 
 Two cold nodes on two cores got 100 commits and 667 queries a second. `Dispatcher` gave each commit a thread at once, so one that got no carrier was neither answered nor refused.
 
-`CommitQueue` now refuses an HTTP commit from the event loop if its thread has not started within 3 s.
+`RequestQueue` now refuses an HTTP commit from the event loop if its thread has not started within 3 s, and so any other request except probes and `/metrics`.
 Its first version also bounded the commits in progress, which [refused ordinary writers](commit-queue-refuses-writers.md). The table is of that version, with one run each on a busy machine:
 
 | | Slowest refusal of a commit | Slowest commit | Short queries that succeeded | Recovery after the load dropped |
@@ -52,10 +52,11 @@ The generator's own retries last 30 s. Commit throughput at the reference load w
 
 Most queries are still refused, within 3 s. So the guess that unbounded commits cause those refusals is not supported; that load is several times what two cold cores serve.
 
-Only queries and commits have a start timeout, and nothing but the limit on requests bounds the commits in progress. Other requests, such as the lookup of a key or the opening of an attempt, still wait for a carrier without a timeout.
+Nothing but the limit on requests bounds the commits in progress.
 A session on the PostgreSQL port reads its socket on a virtual thread. While it gets no carrier, its statement is neither read nor refused. A fix needs that port on the event loop.
 
 ## Tests
 
-`SlotSchedulerTest.grantsTheSlotAgainWhileItsThreadWaitsForCarrier` and `chargesNoStatementForItsWaitForCarrier`; `CommitQueueTest`.
-`CarrierBacklogTest.refusesACommitWhoseConnectionWaitsForACarrier` was an expected failure. `refusesAKeyLookupWhoseConnectionWaitsForACarrier` is one.
+`SlotSchedulerTest.grantsTheSlotAgainWhileItsThreadWaitsForCarrier` and `chargesNoStatementForItsWaitForCarrier`; `RequestQueueTest`.
+`CarrierBacklogTest.refusesACommitWhoseConnectionWaitsForACarrier` and `refusesAKeyLookupWhoseConnectionWaitsForACarrier` were expected failures. They also check that a refusal releases the request's permit.
+No small test shows the cold capacity, which depends on the compiler and the cores. The wait of a PostgreSQL session has no test.

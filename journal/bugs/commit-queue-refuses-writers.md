@@ -28,4 +28,4 @@ Only the limit on requests bounds the commits in progress, as in 0.3.0. The load
 
 ## Test
 
-`CommitQueueTest`, which replaces the tests of the bound, and `CarrierBacklogTest.refusesACommitWhoseConnectionWaitsForACarrier`.
+`RequestQueueTest`, which replaces the tests of the bound, and `CarrierBacklogTest.refusesACommitWhoseConnectionWaitsForACarrier`.

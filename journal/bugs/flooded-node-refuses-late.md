@@ -33,13 +33,14 @@ Now each request that arrives at a nonempty queue counts too, until the loop has
 Five times the capacity still failed, with refusals after 3.5 s. The loop now starts the queries itself, in [batches](../query-batches.md), and writes each refusal at once.
 At up to 30,000 requests a second, the median refusal takes 3 to 33 ms, and the p99 0.1 to 0.4 s. A request still costs the loop 12.5 µs, so refusals must become late below 80,000 a second; that was not measured.
 
+On a contended core, the kernel gives a loop no more than any other thread. With 15,000 clients beside 16 busy loops, refusals had a median of 6 to 12 s, and the node recovered in 14 s.
+Connections beyond 512 for each loop, and new ones of a [starved node](started-queries-fill-heap.md), now go to at least seven spare loops (`ConnectionLoops`). A separate thread accepts connections.
+In two runs on a busy machine, the median was then 1.2 and 1.4 s, and the node recovered in 2 s.
+
 ## What remains
 
-With 15,000 clients and a seventeenth of a core, refusals had a median of 12 s. Requests wait unread in their sockets, for their number divided by the loop's rate, and each timeout starts at the read.
+In those runs, 0.2 and 9% of the responses still took over 5 s, and the slowest 5.9 and 10.3 s. Requests wait unread in their sockets, for their number divided by the loops' rate, and each timeout starts at the read.
 The server accepts any number of connections. A limit would move the wait into the kernel's queue of connections, unless it closed them without a 429; it has not been tried.
-On a later run, that median was 6 s, the maximum 12 s, and the node recovered in 14 s.
-
-A [starved node](started-queries-fill-heap.md#what-remains) has the same delay at 40 queries a second, because its loop gets less than a hundredth of a core.
 
 ## Failed attempts
 
@@ -47,12 +48,12 @@ None.
 
 ## Cost
 
-None.
+One thread that accepts, and the selectors of the spare loops. With more than 512 connections for each loop, rounds are shorter and so less efficient; that was not measured.
 
 ## Tests
 
 `CarrierBacklogTest.refusesAQueryWhoseConnectionWaitsForACarrier` occupies all carriers instead of sending a flood, and expects a refusal.
-`QueryQueueTest.startsOneBatchForEachRoundOfTheEventLoop` and `shortensAQueueThatAFloodHasFilledAtOnce` cover the batches.
+`QueryQueueTest.startsOneBatchForEachRoundOfTheEventLoop` and `shortensAQueueThatAFloodHasFilledAtOnce` cover the batches, and `ConnectionLoopsTest` the spare loops.
 
 `RefusalBacklogTest` is expected to fail. On a whole core, a delay of 5 s needs about 400,000 waiting requests, so it makes each refusal take 20 ms of the loops' time.
 Of 300 requests that wait in their sockets, the last then gets its 429 after 6 s or more.

@@ -73,10 +73,11 @@ import dev.lockstep.server.query.StatementRegistry;
 import dev.lockstep.server.query.WorkingSetSaver;
 import dev.lockstep.server.query.WorkingSetStore;
 import dev.lockstep.server.service.Admission;
-import dev.lockstep.server.service.CommitQueue;
 import dev.lockstep.server.service.QueryQueue;
 import dev.lockstep.server.service.QuotaLimiter;
+import dev.lockstep.server.service.RequestQueue;
 import dev.lockstep.server.service.SlotScheduler;
+import dev.lockstep.server.service.StarvationLimit;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.RestoredImports;
@@ -129,6 +130,7 @@ final class NodeAssembly {
   private final NodeCache nodeCache;
   private final QueryEngine engine;
   private final SlotScheduler scheduler;
+  private final StarvationLimit starvationLimit = StarvationLimit.createForProcess();
   private final TenantShares tenantShares = new TenantShares(CLOCK);
   private final SlowQueryLog slowQueryLog;
 
@@ -258,8 +260,9 @@ final class NodeAssembly {
     Admission admission =
         new Admission(
             engine.getMemoryBudget(),
-            shutdown.add(QueryQueue.start(scheduler, Futures.VIRTUAL_THREADS, eventLoops)),
-            CommitQueue.start(Futures.VIRTUAL_THREADS, eventLoops),
+            shutdown.add(
+                QueryQueue.start(scheduler, starvationLimit, Futures.VIRTUAL_THREADS, eventLoops)),
+            RequestQueue.start(Futures.VIRTUAL_THREADS, eventLoops),
             tenantShares);
 
     TokenStore tokens =
@@ -375,7 +378,7 @@ final class NodeAssembly {
     }
     new ForwardedQueryHandler(executor, warmer, admission).register(rpcServer);
     QueryQueue queue = admission.getQueryQueue();
-    CommitQueue commitQueue = admission.getCommitQueue();
+    RequestQueue requestQueue = admission.getRequestQueue();
     QueryService queries =
         new QueryService(
             executor,
@@ -393,7 +396,7 @@ final class NodeAssembly {
         "refused_requests",
         "Requests that got no core",
         () ->
-            queue.getRefusalCount() + commitQueue.getRefusalCount() + scheduler.getRefusalCount());
+            queue.getRefusalCount() + requestQueue.getRefusalCount() + scheduler.getRefusalCount());
     return queries;
   }
 
@@ -468,7 +471,10 @@ final class NodeAssembly {
 
   private FeedFollower followFeed(HeadTracker heads) {
     FeedFollower feed = new FeedFollower(heads, nodeCache, rpcClient, this::findFeedSource, CLOCK);
-    feed.register(rpcServer, engine::prefetch);
+    feed.register(
+        rpcServer,
+        (snapshot, tables) ->
+            starvationLimit.runOptionalTask(() -> engine.prefetch(snapshot, tables)));
     LongAdder receivedFileCount = new LongAdder();
     LookupColumnClient.registerHandler(rpcServer, engine::findLookupColumn);
     ClusterDuties duties = new ClusterDuties(membership, filePusher, rpcClient);
@@ -479,7 +485,10 @@ final class NodeAssembly {
             },
             table -> engine.isFollowed(table) || duties.compactsTable(table),
             CLOCK)
-        .register(rpcServer, engine::preloadFiles);
+        .register(
+            rpcServer,
+            (table, files) ->
+                starvationLimit.runOptionalTask(() -> engine.preloadFiles(table, files)));
     metrics.addCounter("received_files", "Data files that writers pushed", receivedFileCount::sum);
     metrics.addCounter(
         "pushed.bytes", "Files and metadata pushed to owners", pusher::getPushedBytes);

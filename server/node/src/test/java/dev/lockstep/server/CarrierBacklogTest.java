@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.Futures;
+import dev.lockstep.server.service.Admission;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandleProxies;
@@ -19,7 +20,6 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CarrierBacklogTest extends SingleNodeTest {
   private static final int QUEUED_COUNT = 200;
@@ -36,14 +36,11 @@ class CarrierBacklogTest extends SingleNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/cold-cluster-starves-pages.md",
-      withExceptions = AssertionError.class)
   void refusesAKeyLookupWhoseConnectionWaitsForACarrier() {
     checkRefusalWithoutCarrier(() -> client.get("/v1/commits/unused-key").getStatus());
   }
 
-  private static void checkRefusalWithoutCarrier(IntSupplier request) {
+  private void checkRefusalWithoutCarrier(IntSupplier request) {
     IntUnaryOperator usleep = findUsleep();
     int carrierCount =
         requireNonNull(ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class))
@@ -71,6 +68,9 @@ class CarrierBacklogTest extends SingleNodeTest {
 
     try {
       assertThat(status).succeedsWithin(Duration.ofSeconds(5)).isEqualTo(429);
+      // The carriers are still blocked, so the refusal itself must release the request's permit.
+      Admission admission = cluster.getNode(0).getServices().admission();
+      TestCluster.waitUntil(() -> admission.getActiveRequestCount() == 0);
     } finally {
       isReleased.set(true);
       blockers.forEach(CompletableFuture::join);

@@ -50,6 +50,7 @@ import dev.lockstep.server.service.Admission;
 import dev.lockstep.server.service.QueryQueue;
 import dev.lockstep.server.service.QuotaLimiter;
 import dev.lockstep.server.service.SlotScheduler;
+import dev.lockstep.server.service.StarvationLimit;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -105,6 +106,7 @@ class ForwardingTest extends SingleNodeTest {
   private final QueryQueue queryQueue =
       QueryQueue.start(
           new SlotScheduler(1, MonotonicClock.SYSTEM),
+          StarvationLimit.createForProcess(),
           task -> {
             var _ = carriers.thenRunAsync(task, Futures.VIRTUAL_THREADS);
           },
@@ -221,7 +223,7 @@ class ForwardingTest extends SingleNodeTest {
             new Admission(
                 services.admission().getMemoryBudget(),
                 queryQueue,
-                services.admission().getCommitQueue(),
+                services.admission().getRequestQueue(),
                 new TenantShares(MonotonicClock.SYSTEM)))
         .register(server);
     carriers = new CompletableFuture<>();

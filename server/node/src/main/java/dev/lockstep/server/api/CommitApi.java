@@ -44,8 +44,7 @@ final class CommitApi {
 
   List<Route> getRoutes() {
     return List.of(
-        new Route(
-            "POST", "/v1/commits", /* requiresToken= */ true, Route.Queue.COMMITS, this::commit),
+        new Route("POST", "/v1/commits", this::commit),
         new Route("GET", "/v1/commits/{key}", this::getOutcome));
   }
 

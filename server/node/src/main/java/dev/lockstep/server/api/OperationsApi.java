@@ -31,7 +31,7 @@ final class OperationsApi {
     return List.of(
         new Route("GET", "/v1/status", this::getStatus),
         new Route("GET", "/v1/nodes", this::listNodes),
-        new Route("GET", "/metrics", this::getMetrics),
+        new Route("GET", "/metrics", /* requiresToken= */ true, Route.Queue.NONE, this::getMetrics),
         new Route("GET", "/health", false, OperationsApi::getHealth),
         new Route("GET", "/ready", false, this::getReadiness),
         new Route("GET", "/openapi.yaml", false, OperationsApi::getOpenApi));

@@ -163,8 +163,8 @@ final class Dispatcher {
         admission
             .getQueryQueue()
             .submitQuery(this::findShare, () -> runHandler(match), this::refuseRequest);
-      } else if (match.route().queue() == Route.Queue.COMMITS) {
-        admission.getCommitQueue().submitCommit(() -> runHandler(match), this::refuseRequest);
+      } else if (match.route().queue() == Route.Queue.REQUESTS) {
+        admission.getRequestQueue().submitRequest(() -> runHandler(match), this::refuseRequest);
       } else {
         Futures.VIRTUAL_THREADS.execute(() -> runHandler(match));
       }

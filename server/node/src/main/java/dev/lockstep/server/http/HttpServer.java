@@ -15,7 +15,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -29,7 +28,9 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
@@ -43,28 +44,35 @@ public final class HttpServer implements AutoCloseable {
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
   private final NioEventLoopGroup eventLoops;
+
+  /** A new connection must not wait for the round of a busy loop. */
+  private final NioEventLoopGroup acceptLoop;
+
+  private final ConnectionLoops connectionLoops;
   private final @Nullable SSLContext tls;
   private final int port;
   private volatile @Nullable Dispatcher dispatcher;
+  private volatile BooleanSupplier isStarved = () -> false;
 
   private HttpServer(InetSocketAddress listenAddress, @Nullable TlsFiles tlsFiles) {
     tls = tlsFiles == null ? null : PemFiles.createSslContext(tlsFiles);
+    ThreadFactory threadFactory =
+        TimeSlices.createShortSliceFactory(new DefaultThreadFactory("http", /* daemon= */ true));
     eventLoops =
         new NioEventLoopGroup(
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_LOOP),
-            TimeSlices.createShortSliceFactory(
-                new DefaultThreadFactory("http", /* daemon= */ true)));
+            threadFactory);
+    connectionLoops =
+        new ConnectionLoops(eventLoops, threadFactory, () -> isStarved.getAsBoolean());
+    acceptLoop = new NioEventLoopGroup(1, threadFactory);
     // A loop sends all pending responses before it reads more requests.
     eventLoops.setIoRatio(100);
+    connectionLoops.setIoRatio(100);
     ServerBootstrap bootstrap =
         new ServerBootstrap()
-            .group(eventLoops)
+            .group(acceptLoop, connectionLoops)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
-            // By default, a busy loop accepts only 16 connections between its rounds of reading.
-            .option(
-                ChannelOption.RCVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPT_BACKLOG))
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
@@ -97,6 +105,7 @@ public final class HttpServer implements AutoCloseable {
       CorsPolicy cors,
       Admission admission,
       NodeMetrics metrics) {
+    isStarved = admission.getQueryQueue()::isStarved;
     dispatcher = new Dispatcher(routes, extensions, tokens, cors, admission, metrics);
   }
 
@@ -142,9 +151,11 @@ public final class HttpServer implements AutoCloseable {
 
   @Override
   public void close() {
-    var _ =
-        eventLoops
-            .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-            .awaitUninterruptibly();
+    for (NioEventLoopGroup loops : List.of(acceptLoop, eventLoops, connectionLoops)) {
+      var _ =
+          loops
+              .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+              .awaitUninterruptibly();
+    }
   }
 }

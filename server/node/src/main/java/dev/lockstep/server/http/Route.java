@@ -21,9 +21,10 @@ public record Route(
     String method, String template, boolean requiresToken, Queue queue, Handler handler) {
   /** Where requests wait while the node is busy. */
   public enum Queue {
+    /** For probes and metrics, whose late answer is worth more than a refusal. */
     NONE,
     QUERIES,
-    COMMITS
+    REQUESTS
   }
 
   /** Sends the response, or throws a LockstepException that becomes the response. */
@@ -38,7 +39,7 @@ public record Route(
   }
 
   public Route(String method, String template, boolean requiresToken, Handler handler) {
-    this(method, template, requiresToken, Queue.NONE, handler);
+    this(method, template, requiresToken, requiresToken ? Queue.REQUESTS : Queue.NONE, handler);
   }
 
   boolean isQuery() {

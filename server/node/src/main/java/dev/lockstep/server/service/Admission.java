@@ -29,7 +29,7 @@ public final class Admission {
   private final TenantCounts requestCounts = new TenantCounts(MAX_CONCURRENT_REQUESTS);
   private final MemoryBudget memoryBudget;
   private final QueryQueue queryQueue;
-  private final CommitQueue commitQueue;
+  private final RequestQueue requestQueue;
   private final TenantShares tenantShares;
   private final ClaimedShares claimedShares;
   private volatile boolean isDraining;
@@ -37,12 +37,12 @@ public final class Admission {
   public Admission(
       MemoryBudget memoryBudget,
       QueryQueue queryQueue,
-      CommitQueue commitQueue,
+      RequestQueue requestQueue,
       TenantShares tenantShares) {
     this.tenantShares = tenantShares;
     this.claimedShares = new ClaimedShares(tenantShares);
     this.queryQueue = queryQueue;
-    this.commitQueue = commitQueue;
+    this.requestQueue = requestQueue;
     this.memoryBudget = memoryBudget;
   }
 
@@ -97,8 +97,8 @@ public final class Admission {
     return queryQueue;
   }
 
-  public CommitQueue getCommitQueue() {
-    return commitQueue;
+  public RequestQueue getRequestQueue() {
+    return requestQueue;
   }
 
   public TenantShare getShare(Principal principal) {

@@ -91,6 +91,7 @@ public final class QueryQueue implements AutoCloseable {
   private final EventLoop eventLoop;
   private final Supplier<SlotBacklog> slotBacklog;
   private final BooleanSupplier areCarriersBusy;
+  private final StarvationLimit starvationLimit;
   private final MonotonicClock clock;
   private final int coreCount;
   private final int permitCount;
@@ -117,11 +118,13 @@ public final class QueryQueue implements AutoCloseable {
       EventLoop eventLoop,
       Supplier<SlotBacklog> slotBacklog,
       BooleanSupplier areCarriersBusy,
+      StarvationLimit starvationLimit,
       MonotonicClock clock) {
     this.threads = threads;
     this.eventLoop = eventLoop;
     this.slotBacklog = slotBacklog;
     this.areCarriersBusy = areCarriersBusy;
+    this.starvationLimit = starvationLimit;
     this.clock = clock;
     this.coreCount = coreCount;
     this.permitCount = permitCount;
@@ -139,7 +142,12 @@ public final class QueryQueue implements AutoCloseable {
    * thread.
    */
   public static QueryQueue start(
-      SlotScheduler scheduler, Executor threads, ScheduledExecutorService eventLoops) {
+      SlotScheduler scheduler,
+      StarvationLimit starvationLimit,
+      Executor threads,
+      ScheduledExecutorService eventLoops) {
+    VirtualThreadSchedulerMXBean carriers =
+        requireNonNull(ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class));
     QueryQueue queue =
         new QueryQueue(
             computePermitCount(scheduler.getCoreCount()),
@@ -148,7 +156,8 @@ public final class QueryQueue implements AutoCloseable {
             threads,
             EventLoop.wrapExecutor(eventLoops),
             scheduler::getBacklog,
-            createCarrierCheck(),
+            () -> carriers.getMountedVirtualThreadCount() >= carriers.getParallelism(),
+            starvationLimit,
             MonotonicClock.SYSTEM);
     scheduler.setReleaseListener(queue::refillIfDue);
     queue.expireUnstartedQueries();
@@ -157,13 +166,6 @@ public final class QueryQueue implements AutoCloseable {
 
   private static int computePermitCount(int coreCount) {
     return Math.max(MIN_PERMIT_COUNT, PERMITS_PER_CORE * coreCount);
-  }
-
-  /** Returns a check of whether every carrier thread is running a virtual thread. */
-  private static BooleanSupplier createCarrierCheck() {
-    VirtualThreadSchedulerMXBean carriers =
-        requireNonNull(ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class));
-    return () -> carriers.getMountedVirtualThreadCount() >= carriers.getParallelism();
   }
 
   /**
@@ -192,6 +194,10 @@ public final class QueryQueue implements AutoCloseable {
     } finally {
       releasePermit(permit);
     }
+  }
+
+  public boolean isStarved() {
+    return starvationLimit.isActive();
   }
 
   public int getQueuedCount() {
@@ -264,11 +270,15 @@ public final class QueryQueue implements AutoCloseable {
     }
   }
 
-  /** Refuses the queries whose threads get no carrier, until {@link #close}. */
+  /**
+   * Refuses the queries whose threads get no carrier, and samples the carriers, until {@link
+   * #close}.
+   */
   void expireUnstartedQueries() {
     if (!isClosed) {
       eventLoop.scheduleTask(this::expireUnstartedQueries, EXPIRY_INTERVAL);
       permits.expireUnclaimed(START_TIMEOUT);
+      starvationLimit.takeSample(startedCount.get());
     }
   }
 
@@ -337,8 +347,9 @@ public final class QueryQueue implements AutoCloseable {
    * journal/bugs/started-queries-fill-heap.md.
    */
   private boolean isSaturated(boolean isHeaviestTenant) {
-    return startedCount.get() >= (isHeaviestTenant ? 1 : 2) * maxStartedCount
-        && areCarriersBusy.getAsBoolean();
+    int weightedCount = startedCount.get() / (isHeaviestTenant ? 1 : 2);
+    return weightedCount >= starvationLimit.getLimit()
+        || (weightedCount >= maxStartedCount && areCarriersBusy.getAsBoolean());
   }
 
   private void refuseQuery(Query query) {

@@ -23,12 +23,13 @@ class AdmissionTest {
             (task, _) -> task.run(),
             () -> SlotBacklog.NONE,
             () -> false,
+            new StarvationLimit(() -> 0, () -> 0, () -> false, MonotonicClock.SYSTEM),
             MonotonicClock.SYSTEM)) {
       Admission admission =
           new Admission(
               new MemoryBudget(1 << 20),
               queue,
-              new CommitQueue(Runnable::run, (task, _) -> task.run()),
+              new RequestQueue(Runnable::run, (task, _) -> task.run()),
               new TenantShares(MonotonicClock.SYSTEM));
 
       admission.startDraining();

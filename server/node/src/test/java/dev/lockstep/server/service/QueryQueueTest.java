@@ -30,6 +30,12 @@ class QueryQueueTest {
   private long nanos;
   private boolean areCarriersBusy;
   private SlotBacklog backlog = SlotBacklog.NONE;
+  private int mountedCount;
+  private long cpuNanos;
+  private boolean isAnyCarrierRunnable = true;
+  private final StarvationLimit starvationLimit =
+      new StarvationLimit(
+          () -> mountedCount, () -> cpuNanos, () -> isAnyCarrierRunnable, () -> nanos);
   private final TenantShares shares = new TenantShares(() -> nanos);
   private final TenantShare tenant = shares.getShare("tenant");
   private final QueryQueue queue =
@@ -41,6 +47,7 @@ class QueryQueueTest {
           (task, _) -> eventLoopTasks.add(task),
           () -> backlog,
           () -> areCarriersBusy,
+          starvationLimit,
           () -> nanos);
 
   @Test
@@ -129,6 +136,47 @@ class QueryQueueTest {
     runEventLoopRound();
 
     assertThat(startedThreads).as("twice the bound of busy carriers").hasSizeBetween(1, 8);
+  }
+
+  @Test
+  void startsFewQueriesWhileStarvedThoughACarrierIsIdle() {
+    QueryQueue smallHeapQueue = createSmallHeapQueue();
+    runWindows(smallHeapQueue, 2, /* newMountedCount= */ 17, /* usedCores= */ 0.2);
+
+    for (int index = 0; index < 100; index++) {
+      smallHeapQueue.submitQuery(() -> tenant, () -> {}, _ -> {});
+    }
+    runEventLoopRound();
+    starvationLimit.runOptionalTask(() -> startedThreads.add(() -> {}));
+    assertThat(startedThreads).hasSize(1);
+
+    runWindows(smallHeapQueue, 3, /* newMountedCount= */ 1, /* usedCores= */ 1);
+    runEventLoopRound();
+    assertThat(startedThreads).as("the limit doubles in each window").hasSize(8);
+  }
+
+  @Test
+  void limitsNothingOnABusyIdlePausedOrBlockedNode() {
+    int limit = starvationLimit.getLimit();
+
+    isAnyCarrierRunnable = false;
+    runWindows(queue, 20, /* newMountedCount= */ 6, /* usedCores= */ 0);
+    isAnyCarrierRunnable = true;
+    runWindows(queue, 2, /* newMountedCount= */ 6, /* usedCores= */ 0.5);
+    runWindows(queue, 2, /* newMountedCount= */ 1, /* usedCores= */ 0.001);
+    runWindows(queue, 1, /* newMountedCount= */ 6, /* usedCores= */ 0);
+
+    assertThat(starvationLimit.getLimit()).isEqualTo(limit);
+  }
+
+  private void runWindows(
+      QueryQueue sampler, int windowCount, int newMountedCount, double usedCores) {
+    mountedCount = newMountedCount;
+    for (int index = 0; index < windowCount; index++) {
+      nanos += StarvationLimit.WINDOW.toNanos();
+      cpuNanos += (long) (usedCores * StarvationLimit.WINDOW.toNanos());
+      sampler.expireUnstartedQueries();
+    }
   }
 
   @Test
@@ -325,6 +373,7 @@ class QueryQueueTest {
         (task, _) -> eventLoopTasks.add(task),
         () -> backlog,
         () -> areCarriersBusy,
+        starvationLimit,
         () -> nanos);
   }
 

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class CommitQueueTest {
+class RequestQueueTest {
   private static final int WRITER_COUNT = 300;
 
   private record Timer(Runnable task, Duration delay) {}
@@ -16,17 +16,17 @@ class CommitQueueTest {
   private final List<Runnable> unstartedThreads = new ArrayList<>();
   private final List<Timer> timers = new ArrayList<>();
   private final List<ErrorCode> refusals = new ArrayList<>();
-  private final CommitQueue queue =
-      new CommitQueue(unstartedThreads::add, (task, delay) -> timers.add(new Timer(task, delay)));
+  private final RequestQueue queue =
+      new RequestQueue(unstartedThreads::add, (task, delay) -> timers.add(new Timer(task, delay)));
   private int runCount;
 
   @Test
   void runsEveryCommitThatGetsACarrierBeforeTheTimeout() {
-    submitCommits();
+    submitRequests();
 
     runTimers(Duration.ofMillis(2_999));
     unstartedThreads.forEach(Runnable::run);
-    runTimers(CommitQueue.START_TIMEOUT);
+    runTimers(RequestQueue.START_TIMEOUT);
 
     assertThat(runCount).isEqualTo(WRITER_COUNT);
     assertThat(refusals).isEmpty();
@@ -34,9 +34,9 @@ class CommitQueueTest {
 
   @Test
   void neverRunsARefusedCommit() {
-    submitCommits();
+    submitRequests();
 
-    runTimers(CommitQueue.START_TIMEOUT);
+    runTimers(RequestQueue.START_TIMEOUT);
     unstartedThreads.forEach(Runnable::run);
 
     assertThat(runCount).isZero();
@@ -44,9 +44,9 @@ class CommitQueueTest {
     assertThat(queue.getRefusalCount()).isEqualTo(WRITER_COUNT);
   }
 
-  private void submitCommits() {
+  private void submitRequests() {
     for (int index = 0; index < WRITER_COUNT; index++) {
-      queue.submitCommit(() -> runCount++, error -> refusals.add(error.getCode()));
+      queue.submitRequest(() -> runCount++, error -> refusals.add(error.getCode()));
     }
   }
 
