@@ -2,7 +2,7 @@
 
 - Ids: sqltest-5, atksql2-2, atksql2-3, atksql2-4, atksql2-5
 - Rank: 2
-- Status: open for a column of `USING` and a false refusal; otherwise fixed
+- Status: fixed
 - Found by: an independent tester (a model), testing SQL on both ports; the second form by a developer (a model); the later ones by a tester (a model) of the first fix
 
 ## Symptom
@@ -21,11 +21,8 @@ DuckDB matches keys on the translated text, and the translation of the division 
 `GroupingSets` records the source range of each expression that is evaluated after the grouping. If one key is computed from another, it refuses an expression whose translation has that key although its source does not,
 and two different keys with one translation. The first spelling of a key replaces the later ones, but an output that repeats an earlier one is a key of its own. A constant output that is a key becomes a `CASE`, which no literal equals. SQL over HTTP keeps DuckDB's rules.
 
-## Still open
-
-After `USING (code)`, the keys `code` and `s.code` stay apart, so `code` is NULL in the sets of `s.code`. PostgreSQL takes them for one key, depending on the kind of join and the side, which the scope does not record.
-
-A subquery that has a derived key's expression is refused, even if it reads no outer column. Release 0.3.0 answered it. The translator does not record whether a subquery is correlated, and the refusal prevents wrong rows if it is.
+`MergedColumns` records the side that a column of `USING` stands for: the left one, the right one after `RIGHT JOIN`, and neither after `FULL JOIN`. That side and the column are one key.
+If the sides may differ in type, as `text` and `varchar` do in a `RIGHT JOIN`, or an alias hides the column, keys in two spellings are refused. Each scope records the names that reach it, so a subquery is refused only if it reads an outer column of the derived key.
 
 ## Cost
 
@@ -33,4 +30,4 @@ Beside the keys `price` and `price::text`, some right statements are refused too
 
 ## Tests
 
-`GroupingSetsTest`. `treatsAColumnOfUsingAsItsLeftColumn` and `acceptsADerivedKeyInAnIndependentSubquery` are expected to fail.
+`GroupingSetsTest`. `treatsAColumnOfUsingAsItsLeftColumn` and `acceptsADerivedKeyInAnIndependentSubquery` failed without the last fix. 600 generated joins gave PostgreSQL 15's rows or a refusal.

@@ -6,8 +6,8 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With several grouping sets, an expression reads the key that PostgreSQL reads. */
 class GroupingSetsTest extends EndpointTestBase {
@@ -25,7 +25,8 @@ class GroupingSetsTest extends EndpointTestBase {
         "SELECT ts::date FROM sales GROUP BY GROUPING SETS ((ts), (ts::timestamp))",
         "SELECT code, code::varchar FROM sales GROUP BY ROLLUP (1, 2)",
         "SELECT 1 FROM sales GROUP BY ROLLUP (price, price::text) HAVING price / 2 > 1",
-        "SELECT price::text FROM sales GROUP BY ROLLUP (price, price::text) ORDER BY price / 2"
+        "SELECT price::text FROM sales GROUP BY ROLLUP (price, price::text) ORDER BY price / 2",
+        "SELECT 1 FROM sales GROUP BY ROLLUP (ts::date, ts) HAVING (SELECT ts::date) IS NULL"
       })
   void refusesAnExpressionWhoseTranslationHasAnotherKey(String sql) {
     assertSqlState("0A000", () -> execute(sql));
@@ -78,14 +79,49 @@ class GroupingSetsTest extends EndpointTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/grouping-sets-match-translation.md",
-      withExceptions = AssertionError.class)
   void treatsAColumnOfUsingAsItsLeftColumn() throws SQLException {
     assertThat(
             query(
                 "SELECT code FROM sales s JOIN sales r USING (code) GROUP BY GROUPING SETS ((s.code, s.ts), (code))"))
         .containsExactly("a", "a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "INNER, r, null",
+    "LEFT, s, 10.00",
+    "RIGHT, r, 10.00",
+    "RIGHT, s, null",
+    "FULL, s, null"
+  })
+  void matchesAColumnOfUsingWithTheSideOfItsJoin(String kind, String side, String expectedPrice)
+      throws SQLException {
+    assertThat(
+            query(
+                "SELECT price FROM sales s %s JOIN sales r USING (price) GROUP BY GROUPING SETS ((%s.price, s.ts), (price))"
+                    .formatted(kind, side)))
+        .containsExactlyInAnyOrder("10.00", expectedPrice);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(r.price), (price)", "(r.price), (s.price)"})
+  void refusesAConvertedColumnOfUsingBesideItsSide(String sets) throws SQLException {
+    String sql =
+        "SELECT price FROM (SELECT 10 AS price) s JOIN sales r USING (price) GROUP BY GROUPING SETS (%s)";
+
+    assertSqlState("0A000", () -> execute(sql.formatted(sets)));
+    assertThat(query(sql.formatted("(price), ()"))).hasSize(2);
+  }
+
+  @Test
+  void refusesAColumnOfUsingWhoseSidesDifferInLength() throws SQLException {
+    execute("CREATE TABLE codes (code varchar(9))");
+
+    assertSqlState(
+        "0A000",
+        () ->
+            execute(
+                "SELECT code FROM codes c JOIN sales USING (code) GROUP BY GROUPING SETS ((c.code), (code))"));
   }
 
   @Test
@@ -97,9 +133,6 @@ class GroupingSetsTest extends EndpointTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/grouping-sets-match-translation.md",
-      withExceptions = SQLException.class)
   void acceptsADerivedKeyInAnIndependentSubquery() throws SQLException {
     assertThat(
             query(

@@ -22,6 +22,8 @@ final class ColumnUsage {
   private boolean tracksScales;
   private boolean omitsScales;
   private boolean hasImplicitColumns;
+  private boolean isMaxLengthRequested;
+  private boolean tracksMaxLengths;
 
   /** Records syntax that reads columns without naming them, and so would read the hidden ones. */
   void markImplicitColumns() {
@@ -38,6 +40,15 @@ final class ColumnUsage {
 
   boolean tracksScales() {
     return tracksScales;
+  }
+
+  /** Asks for the lengths of the {@code varchar(n)} columns of all tables and views. */
+  void requestMaxLengths() {
+    isMaxLengthRequested = true;
+  }
+
+  boolean tracksMaxLengths() {
+    return tracksMaxLengths;
   }
 
   /** Asks for a hidden column that is NULL only where an outer join has found no match. */
@@ -91,6 +102,8 @@ final class ColumnUsage {
   /** Applies the findings of a pass, and returns whether they change its translation. */
   boolean applyFindings() {
     boolean hasChange = assumedUnusedColumns.removeIf(this::isReferenced);
+    hasChange |= tracksMaxLengths != isMaxLengthRequested;
+    tracksMaxLengths = isMaxLengthRequested;
     if (!hasImplicitColumns) {
       hasChange |= tracksScales != isScaleRequested || !markedRelations.equals(requestedMarkers);
       tracksScales = isScaleRequested;

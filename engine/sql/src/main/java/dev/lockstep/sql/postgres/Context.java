@@ -343,17 +343,19 @@ public final class Context {
         name.getLast(),
         () -> {
           List<Expression> columns = convertColumns(environment.describeRelation(path));
-          return isInNewTable || isInView()
-              ? IntStream.range(0, columns.size())
-                  .mapToObj(index -> markDeclaredModifier(path, index, columns.get(index)))
-                  .toList()
-              : columns.stream().map(Expression::withDeclaredPrecision).toList();
+          return IntStream.range(0, columns.size())
+              .mapToObj(index -> markDeclaredModifier(path, index, columns.get(index)))
+              .toList();
         });
   }
 
   private Expression markDeclaredModifier(List<String> relation, int index, Expression column) {
-    if (column.getKind() == SqlType.Kind.TEXT) {
+    boolean isStored = isInNewTable || isInView;
+    if ((isStored || columnUsage.tracksMaxLengths()) && column.getKind() == SqlType.Kind.TEXT) {
       return column.withMaxLength(environment.getMaxLength(relation, index));
+    }
+    if (!isStored) {
+      return column.withDeclaredPrecision();
     }
     // The engine gives the maximum precision to sums and products, and a view does not record
     // which of its columns are computed.

@@ -172,7 +172,9 @@ final class FromParser {
         scope.setMergedType(name, type);
         column = Casts.renderCast(column, type);
       }
-      columns.add(column.withLabel(name).withCommonMaxLength(pair));
+      Expression merged = column.withLabel(name).withCommonMaxLength(pair);
+      scope.getGroupingSets().getMergedColumns().addColumn(merged, kind, pair);
+      columns.add(merged);
     }
     Stream.concat(left.stream(), right.stream())
         .filter(

@@ -3,6 +3,7 @@ package dev.lockstep.sql.postgres;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.lockstep.sql.postgres.function.FunctionRules;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Keeps DuckDB from computing an expression of one query level from the wrong grouping key. DuckDB
@@ -25,7 +27,7 @@ import java.util.stream.IntStream;
 final class GroupingSets {
   private static final Pattern QUALIFIER = Pattern.compile("\"[^\"]*\"\\.");
   private static final Set<String> CAST_SYNTAX = Set.of("(", ")", "::", "cast", "as", ".");
-  private static final Pattern COLUMN = Pattern.compile("(\"[^\"]*\"\\.)*+\"([^\"]*)\"");
+  static final Pattern COLUMN = Pattern.compile("(\"[^\"]*\"\\.)*+\"([^\"]*)\"");
   private static final Map<String, String> TYPE_SYNONYMS =
       Map.of(
           "int",
@@ -55,6 +57,15 @@ final class GroupingSets {
     }
   }
 
+  /** {@code readsKey} tests whether it reads an outer column that the SQL of a key has. */
+  private record Subquery(int start, int end, Query query, Predicate<String> readsKey) {
+    Part toPart() {
+      return new Part(start, end, Expression.of(query.render(), SqlType.OPAQUE));
+    }
+  }
+
+  private final MergedColumns mergedColumns = new MergedColumns();
+  private final List<Subquery> subqueries = new ArrayList<>();
   private final List<Part> parts = new ArrayList<>();
   private final List<Part> outputs = new ArrayList<>();
   private final Map<Part, String> spellings = new LinkedHashMap<>();
@@ -75,6 +86,16 @@ final class GroupingSets {
     if (isRecording) {
       parts.add(new Part(start, end, value));
     }
+  }
+
+  void addSubquery(int start, int end, Query query, Predicate<String> readsKey) {
+    if (isRecording) {
+      subqueries.add(new Subquery(start, end, query, readsKey));
+    }
+  }
+
+  MergedColumns getMergedColumns() {
+    return mergedColumns;
   }
 
   void addOutput(int start, int end, Expression value) {
@@ -138,14 +159,16 @@ final class GroupingSets {
   }
 
   /** {@code left} and {@code right} must be equal without their qualifiers. */
-  private static boolean hasSameColumns(Part left, Part right, Predicate<String> isMerged) {
+  private boolean hasSameColumns(Part left, Part right, Predicate<String> isMerged) {
     return Streams.zip(
             COLUMN.matcher(left.value.getSql()).results(),
             COLUMN.matcher(right.value.getSql()).results(),
             (first, second) ->
                 first.group().equals(second.group())
                     || ((first.group(1) == null || second.group(1) == null)
-                        && !isMerged.test(requireNonNull(first.group(2)))))
+                        && !isMerged.test(requireNonNull(first.group(2))))
+                    || mergedColumns.isSource(first.group(), second.group())
+                    || mergedColumns.isSource(second.group(), first.group()))
         .allMatch(Boolean::booleanValue);
   }
 
@@ -157,6 +180,9 @@ final class GroupingSets {
     if (!hasSeveralSets) {
       return;
     }
+    mergedColumns.checkKeys(
+        keys.stream().map(key -> key.value.getSql()).toList(),
+        Lists.transform(parts, part -> part.value.getSql()));
     // Only a key that is computed from another one leaves two ways to compute an expression.
     List<Part> derivedKeys =
         keys.stream()
@@ -173,9 +199,16 @@ final class GroupingSets {
                         || keys.stream().anyMatch(key -> isSame(cursor, key, part)))
             .toList();
     for (Part key : derivedKeys) {
+      List<Part> safeParts =
+          Stream.concat(
+                  subqueries.stream()
+                      .filter(subquery -> !subquery.readsKey.test(key.getSql()))
+                      .map(Subquery::toPart),
+                  groupValues.stream())
+              .toList();
       if (keys.stream()
               .anyMatch(other -> other.getSql().equals(key.getSql()) && !isSame(cursor, key, other))
-          || parts.stream().anyMatch(part -> hasGeneratedKey(part, key, groupValues))) {
+          || parts.stream().anyMatch(part -> hasGeneratedKey(part, key, safeParts))) {
         throw DialectException.createUnsupported(
             "this expression beside grouping sets of both a value and its conversion",
             "compute the keys in a subquery");
@@ -193,12 +226,12 @@ final class GroupingSets {
   }
 
   /** Returns whether the translation of {@code part} has {@code key}, and its source does not. */
-  private static boolean hasGeneratedKey(Part part, Part key, List<Part> groupValues) {
-    if (groupValues.stream().anyMatch(value -> value.contains(part))) {
+  private static boolean hasGeneratedKey(Part part, Part key, List<Part> safeParts) {
+    if (safeParts.stream().anyMatch(value -> value.contains(part))) {
       return false;
     }
     String sql = part.getSql();
-    for (Part value : groupValues) {
+    for (Part value : safeParts) {
       if (part.contains(value) && value.getSql().contains(key.getSql())) {
         sql = sql.replace(removeQualifiers(value.value.getBareSql()), "");
       }

@@ -81,7 +81,25 @@ final class QueryParser {
   }
 
   Query readQuery(Scope outer) {
-    return readScopedQuery(outer).query();
+    int start = cursor.getPosition();
+    int referenceCount = outer.getReferenceCount();
+    Query query = readScopedQuery(outer).query();
+    List<String> outerNames = outer.listReferencedNames(referenceCount);
+    // An alias or a whole row can stand for any expression.
+    outer
+        .getGroupingSets()
+        .addSubquery(
+            start,
+            cursor.getPosition(),
+            query,
+            keySql ->
+                outerNames.stream()
+                    .anyMatch(
+                        name ->
+                            outer.findInputColumn(name).isEmpty()
+                                || Ascii.toLowerCase(keySql)
+                                    .contains(Cursor.quoteName(Ascii.toLowerCase(name)))));
+    return query;
   }
 
   /**

@@ -41,6 +41,16 @@ record Relation(
     return new Relation(name, columns, scaledIndexes, matchMarker, path);
   }
 
+  /** Returns whether {@code path} names one of the known columns. */
+  boolean providesPath(List<String> path) {
+    return (path.size() == 1 || Ascii.equalsIgnoreCase(name, path.get(path.size() - 2)))
+        && columns.get().stream()
+            .anyMatch(
+                column ->
+                    !column.equals(Scope.OPAQUE_COLUMNS)
+                        && Ascii.equalsIgnoreCase(column.getLabel(), path.getLast()));
+  }
+
   boolean hasHiddenColumns() {
     return !scaledIndexes.isEmpty() || !matchMarker.isEmpty();
   }

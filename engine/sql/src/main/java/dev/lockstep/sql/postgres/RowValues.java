@@ -1,6 +1,10 @@
 package dev.lockstep.sql.postgres;
 
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Streams;
 import dev.lockstep.sql.postgres.SqlType.Kind;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /**
@@ -10,6 +14,36 @@ public final class RowValues {
   private static final Pattern ROW_CALL = Pattern.compile("\\brow\\(");
 
   private RowValues() {}
+
+  /** DuckDB has a row of NULL fields where an outer join has found no match. */
+  static Expression createReference(Relation relation, boolean isNullExtended, ColumnUsage usage) {
+    // PostgreSQL gives the fields of such a row the stored names.
+    if (usage.isRenamedTable(relation)) {
+      throw DialectException.createUnsupported(
+          "the whole row of a table with column aliases", "rename the columns in a subquery");
+    }
+    List<Expression> columns = relation.columns().get();
+    String sql =
+        relation.hasHiddenColumns()
+            ? Streams.zip(
+                    relation.listEngineNames().stream(),
+                    columns.stream(),
+                    (name, column) -> Cursor.quoteName(name) + " := " + column)
+                .collect(joining(", ", "struct_pack(", ")"))
+            : Cursor.quoteName(relation.name());
+    if (isNullExtended && !columns.contains(Scope.OPAQUE_COLUMNS)) {
+      usage.requestMatchMarker(relation.name());
+      String isMatched =
+          relation.matchMarker().isEmpty()
+              ? columns.stream().map(column -> column + " IS NOT NULL").collect(joining(" OR "))
+              : Cursor.quotePath(List.of(relation.name(), relation.matchMarker()));
+      sql = "CASE WHEN " + isMatched + " THEN " + sql + " END";
+    }
+    usage.addWholeRow(sql);
+    return Expression.of(sql, relation::getRowType)
+        .withElements(relation.qualifyColumns().columns().get())
+        .withLabel(relation.name());
+  }
 
   /** Returns whether {@code value} can be a row, or an array that has rows. */
   public static boolean mayHoldRow(Context context, Expression value) {

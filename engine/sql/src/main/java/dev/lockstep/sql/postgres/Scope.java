@@ -1,10 +1,7 @@
 package dev.lockstep.sql.postgres;
 
-import static java.util.stream.Collectors.joining;
-
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -48,6 +45,7 @@ final class Scope {
   private @Nullable PivotInputs pivotInputs;
   private final CallCounts callCounts = new CallCounts();
   private final GroupingSets groupingSets = new GroupingSets();
+  private final List<String> referencedNames = new ArrayList<>();
   private boolean hasMergedColumns;
 
   Scope(@Nullable Scope parent) {
@@ -144,36 +142,6 @@ final class Scope {
                 column.equals(OPAQUE_COLUMNS) || Ascii.equalsIgnoreCase(column.getLabel(), name));
   }
 
-  /** DuckDB has a row of NULL fields where an outer join has found no match. */
-  private Expression createRowReference(Relation relation, ColumnUsage usage) {
-    // PostgreSQL gives the fields of such a row the stored names.
-    if (usage.isRenamedTable(relation)) {
-      throw DialectException.createUnsupported(
-          "the whole row of a table with column aliases", "rename the columns in a subquery");
-    }
-    List<Expression> columns = relation.columns().get();
-    String sql =
-        relation.hasHiddenColumns()
-            ? Streams.zip(
-                    relation.listEngineNames().stream(),
-                    columns.stream(),
-                    (name, column) -> Cursor.quoteName(name) + " := " + column)
-                .collect(joining(", ", "struct_pack(", ")"))
-            : Cursor.quoteName(relation.name());
-    if (isNullExtended(relation) && !columns.contains(OPAQUE_COLUMNS)) {
-      usage.requestMatchMarker(relation.name());
-      String isMatched =
-          relation.matchMarker().isEmpty()
-              ? columns.stream().map(column -> column + " IS NOT NULL").collect(joining(" OR "))
-              : Cursor.quotePath(List.of(relation.name(), relation.matchMarker()));
-      sql = "CASE WHEN " + isMatched + " THEN " + sql + " END";
-    }
-    usage.addWholeRow(sql);
-    return Expression.of(sql, relation::getRowType)
-        .withElements(relation.qualifyColumns().columns().get())
-        .withLabel(relation.name());
-  }
-
   /** Lets the name of the last relation, a function, refer to its only column. */
   void addFunctionValue() {
     Relation function = relations.getLast();
@@ -211,7 +179,7 @@ final class Scope {
       List<Relation> candidates =
           scope.relations.stream()
               .skip(scope.invisibleCount)
-              .filter(relation -> providesPath(relation, path))
+              .filter(relation -> relation.providesPath(path))
               .toList();
       if (!candidates.isEmpty()) {
         Relation owner = candidates.getFirst();
@@ -232,19 +200,10 @@ final class Scope {
       }
       scope.relations.stream()
           .limit(scope.invisibleCount)
-          .filter(relation -> providesPath(relation, path))
+          .filter(relation -> relation.providesPath(path))
           .forEach(relation -> shadowingNames.add(Ascii.toLowerCase(relation.name())));
     }
     return Optional.empty();
-  }
-
-  private static boolean providesPath(Relation relation, List<String> path) {
-    return (path.size() == 1 || Ascii.equalsIgnoreCase(relation.name(), path.get(path.size() - 2)))
-        && relation.columns().get().stream()
-            .anyMatch(
-                column ->
-                    !column.equals(OPAQUE_COLUMNS)
-                        && Ascii.equalsIgnoreCase(column.getLabel(), path.getLast()));
   }
 
   /** Adds the columns of a query in parentheses, which a following ORDER BY can name. */
@@ -285,6 +244,23 @@ final class Scope {
     } else if (parent != null && parent.isInPivot() && findLocalColumn(name).isEmpty()) {
       parent.recordPivotReference(name);
     }
+  }
+
+  private void recordReference(List<String> path) {
+    referencedNames.add(path.getLast());
+    if (parent != null
+        && relations.stream().skip(invisibleCount).noneMatch(item -> item.providesPath(path))) {
+      parent.recordReference(path);
+    }
+  }
+
+  int getReferenceCount() {
+    return referencedNames.size();
+  }
+
+  /** Returns the names that no inner scope has resolved, from reference {@code startIndex} on. */
+  List<String> listReferencedNames(int startIndex) {
+    return List.copyOf(referencedNames.subList(startIndex, referencedNames.size()));
   }
 
   boolean isInPivot() {
@@ -401,14 +377,13 @@ final class Scope {
     if (inputs.size() > 1 && !hasMergedColumns) {
       throw new DialectException("42702", "column reference \"%s\" is ambiguous".formatted(name));
     }
+    if (inputs.size() == 1) {
+      return Optional.of(inputs.getFirst().withAlias(name));
+    }
     // The columns of USING are equal wherever they are not NULL.
-    return Optional.of(
-        (inputs.size() == 1
-                ? inputs.getFirst()
-                : Expression.of(
-                    "coalesce(" + Expression.joinSql(inputs) + ")",
-                    () -> Coercions.findCommonType(inputs)))
-            .withAlias(name));
+    String sql = "coalesce(" + Expression.joinSql(inputs) + ")";
+    groupingSets.getMergedColumns().addComputedForm(name, sql);
+    return Optional.of(Expression.of(sql, () -> Coercions.findCommonType(inputs)).withAlias(name));
   }
 
   private boolean hasExactInput(String name) {
@@ -438,6 +413,7 @@ final class Scope {
         .getColumnUsage()
         .addReference(Cursor.quotePath(path.subList(Math.max(0, path.size() - 2), path.size())));
     recordPivotReference(path.getLast());
+    recordReference(path);
     Optional<Expression> shadowed = findShadowedColumn(path);
     if (shadowed.isPresent()) {
       return shadowed.get();
@@ -495,7 +471,8 @@ final class Scope {
       }
       Optional<Relation> relation = findRelation(name);
       if (input.isEmpty() && relation.isPresent() && findAlias(name).isEmpty()) {
-        return createRowReference(relation.get(), context.getColumnUsage());
+        return RowValues.createReference(
+            relation.get(), isNullExtended(relation.get()), context.getColumnUsage());
       }
     }
     Optional<Expression> column =

@@ -374,6 +374,9 @@ final class SelectParser {
         || cursor.isAt("cube", "(")
         || cursor.isAt("(", ")")) {
       scope.getGroupingSets().markSeveralSets();
+      if (scope.hasMergedColumns()) {
+        context.getColumnUsage().requestMaxLengths();
+      }
       String keywords = cursor.copyUntil(Set.of("("));
       cursor.expect("(");
       return keywords
