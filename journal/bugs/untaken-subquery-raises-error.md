@@ -1,14 +1,13 @@
 # A correlated subquery raises its errors in a branch that is not taken
 
-- Status: open
+- Status: open for the rarer forms below; otherwise fixed
 - Ids: K54
 - Rank: 3
 - Finder: an independent tester (a model), testing the PostgreSQL port
-- Known issue: On the PostgreSQL port, a correlated subquery in a `CASE` branch or `coalesce` argument that is not taken still raises its errors, such as a division by zero.
 
 ## Symptom
 
-`CASE WHEN n <> 0 THEN (SELECT 8 / n) END` fails with a division by zero.
+`CASE WHEN n <> 0 THEN (SELECT 8 / n) END` failed with a division by zero.
 
 ## Cause
 
@@ -16,18 +15,22 @@ DuckDB turns the subquery into a join, which it computes for all rows.
 
 ## Fix
 
-The condition of the branch would have to guard the outer references of the subquery. That changes the plan of every
-correlated subquery in a `CASE`, and a condition with an aggregate, a window function or a grouped expression cannot move into a subquery. Not attempted.
-The manual [lists the error](../../testing/postgresql/refusals.md), with `nullif` as the alternative.
+`BranchGuards` wraps a scalar, `EXISTS` or `ARRAY` subquery in `(SELECT subquery WHERE guard)`. The guard repeats the conditions of the enclosing `CASE` branches and `coalesce` arguments,
+so the join gets only the rows that take the branch. Only a correlated subquery with a division, a cast or one of a few functions is wrapped, and none within an aggregate or a window, which reads other rows.
+
+## Still open
+
+A condition is no guard if it has an aggregate, a window, a subquery, an interval or a function outside a short list, or in a grouped query a column that the subquery does not read.
+The operand of `IN`, an uncorrelated subquery, and one that only fails by returning two rows are not wrapped. The manual [lists the error](../../testing/postgresql/refusals.md).
 
 ## Failed attempts
 
-None.
+Guards from all conditions refused statements that had worked: a subquery cannot read a group key that is an expression, and `TRY` refuses the catalog's macros.
 
 ## Cost
 
-None.
+One more join for a wrapped subquery. A guard that is itself a key of grouping sets, beside its column, is refused.
 
 ## Tests
 
-`KnownDifferenceTest.skipsTheSubqueryOfABranchThatIsNotTaken` is expected to fail.
+`UntakenBranchTest`, whose first case failed without the fix. `skipsASubqueryAfterAConditionOnAnAggregate` is expected to fail. About 500 generated statements gave PostgreSQL 15's rows.

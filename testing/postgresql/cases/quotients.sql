@@ -96,3 +96,9 @@ CREATE VIEW scratch AS SELECT customer_id, avg(price) AS mean FROM events GROUP 
   ;; CREATE VIEW scratch_v (k, third) AS SELECT customer_id, mean / 3 FROM scratch
   ;; SELECT trim_scale(avg(third))::text, count(v) FROM customers LEFT JOIN scratch_v v ON k = customer_id
 CREATE VIEW scratch AS SELECT customer_id, avg(coalesce(price, 0)) AS mean FROM events GROUP BY 1 ;; SELECT trim_scale(avg(mean))::text FROM scratch
+q / 7, customer_id FROM (SELECT DISTINCT customer_id, customer_id / 3.0 AS q FROM events ORDER BY q DESC LIMIT 3) s
+avg(q) FROM (SELECT DISTINCT avg(price) OVER (PARTITION BY customer_id) AS q FROM events) s
+CREATE TABLE scratch AS SELECT customer_id, avg(price) AS mean, count(*) / 3000000.0 AS rate FROM events GROUP BY 1
+  ;; INSERT INTO scratch SELECT 1, avg(id), 1 / 3.0 FROM events ;; SELECT mean, mean * 100, mean + rate FROM scratch
+id, CASE WHEN n <> 0 THEN (SELECT avg(customer_id) / n FROM customers) / 3 END FROM events
+CREATE TABLE scratch AS SELECT *, q / 4 AS r FROM (SELECT id, id / 2.0 AS q FROM events) s ;; TABLE scratch

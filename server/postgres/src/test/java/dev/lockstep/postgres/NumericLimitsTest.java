@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Numbers that need more digits than a DECIMAL or a numeric key has. */
@@ -39,45 +41,70 @@ class NumericLimitsTest extends EndpointTestBase {
         .containsExactlyInAnyOrder("4.00|1.00", "5.00|4.00");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT m / 3.0 + 2e-70 > n / 3.0 + 1e-70 FROM (VALUES (1, 1)) v(m, n)",
+        "SELECT count(DISTINCT x) FROM (VALUES (%1$s1111), (%1$s1112)) v(x)",
+        "SELECT count(DISTINCT x) FROM (VALUES (%1$s1111), (%1$s)) v(x)",
+        "SELECT %1$s12 BETWEEN %1$s13 AND 1"
+      })
+  void refusesToCompareConstantsByTheirFirst64Decimals(String sql) {
+    assertSqlState("0A000", () -> execute(sql.formatted("0." + "1".repeat(64))));
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/numeric-key-has-64-decimals.md",
-      withExceptions = AssertionError.class)
-  void ordersExpressionsOfTwoColumnsThatDifferAfterThe64thDecimal() throws SQLException {
-    assertThat(query("SELECT m / 3.0 + 2e-70 > n / 3.0 + 1e-70 FROM (VALUES (1, 1)) v(m, n)"))
-        .containsExactly("t");
+  void groupsLongConstantsThatDifferEarlier() throws SQLException {
+    assertThat(
+            query(
+                "SELECT count(DISTINCT x) FROM (VALUES (0.1%1$s), (0.1%1$s), (0.2%1$s)) v(x)"
+                    .formatted("1".repeat(70))))
+        .containsExactly("2");
+    assertSqlState("22003", () -> execute("SELECT 1e-50, 1e999999999"));
   }
 
   @Test
   @ExpectedToFail(
       value = "journal/bugs/numeric-key-has-64-decimals.md",
       withExceptions = AssertionError.class)
-  void groupsNumbersThatDifferAfterThe64thDecimalApart() throws SQLException {
+  void groupsTextsThatDifferAfterThe64thDecimalApart() throws SQLException {
     assertThat(
             query(
-                "SELECT count(DISTINCT x) FROM (VALUES (%1$s1), (%1$s2)) v(x)"
+                "SELECT count(DISTINCT x::numeric) FROM (VALUES ('%1$s1'), ('%1$s2')) v(x)"
                     .formatted("0." + "1".repeat(70))))
         .containsExactly("2");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/valid-sql-is-refused.md",
-      withExceptions = SQLException.class)
   void storesAQuotientInANewTable() throws SQLException {
     execute("CREATE TABLE halves AS SELECT avg(n) AS q FROM (VALUES (0), (1)) v(n)");
+    execute("CREATE TABLE rates AS SELECT n / 3000000.0 AS q FROM (VALUES (1)) v(n)");
 
     assertThat(query("SELECT q = 0.5 FROM halves")).containsExactly("t");
+    assertThat(query("SELECT q = 0.000000333333333333333333 FROM rates")).containsExactly("t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(n / 7.0) * (n / 3.0)", "1e13 / n", "-1e13 / n"})
+  void refusesANewTableThatWouldChangeAQuotient(String value) {
+    assertSqlState(
+        "0A000", () -> execute("CREATE TABLE t AS SELECT " + value + " FROM (VALUES (1)) v(n)"));
+    assertSqlState("42P01", () -> execute("TABLE t"));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/valid-sql-is-refused.md",
-      withExceptions = SQLException.class)
   void dividesAQuotientAfterDistinct() throws SQLException {
     execute("CREATE TABLE t AS SELECT 1 AS n");
 
     assertThat(query("SELECT q / 7 FROM (SELECT DISTINCT n / 1.0 AS q FROM t) s"))
         .containsExactly("0.14285714285714285714");
+  }
+
+  @Test
+  void keepsOneOfTwoEqualQuotientsWithDifferentScales() throws SQLException {
+    assertThat(
+            query(
+                "SELECT q / 2 FROM (SELECT DISTINCT a / b::numeric AS q FROM (VALUES (2, 1), (18000, 9000)) v(a, b)) s"))
+        .containsExactly("1");
   }
 }

@@ -130,6 +130,7 @@ class ValueSemanticsTest extends EndpointTestBase {
         "SELECT round(q / 3, 1) FROM (SELECT a / 1 * b AS q FROM t) s",
         "WITH s AS (SELECT a / 1 * b AS q FROM t) SELECT round(q / 3, 1) FROM (TABLE s) u",
         "SELECT round(max(q) / 3, 1) FROM (SELECT a / 1 * b AS q FROM t UNION ALL SELECT 0) s",
+        "SELECT round(q / 3, 1) FROM (SELECT DISTINCT a / 1 * b AS q FROM t) s",
         "SELECT round(sum(a / 1 * b) / 3, 1) FROM t",
         "SELECT round((SELECT a / 1 * b FROM t) / 3, 1)"
       })
@@ -142,7 +143,7 @@ class ValueSemanticsTest extends EndpointTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "(SELECT DISTINCT a / 1 * b AS q FROM t) s",
+        "(SELECT a / 1 * b AS q FROM t GROUP BY 1) s",
         "(SELECT b / 1000.0 AS q FROM t UNION SELECT 1e20) s"
       })
   void refusesAQuotientWhoseDecimalsDependOnAnUnknownScale(String source) throws SQLException {
@@ -176,7 +177,6 @@ class ValueSemanticsTest extends EndpointTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT DISTINCT n / 1.0 * 10 FROM v",
         "SELECT n / 1.0 * 10 FROM v UNION SELECT n / 1.0 * 10 FROM v",
         "SELECT n / 1.0 * 10 FROM v GROUP BY 1",
         "SELECT unnest(ARRAY[n / 1.0 * 10]) FROM v",
@@ -192,10 +192,24 @@ class ValueSemanticsTest extends EndpointTestBase {
   }
 
   @Test
-  void storesAQuotientOnlyAtAChosenScale() throws SQLException {
+  void keepsTheScaleOfAQuotientAcrossDistinct() throws SQLException {
+    assertThat(
+            query(
+                """
+                SELECT q / 3, sqrt(q), q / 4, trim_scale(q) / 3, round(q, 2) / 3
+                FROM (SELECT DISTINCT n / 1.0 * 10 FROM (VALUES (1), (1)) v (n)) s (q)"""))
+        .containsExactly(
+            "3.33333333333333333333|3.162277660168379332|2.5|3.3333333333333333|3.3333333333333333");
+  }
+
+  @Test
+  void dividesAStoredQuotientOnlyAtAChosenScale() throws SQLException {
     String sql = "CREATE TABLE thirds AS SELECT %s AS q FROM (VALUES (1)) v (n)";
 
-    assertSqlState("0A000", () -> execute(sql.formatted("n / 3.0")));
+    execute(sql.formatted("n / 3.0"));
+    assertThat(query("SELECT q = 1 / 3.0 FROM thirds")).containsExactly("t");
+    assertSqlState("0A000", () -> query("SELECT q / 7 FROM thirds"));
+    execute("DROP TABLE thirds");
     execute(sql.formatted("round(n / 3.0, 4)"));
     assertThat(query("SELECT q / 7 FROM thirds")).containsExactly("0.04761428571428571429");
   }

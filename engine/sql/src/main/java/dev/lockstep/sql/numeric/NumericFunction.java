@@ -100,7 +100,7 @@ public enum NumericFunction implements TextFunction {
             || (this == REQUIRE_SAME_SCALE && first.scale() != last.scale())) {
           throw new ArithmeticException(
               "0A000: the last digits of this result depend on the scale of a numeric, which is not known"
-                  + " after DISTINCT, UNION, GROUP BY, VALUES, an array or WITH RECURSIVE; apply round(x, 12) or trim_scale(x) to that numeric");
+                  + " after UNION, GROUP BY, VALUES, an array, WITH RECURSIVE or CREATE TABLE AS; apply round(x, 12) or trim_scale(x) to that numeric");
         }
         yield first;
       }

@@ -27,7 +27,7 @@ final class CallParser {
 
   /** Translates a call. {@code receiver} has the operand of DuckDB's form {@code x.f()}, if any. */
   Expression readFunction(String name, List<Expression> receiver) {
-    Call call = readCall(name, receiver);
+    Call call = scope.getBranchGuards().readCall(name, () -> readCall(name, receiver));
     scope.getCallCounts().countCall(call);
     return Operators.evaluateOperands(
             Calls.translateCall(call),
@@ -97,7 +97,10 @@ final class CallParser {
     }
     if (scope.findPivotInputs().isPresent()
         || !(cursor.isAt("*", "columns", "(") || cursor.isAt("unpack", "(", "columns", "("))) {
-      return List.of(readArgument());
+      return List.of(
+          function.equals("coalesce")
+              ? scope.getBranchGuards().readAlternative(scope, this::readArgument)
+              : readArgument());
     }
     boolean isCall = !cursor.accept("*") && cursor.accept("unpack", "(");
     List<Expression> columns = new StarParser(cursor, context, scope).readColumns();

@@ -5,6 +5,7 @@ import com.google.common.primitives.Ints;
 import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.sql.postgres.function.JsonRules;
 import dev.lockstep.sql.postgres.function.Templates;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -410,6 +411,10 @@ public final class Context {
 
   void addGroupKey(Expression key) {
     numericUsage.addGroupKey(key);
+  }
+
+  boolean needsExactKeys(BigDecimal constant) {
+    return numericUsage.needsExactKeys(constant);
   }
 
   public boolean isGroupKey(Expression value) {

@@ -192,9 +192,12 @@ final class DdlParser {
   private Expression convertStoredValue(Expression value, Expression source) {
     SqlType type = value.getType();
     if (type.holdsNumericKeys()) {
+      if (!context.isInView() && type.isUnscaled()) {
+        return Numbers.storeInTable(context, value);
+      }
       if (!context.isInView()) {
         throw DialectException.createUnsupported(
-            "storing the column %s, a numeric without a fixed scale such as a quotient,"
+            "storing the column %s, an array of numerics without a fixed scale such as quotients,"
                 .formatted(source.getLabel()),
             "apply round(x, 12), or cast it to numeric(p,s) or double precision");
       }

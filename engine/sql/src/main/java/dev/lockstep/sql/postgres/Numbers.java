@@ -1,6 +1,7 @@
 package dev.lockstep.sql.postgres;
 
 import com.google.common.base.CharMatcher;
+import dev.lockstep.sql.numeric.NumericFunction;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import dev.lockstep.sql.postgres.function.Templates;
 import java.math.BigDecimal;
@@ -11,13 +12,20 @@ final class Numbers {
 
   private static final int MAX_LITERAL_LENGTH = 1_000;
 
+  /** PostgreSQL gives a quotient of at least 1e-8 no more decimals, unless an operand has them. */
+  private static final int TABLE_SCALE = 24;
+
   private Numbers() {}
 
   /** Reads a literal in a statement, which can exceed every DECIMAL. */
   static Expression parseLiteral(Context context, String text) {
-    return fitsDecimal(parseDecimal(text.replace("_", "")))
-        ? parseLiteral(text)
-        : Numerics.fromText(Expression.ofString(text).withType(SqlType.TEXT));
+    BigDecimal value = parseDecimal(text.replace("_", ""));
+    if (fitsDecimal(value)) {
+      return parseLiteral(text);
+    }
+    Expression digits = Expression.ofString(text).withType(SqlType.TEXT);
+    return Numerics.fromText(
+        context.needsExactKeys(value) ? Numerics.requireExactKeys(digits) : digits);
   }
 
   /** Translates the numbers of {@code parameter} that exceed every DECIMAL as such literals. */
@@ -109,7 +117,25 @@ final class Numbers {
         type.isInteger() ? SqlType.ofDecimal(type.getPrecision(), 0) : SqlType.UNSCALED_NUMERIC);
   }
 
-  /** Casts a numeric without a fixed scale for a view or a table, or fails if that loses digits. */
+  /** Casts a numeric without a fixed scale for a new table, or fails if that changes it. */
+  static Expression storeInTable(Context context, Expression value) {
+    SqlType type = SqlType.ofDecimal(SqlType.MAX_PRECISION, TABLE_SCALE).encodeStoredType();
+    return Templates.expandTemplate(
+        type,
+        Templates.failIf(
+            "%s OR %s",
+            "0A000: a new table stores a numeric without a fixed scale, such as a quotient, with 13 digits before the point and 24 after it; apply round(x, 12), or cast it to numeric(p,s) or double precision",
+            "%s"),
+        context.applyOperator(">=", context.callFunction("abs", value), parseLiteral("1e13")),
+        context.applyOperator(
+            "<>",
+            Numerics.callFunction(
+                context, NumericFunction.TRUNC, value, Expression.ofInteger(TABLE_SCALE)),
+            value),
+        context.cast(value, type));
+  }
+
+  /** Casts a numeric without a fixed scale for a view, or fails if fewer than 16 digits remain. */
   static Expression storeNumeric(Context context, Expression value) {
     Expression stored = context.cast(value, SqlType.STORED_NUMERIC);
     return Templates.expandTemplate(

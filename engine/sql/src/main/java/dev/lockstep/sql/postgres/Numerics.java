@@ -25,6 +25,9 @@ public final class Numerics {
   /** The argument of RESCALE for a key without a scale. No other number has this spelling. */
   static final String KEY_SHIFT = NumericFunction.KEY_SCALE + "e0";
 
+  /** The argument of the SHIFT without an effect that {@link #requireExactKeys} adds. */
+  private static final String EXACT_KEY_SHIFT = "'-0e-0'";
+
   private Numerics() {}
 
   /** Returns a call of {@code function}, or its result if the arguments are constants. */
@@ -62,9 +65,27 @@ public final class Numerics {
   }
 
   static Expression fromText(Expression text) {
+    Expression checked = text.getSql().contains(EXACT_KEY_SHIFT) ? checkKeyScale(text) : text;
     return Casts.renderCast(
-            renderCall(NumericFunction.TO_KEY, List.of(text)), SqlType.UNSCALED_NUMERIC)
+            renderCall(NumericFunction.TO_KEY, List.of(checked)), SqlType.UNSCALED_NUMERIC)
         .withElements(List.of(text));
+  }
+
+  /** Marks {@code text}, so that a key of any number that is computed from it is exact or fails. */
+  static Expression requireExactKeys(Expression text) {
+    return renderCall(
+        NumericFunction.SHIFT, List.of(text, Expression.of(EXACT_KEY_SHIFT, SqlType.TEXT)));
+  }
+
+  private static Expression checkKeyScale(Expression text) {
+    return Templates.expandTemplate(
+        SqlType.TEXT,
+        Templates.failIf(
+            "length(split_part(%s(%%1$s), '.', 2)) > %d"
+                .formatted(NumericFunction.TRIM_SCALE.getSqlName(), NumericFunction.KEY_SCALE),
+            "0A000: this use of a numeric keeps 64 decimals, and a constant of the statement differs from another or from 0 only after those; round it",
+            "%1$s"),
+        text);
   }
 
   private static List<Expression> toTexts(Context context, List<Expression> values) {

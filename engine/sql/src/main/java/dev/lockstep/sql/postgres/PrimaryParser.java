@@ -2,11 +2,11 @@ package dev.lockstep.sql.postgres;
 
 import com.google.common.base.Ascii;
 import dev.lockstep.sql.lexer.Token;
-import dev.lockstep.sql.postgres.function.Templates;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** Translates an operand: a literal, a name, a constructor or a subquery, with its suffixes. */
@@ -104,16 +104,32 @@ final class PrimaryParser {
     }
     cursor.expect("(");
     if (new QueryParser(cursor, context).isAtQuery()) {
-      Query query = readSubquery();
-      Expression column = query.listColumns().getFirst();
-      return Expression.of("(" + query.render() + ")", column::getType)
-          .withElements(listScalarText(query))
-          .withLabel(column.getLabel())
-          .withCommonMaxLength(List.of(column));
+      return readGuarded(this::readScalarSubquery);
     }
     List<Expression> fields = cursor.readList(expressions::readExpression);
     cursor.expect(")");
     return fields.size() == 1 ? fields.getFirst() : Expression.ofRow(context, fields);
+  }
+
+  private Expression readGuarded(Supplier<Expression> subqueryReader) {
+    return scope.getBranchGuards().readSubquery(cursor, scope, subqueryReader);
+  }
+
+  private Expression readScalarSubquery() {
+    Query query = readSubquery();
+    Expression column = query.listColumns().getFirst();
+    return Expression.of("(" + query.render() + ")", column::getType)
+        .withElements(listScalarText(query))
+        .withLabel(column.getLabel())
+        .withCommonMaxLength(List.of(column));
+  }
+
+  private Expression readArraySubquery() {
+    Query query = new QueryParser(cursor, context).readArrayQuery(scope);
+    cursor.expect(")");
+    return Expression.of(
+        "ARRAY(" + query.render() + ")",
+        () -> query.listColumns().getFirst().getType().toArrayType());
   }
 
   /** Returns the text of a scalar subquery that is a key, if its scale is known. */
@@ -146,7 +162,7 @@ final class PrimaryParser {
     } else if (cursor.accept("true") || cursor.accept("false")) {
       return Expression.ofConstant(keyword, SqlType.BOOLEAN, keyword);
     } else if (cursor.accept("case")) {
-      return readCase();
+      return new CaseParser(cursor, context, scope, expressions).readCase();
     } else if (cursor.accept("cast", "(") || cursor.accept("try_cast", "(")) {
       Expression value = expressions.readExpression();
       cursor.expect("as");
@@ -156,14 +172,10 @@ final class PrimaryParser {
           ? name.castValue(context, value)
           : TryCasts.castValue(context, value, name).withLabel(value.getLabel());
     } else if (cursor.accept("exists", "(")) {
-      return Expression.ofPredicate("EXISTS (" + readSubquery().render() + ")").withLabel(keyword);
-    } else if (cursor.accept("array", "(")) {
-      Query query = new QueryParser(cursor, context).readArrayQuery(scope);
-      cursor.expect(")");
-      return Expression.of(
-              "ARRAY(" + query.render() + ")",
-              () -> query.listColumns().getFirst().getType().toArrayType())
+      return readGuarded(() -> Expression.ofPredicate("EXISTS (" + readSubquery().render() + ")"))
           .withLabel(keyword);
+    } else if (cursor.accept("array", "(")) {
+      return readGuarded(this::readArraySubquery).withLabel(keyword);
     } else if (cursor.accept("array")) {
       Expression array = readArray();
       if (array.getType().getElementType().kind() == SqlType.Kind.ARRAY) {
@@ -281,59 +293,6 @@ final class PrimaryParser {
     }
     return scope.findRelation(path.getLast()).isPresent()
         || scope.findValue(path.getFirst()).isEmpty();
-  }
-
-  private Expression readCase() {
-    Expression subject = cursor.isAt("when") ? null : expressions.readExpression();
-    List<Expression> conditions = new ArrayList<>();
-    List<Expression> results = new ArrayList<>();
-    do {
-      cursor.expect("when");
-      conditions.add(subject == null ? expressions.readCondition() : expressions.readExpression());
-      cursor.expect("then");
-      results.add(expressions.readExpression());
-    } while (cursor.isAt("when"));
-    Expression fallback = cursor.accept("else") ? expressions.readExpression() : Expression.NULL;
-    cursor.expect("end");
-    results.add(fallback);
-    // PostgreSQL starts its choice of the type with ELSE, which can make that choice a refusal.
-    var _ = Coercions.findCommonType(results.reversed());
-
-    StringBuilder sql = new StringBuilder("CASE");
-    String suffix = " END";
-    if (subject != null && subject.isRow()) {
-      conditions.replaceAll(candidate -> context.applyOperator("=", subject, candidate));
-    } else if (subject != null) {
-      conditions.addFirst(subject);
-      conditions = new ArrayList<>(Comparisons.coerceOperands(context, conditions));
-      String subjectSql = conditions.removeFirst().getSql();
-      // DuckDB evaluates the subject again for each branch.
-      if (Templates.isVolatile(subjectSql)) {
-        sql.insert(0, "list_transform([" + subjectSql + "], lambda lockstep_case_subject: ");
-        subjectSql = "lockstep_case_subject";
-        suffix += ")[1]";
-      }
-      sql.append(' ').append(subjectSql);
-    }
-    List<Expression> tests = conditions;
-    String end = suffix;
-    return context
-        .selectValue(
-            results,
-            values -> Expression.of(sql + renderBranches(tests, values) + end, SqlType.OPAQUE))
-        .withDefaultLabel(fallback, "case")
-        .withCommonMaxLength(results);
-  }
-
-  private static String renderBranches(List<Expression> conditions, List<Expression> values) {
-    StringBuilder sql = new StringBuilder();
-    for (int index = 0; index < conditions.size(); index++) {
-      sql.append(" WHEN ")
-          .append(conditions.get(index).getBareSql())
-          .append(" THEN ")
-          .append(values.get(index));
-    }
-    return sql + " ELSE " + values.getLast();
   }
 
   private Expression readArray() {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param renderer returns the SQL with a conversion applied to the items of the select list
  * @param isValues whether the query is a bare VALUES list
- * @param scales null if further outputs would change the rows, as they would with DISTINCT
+ * @param scales null if further outputs would change the rows, as they would with UNION
  */
 record Query(
     Function<Conversion, String> renderer,

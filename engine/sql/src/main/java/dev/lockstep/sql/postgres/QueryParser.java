@@ -84,7 +84,8 @@ final class QueryParser {
     int start = cursor.getPosition();
     int referenceCount = outer.getReferenceCount();
     Query query = readScopedQuery(outer).query();
-    List<String> outerNames = outer.listReferencedNames(referenceCount);
+    List<String> outerNames =
+        Lists.transform(outer.listReferencedPaths(referenceCount), List::getLast);
     // An alias or a whole row can stand for any expression.
     outer
         .getGroupingSets()
@@ -96,7 +97,7 @@ final class QueryParser {
                 outerNames.stream()
                     .anyMatch(
                         name ->
-                            outer.findInputColumn(name).isEmpty()
+                            outer.listInputColumns(name).isEmpty()
                                 || Ascii.toLowerCase(keySql)
                                     .contains(Cursor.quoteName(Ascii.toLowerCase(name)))));
     return query;

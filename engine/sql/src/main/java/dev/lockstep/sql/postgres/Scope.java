@@ -45,7 +45,8 @@ final class Scope {
   private @Nullable PivotInputs pivotInputs;
   private final CallCounts callCounts = new CallCounts();
   private final GroupingSets groupingSets = new GroupingSets();
-  private final List<String> referencedNames = new ArrayList<>();
+  private final BranchGuards branchGuards = new BranchGuards();
+  private final List<List<String>> referencedPaths = new ArrayList<>();
   private boolean hasMergedColumns;
 
   Scope(@Nullable Scope parent) {
@@ -247,20 +248,28 @@ final class Scope {
   }
 
   private void recordReference(List<String> path) {
-    referencedNames.add(path.getLast());
+    referencedPaths.add(path);
     if (parent != null
         && relations.stream().skip(invisibleCount).noneMatch(item -> item.providesPath(path))) {
       parent.recordReference(path);
     }
   }
 
-  int getReferenceCount() {
-    return referencedNames.size();
+  /** Like {@link #listLocalColumns}, for the innermost level that has {@code name}. */
+  List<Expression> listInputColumns(String name) {
+    List<Expression> columns = listLocalColumns(name);
+    return columns.isEmpty() && parent != null && !hasColumn(aliases, name)
+        ? parent.listInputColumns(name)
+        : columns;
   }
 
-  /** Returns the names that no inner scope has resolved, from reference {@code startIndex} on. */
-  List<String> listReferencedNames(int startIndex) {
-    return List.copyOf(referencedNames.subList(startIndex, referencedNames.size()));
+  int getReferenceCount() {
+    return referencedPaths.size();
+  }
+
+  /** Returns the paths that no inner scope has resolved, from reference {@code startIndex} on. */
+  List<List<String>> listReferencedPaths(int startIndex) {
+    return List.copyOf(referencedPaths.subList(startIndex, referencedPaths.size()));
   }
 
   boolean isInPivot() {
@@ -283,6 +292,10 @@ final class Scope {
 
   GroupingSets getGroupingSets() {
     return groupingSets;
+  }
+
+  BranchGuards getBranchGuards() {
+    return branchGuards;
   }
 
   CallCounts getCallCounts() {

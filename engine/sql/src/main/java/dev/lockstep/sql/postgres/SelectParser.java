@@ -1,5 +1,7 @@
 package dev.lockstep.sql.postgres;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.lockstep.sql.lexer.Token;
@@ -8,9 +10,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +52,10 @@ final class SelectParser {
     int listEnd = cursor.getPosition();
     from = from.isEmpty() ? readFrom() : from;
     int fromEnd = cursor.getPosition();
+    cursor.copyUntil(Set.of("group", "union", "intersect", "except"));
+    if (cursor.isAt("group", "by")) {
+      scope.getBranchGuards().markGrouped();
+    }
     cursor.setPosition(listStart);
     scope.setQualifiedNames(context.getQualifiedNames(listStart));
     if (cursor.accept("distinct", "on")) {
@@ -80,25 +87,32 @@ final class SelectParser {
 
   /** Returns the query that has the items between {@code prefix} and {@code suffix}. */
   private Query createQuery(String prefix, String suffix) {
-    Function<List<Item>, Query> factory =
-        list ->
+    BiFunction<String, List<Item>, Query> factory =
+        (start, list) ->
             new Query(
                 conversion ->
-                    prefix
+                    start
                         + renderItems(list, conversion, scope.getGroupingSets()::isConstantKey)
                         + suffix,
                 () -> listValues(list),
                 false);
-    Query query = factory.apply(items);
+    Query query = factory.apply(prefix, items);
+    return new Query(
+        query.renderer(),
+        query.outputs(),
+        false,
+        new Query.ScaleOutputs(
+            index -> Scales.isKnown(context, query.outputs().get().get(index)),
+            indexes -> factory.apply(excludeScales(prefix), appendScaleItems(indexes))));
+  }
+
+  /** Equal numbers can differ in scale. DISTINCT keeps any one of them, as in PostgreSQL. */
+  private String excludeScales(String prefix) {
     return prefix.equals("SELECT DISTINCT ")
-        ? query
-        : new Query(
-            query.renderer(),
-            query.outputs(),
-            false,
-            new Query.ScaleOutputs(
-                index -> Scales.isKnown(context, query.outputs().get().get(index)),
-                indexes -> factory.apply(appendScaleItems(indexes))));
+        ? IntStream.rangeClosed(1, listOutputs().size())
+            .mapToObj(Integer::toString)
+            .collect(joining(", ", "SELECT DISTINCT ON (", ") "))
+        : prefix;
   }
 
   private List<Item> appendScaleItems(List<Integer> indexes) {

@@ -1,0 +1,162 @@
+package dev.lockstep.sql.postgres;
+
+import dev.lockstep.sql.postgres.SqlType.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a correlated subquery from failing for rows that do not take its branch of CASE or {@code
+ * coalesce}. DuckDB computes it as a join for all rows, but within {@code (SELECT subquery WHERE
+ * guard)} only for those that pass the guard.
+ *
+ * <p>A guard is true for each row that takes the branch, so omitting one changes no value.
+ */
+final class BranchGuards {
+  /** A guard changes the plan, so only a subquery with one of these tokens gets it. */
+  private static final Set<String> FALLIBLE_TOKENS =
+      Set.of("/", "%", "^", "::", "cast", "div", "mod", "sqrt", "ln", "log", "power", "to_date");
+
+  /** Calls that evaluate their arguments for the current row, unlike an aggregate or a window. */
+  private static final Set<String> ROW_FUNCTIONS =
+      Set.of("coalesce", "nullif", "greatest", "least", "round", "trunc", "abs", "floor", "ceil");
+
+  /** What a guard may call. TRY refuses a volatile function, and a macro that has a subquery. */
+  private static final Set<String> GUARD_FUNCTIONS =
+      Set.of(
+          "CAST",
+          "DECIMAL",
+          "abs",
+          "coalesce",
+          "nullif",
+          "length",
+          "lower",
+          "upper",
+          "trim",
+          "regexp_matches",
+          "regexp_full_match",
+          "json_extract_string",
+          "now");
+
+  /** Matches the name of a called function, a subquery or a positional reference. */
+  private static final Pattern CALL = Pattern.compile("[\\w\"]++(?=\\()|(?i:\\bselect\\b)|#\\d");
+
+  /** A subquery can get one value in place of another equal one, such as 30 days for a month. */
+  private static final Set<Kind> UNGUARDED_KINDS = Set.of(Kind.INTERVAL, Kind.ARRAY, Kind.OTHER);
+
+  /**
+   * An expression and the paths of the columns that it reads.
+   *
+   * @param isRowValue whether it has no aggregate, window or set-returning function
+   */
+  record Operand(Expression value, List<List<String>> paths, boolean isRowValue) {
+    boolean readsColumn(List<String> path) {
+      return paths.stream()
+          .anyMatch(
+              other ->
+                  other.equals(path)
+                      || (other.size() != path.size() && other.getLast().equals(path.getLast())));
+    }
+  }
+
+  /**
+   * A chain of guards. An operand is supplied on demand, since few branches have a subquery.
+   *
+   * @param test follows the value of the operand, such as IS NULL
+   */
+  record Branch(@Nullable Branch parent, Supplier<Optional<Operand>> operand, String test) {
+    static final Branch ALL_ROWS = new Branch(null, Optional::empty, "");
+  }
+
+  private Branch current = Branch.ALL_ROWS;
+  private boolean isGrouped;
+
+  Branch getBranch() {
+    return current;
+  }
+
+  void markGrouped() {
+    isGrouped = true;
+  }
+
+  static Operand readOperand(Scope scope, Supplier<Expression> reader) {
+    CallCounts counts = scope.getCallCounts();
+    int callCount = counts.getAggregateCount() + counts.getSetFunctionCount();
+    int referenceCount = scope.getReferenceCount();
+    Expression value = reader.get();
+    return new Operand(
+        value,
+        scope.listReferencedPaths(referenceCount),
+        callCount == counts.getAggregateCount() + counts.getSetFunctionCount());
+  }
+
+  <T> T readBranch(Branch branch, Supplier<T> reader) {
+    Branch previous = current;
+    current = branch;
+    T result = reader.get();
+    current = previous;
+    return result;
+  }
+
+  <T> T readCall(String function, Supplier<T> reader) {
+    return readBranch(ROW_FUNCTIONS.contains(function) ? current : Branch.ALL_ROWS, reader);
+  }
+
+  /** Reads an argument of {@code coalesce}. Its NULL guards the rest of the current call. */
+  Expression readAlternative(Scope scope, Supplier<Expression> reader) {
+    Operand operand = readOperand(scope, reader);
+    current = new Branch(current, () -> Optional.of(operand), "IS NULL");
+    return operand.value();
+  }
+
+  /** Runs {@code reader} for a scalar, EXISTS or ARRAY subquery, and guards its result. */
+  Expression readSubquery(Cursor cursor, Scope scope, Supplier<Expression> reader) {
+    int start = cursor.getPosition();
+    Operand subquery = readOperand(scope, reader);
+    if (subquery.paths().isEmpty()
+        || IntStream.range(start - cursor.getPosition(), 0)
+            .mapToObj(cursor::peekKeyword)
+            .noneMatch(FALLIBLE_TOKENS::contains)) {
+      return subquery.value();
+    }
+    List<String> guards = new ArrayList<>();
+    for (Branch branch = current; branch != null; branch = branch.parent()) {
+      Optional<Operand> operand = branch.operand().get();
+      if (operand.isPresent() && canGuard(scope, operand.get(), subquery)) {
+        // TRY covers a row for which the operand fails, and which an outer branch skips.
+        guards.add("TRY(" + operand.get().value().getBareSql() + ") " + branch.test());
+      }
+    }
+    return guards.isEmpty()
+        ? subquery.value()
+        : addGuard(subquery.value(), String.join(" AND ", guards));
+  }
+
+  private boolean canGuard(Scope scope, Operand operand, Operand subquery) {
+    String sql = operand.value().getBareSql();
+    // A subquery can read a group key only if that is a column, as those of this one must be.
+    return operand.isRowValue()
+        && (!isGrouped || operand.paths().stream().allMatch(subquery::readsColumn))
+        && CALL.matcher(sql).results().map(MatchResult::group).allMatch(GUARD_FUNCTIONS::contains)
+        && operand.paths().stream()
+            .map(path -> scope.listInputColumns(path.getLast()))
+            .allMatch(
+                columns ->
+                    !columns.isEmpty()
+                        && columns.stream()
+                            .map(Expression::getKind)
+                            .noneMatch(UNGUARDED_KINDS::contains));
+  }
+
+  private static Expression addGuard(Expression value, String guard) {
+    return Expression.of("(SELECT %s WHERE %s)".formatted(value, guard), value::getType)
+        .withElements(value.getElements().stream().map(text -> addGuard(text, guard)).toList())
+        .withLabelOf(value);
+  }
+}
