@@ -9,8 +9,8 @@
 
 **Cause.** The description that [guards a binary COPY](binary-copy-reinterprets-values.md) outlived that COPY and the session's own DDL.
 
-**Fix.** The session's own DDL on the table discards the description, unless its statement is still prepared under a name. A described type of another fixed length, as `integer` is for `bigint`, no longer refuses the COPY, since the decoder rejects such a value.
+**Fix.** The session's own DDL on the table discards the description, unless its statement is still prepared under a name. A COPY is also accepted if its values show that the client has not used the description: one has another length than the described type, or a zero byte in place of text.
 
-**What remains.** With that statement still prepared and a type of equal or variable length, no fix is possible. A driver that encodes with its cached description sends the same messages as a client that knows the new type, and accepting them stores 1500 as 4654311885213007872.
+**What remains.** With that statement still prepared and values that fit both types, no fix is possible. A driver that encodes with its cached description sends the same messages as a client that knows the new type, and accepting them stores 1500 as 4654311885213007872.
 
-**Tests.** `ConcurrentCopyTest.ignoresAClosedDescriptionFromBeforeTheSessionsOwnDdl` and `ignoresADescribedTypeOfAnotherLength`. `ignoresADescriptionFromBeforeTheSessionsOwnDdl` is expected to fail, because pgjdbc keeps the statement; `keepsTheDescriptionOfAStatementThatTheDriverCaches` is its counterpart.
+**Tests.** `ConcurrentCopyTest.ignoresAClosedDescriptionFromBeforeTheSessionsOwnDdl`, `ignoresADescribedTypeOfAnotherLength` and `ignoresADescriptionThatTheValuesContradict`, which failed without the fix. `ignoresADescriptionFromBeforeTheSessionsOwnDdl` is expected to fail, because pgjdbc keeps the statement; `keepsTheDescriptionOfAStatementThatTheDriverCaches` is its counterpart.

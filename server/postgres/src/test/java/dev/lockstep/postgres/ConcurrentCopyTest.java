@@ -11,6 +11,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
@@ -87,6 +88,20 @@ class ConcurrentCopyTest extends EndpointTestBase {
 
     assertThatThrownBy(() -> copyValue("7::int")).isInstanceOf(SQLException.class);
     copyValue("1500::bigint");
+
+    assertThat(query("TABLE t")).containsExactly("1500");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"int, numeric(4), 7::int", "text, bigint, 12345678::text", "float8, text, 2::float8"})
+  void ignoresADescriptionThatTheValuesContradict(String oldType, String newType, String oldValue)
+      throws Exception {
+    execute("CREATE TABLE t (amount " + oldType + ")");
+    describeTable();
+    execute("CREATE OR REPLACE TABLE t (amount " + newType + ")");
+
+    assertSqlState("40001", () -> copyValue(oldValue));
+    copyValue("1500::" + newType);
 
     assertThat(query("TABLE t")).containsExactly("1500");
   }

@@ -68,6 +68,55 @@ class SavepointTest extends EndpointTestBase {
     assertSqlState("40001", () -> execute("COMMIT"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      INSERT INTO t VALUES (7)          | true
+      INSERT INTO log VALUES (7)        | true
+      DELETE FROM t WHERE id = 0        | false
+      INSERT INTO t VALUES (2)          | false
+      INSERT INTO log VALUES (2)        | false
+      ALTER TABLE t ADD COLUMN note int | false
+      """)
+  void readsOnlyTheKeysAndSourceRowsOfADuplicateInsert(String otherWrite, boolean canCommit)
+      throws SQLException {
+    execute("BEGIN; SAVEPOINT a");
+    assertSqlState(
+        "23505",
+        () -> execute("INSERT INTO t VALUES (0), (2) UNION ALL SELECT id FROM log WHERE id = 2"));
+
+    assertCommitAfterRollback(otherWrite, canCommit);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "INSERT INTO t VALUES (7), true",
+    "DELETE FROM t WHERE id = 0, false",
+    "CREATE TABLE u (id int), false"
+  })
+  void readsOnlyTheSourceRowsOfAnUndoneTable(String otherWrite, boolean canCommit)
+      throws SQLException {
+    execute("BEGIN; SAVEPOINT a; CREATE TABLE u (id int PRIMARY KEY)");
+    execute("INSERT INTO u SELECT id FROM t WHERE id = 0");
+
+    assertCommitAfterRollback(otherWrite, canCommit);
+  }
+
+  private void assertCommitAfterRollback(String otherWrite, boolean canCommit) throws SQLException {
+    execute("ROLLBACK TO a; INSERT INTO log VALUES (1)");
+    try (Connection other = connect("")) {
+      execute(other, otherWrite);
+    }
+    if (canCommit) {
+      execute("COMMIT");
+    } else {
+      assertSqlState("40001", () -> execute("COMMIT"));
+    }
+    assertThat(query("SELECT id FROM log WHERE id = 1")).hasSize(canCommit ? 1 : 0);
+  }
+
   @Test
   void includesRollbackInIdempotencyFingerprint() throws SQLException {
     String script =

@@ -225,10 +225,16 @@ final class ChangeApplier {
                     session.describeFirstRow(
                         session.bindEqualRows(newKeys, identityColumns), identityColumns));
     if (duplicateKey.isPresent()) {
-      throw new LockstepException(
-          ErrorCode.INVALID_DATA,
-          "table %s: duplicate key (%s) violates the primary key"
-              .formatted(table.name(), duplicateKey.get()));
+      LockstepException failure =
+          new LockstepException(
+              ErrorCode.INVALID_DATA,
+              "table %s: duplicate key (%s) violates the primary key"
+                  .formatted(table.name(), duplicateKey.get()));
+      // Every caller has recorded the scans of the change relation.
+      session.recordEqualRows(newKeys, identityColumns);
+      workspace.getReads().recordSchema(table.name());
+      workspace.markReadsRecorded(failure);
+      throw failure;
     }
   }
 

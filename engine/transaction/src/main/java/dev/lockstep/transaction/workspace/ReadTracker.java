@@ -166,8 +166,30 @@ public final class ReadTracker {
     }
   }
 
+  /** Keeps what {@code undoneChanges} have read. {@code snapshot} lacks those changes. */
+  void recordUndoneChanges(
+      List<Change> undoneChanges, boolean hasUnrecordedReads, Snapshot snapshot) {
+    if (hasUnrecordedReads
+        || !undoneChanges.stream()
+            .allMatch(
+                change ->
+                    change instanceof Change.WriteRows || change instanceof Change.CreateTable)) {
+      widenReads(snapshot);
+      return;
+    }
+    Set<Long> createdIds = new HashSet<>();
+    for (Change change : undoneChanges) {
+      if (change instanceof Change.CreateTable creation) {
+        createdIds.add(creation.tableId());
+      } else if (change instanceof Change.WriteRows write
+          && !createdIds.contains(write.target().tableId())) {
+        recordUndoneKeys(write, snapshot);
+      }
+    }
+  }
+
   /** Replaces the read of the keys of an undone {@code write} by a read of their bounds. */
-  void recordUndoneKeys(Change.WriteRows write, Snapshot snapshot) {
+  private void recordUndoneKeys(Change.WriteRows write, Snapshot snapshot) {
     // The entry also keeps the read of the table's schema, which only the write had carried.
     Reads reads = getReads(write.target());
     if (!reads.coversWrittenKeys) {

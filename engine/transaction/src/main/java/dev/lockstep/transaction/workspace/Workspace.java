@@ -81,8 +81,10 @@ public final class Workspace {
   private Instant now;
   private boolean isNowVolatile;
 
-  /** Since the last rollback. A failed operation records no scans. */
-  private boolean hasFailedOperation;
+  /** Whether an operation since the last rollback has failed without recording its reads. */
+  private boolean hasUnrecordedReads;
+
+  private @Nullable RuntimeException recordedFailure;
 
   /**
    * Creates an empty workspace.
@@ -357,17 +359,23 @@ public final class Workspace {
   /** Runs {@code operation}, and undoes its changes if it throws. Its reads still count. */
   public <T> T runAtomically(Supplier<T> operation) {
     int changeCount = changes.size();
-    boolean hasSucceeded = false;
+    boolean hasRecordedReads = false;
     try {
       T result = operation.get();
-      hasSucceeded = true;
+      hasRecordedReads = true;
       return result;
     } catch (RuntimeException e) {
+      hasRecordedReads = e.equals(recordedFailure) && changes.size() == changeCount;
       discardChanges(changeCount);
       throw e;
     } finally {
-      hasFailedOperation |= !hasSucceeded;
+      hasUnrecordedReads |= !hasRecordedReads;
     }
+  }
+
+  /** Declares that the current operation has recorded every read that {@code failure} reveals. */
+  public void markReadsRecorded(RuntimeException failure) {
+    recordedFailure = failure;
   }
 
   public int getChangeCount() {
@@ -378,14 +386,8 @@ public final class Workspace {
   public void rollBackChanges(int changeCount) {
     List<Change> undoneChanges = List.copyOf(changes.subList(changeCount, changes.size()));
     discardChanges(changeCount);
-    if (hasFailedOperation
-        || !undoneChanges.stream().allMatch(Change.WriteRows.class::isInstance)) {
-      reads.widenReads(getSnapshot());
-      hasFailedOperation = false;
-    } else {
-      undoneChanges.forEach(
-          change -> reads.recordUndoneKeys((Change.WriteRows) change, getSnapshot()));
-    }
+    reads.recordUndoneChanges(undoneChanges, hasUnrecordedReads, getSnapshot());
+    hasUnrecordedReads = false;
   }
 
   private void discardChanges(int changeCount) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.CharMatcher;
 import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;
+import com.google.common.primitives.Bytes;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
@@ -59,6 +60,38 @@ public final class CopyRows implements RowSource {
   /** Returns whether a value that has been read may depend on the session's time zone. */
   public boolean needsSessionZone() {
     return needsSessionZone;
+  }
+
+  /** Returns whether binary data has values for {@code columnName} that all fit {@code type}. */
+  public boolean mayHaveBinaryType(String columnName, ScalarType type) {
+    int index = columnNames.indexOf(columnName);
+    boolean hasValue = false;
+    try (InputStream input = Files.newInputStream(file)) {
+      BinaryRecords records = new BinaryRecords(input);
+      for (var fields = records.readRecord(columnNames.size());
+          fields != null;
+          fields = records.readRecord(columnNames.size())) {
+        byte[] field = fields.get(index);
+        if (field != null && !fitsType(field, type)) {
+          return false;
+        }
+        hasValue |= field != null;
+      }
+      return hasValue;
+    } catch (InvalidInputException _) {
+      return false; // The reader reports it with its line.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Tests no more than every driver ensures, since a value that fails is taken for another type.
+   */
+  private static boolean fitsType(byte[] field, ScalarType type) {
+    return type.getCategory() == 'S'
+        ? !Bytes.contains(field, (byte) 0)
+        : type.getLength() < 0 || type.getLength() == field.length;
   }
 
   @Override

@@ -137,26 +137,19 @@ record CopyReceiver(
       List<String> columnNames,
       @Nullable TableSchema clientSchema,
       Target current,
-      BiPredicate<ScalarType, ScalarType> isRefused) {
+      BiPredicate<String, ScalarType> mayUseOldType) {
     for (String name : columnNames) {
       Optional<ScalarType> before = findWireType(clientSchema, name);
       Optional<ScalarType> after = findWireType(current.schema(), name);
       if (before.isPresent()
           && after.isPresent()
           && !before.equals(after)
-          && isRefused.test(before.get(), after.get())) {
+          && mayUseOldType.test(name, before.get())) {
         throw SqlState.SERIALIZATION_FAILURE.createError(
             "the type of column %s of %s has changed since the client last saw it; describe the table again, and repeat the binary COPY",
             name, current.name());
       }
     }
-  }
-
-  /** The decoder refuses a value of another length, so a description can only matter otherwise. */
-  private static boolean mayHaveEqualLength(ScalarType first, ScalarType second) {
-    return first.getLength() < 0
-        || second.getLength() < 0
-        || first.getLength() == second.getLength();
   }
 
   private static Optional<ScalarType> findWireType(
@@ -171,22 +164,18 @@ record CopyReceiver(
       Command.Copy copy, Target requested, Path file, Cancellation cancellation) {
     QueryContext context = queries.openContext(cancellation);
     Target target = resolveTarget(copy, context);
+    ZoneId zone = settings.getTimeZone();
+    CopyRows rows =
+        new CopyRows(file, requested.columnNames(), copy.options(), copy.isBinary(), zone);
     if (copy.isBinary() && !block.skipsWrites()) {
       checkTypes(requested.columnNames(), requested.schema(), target, (_, _) -> true);
       queries
           .findDescribedSchema(target.name())
           .ifPresent(
               described ->
-                  checkTypes(
-                      requested.columnNames(),
-                      described,
-                      target,
-                      CopyReceiver::mayHaveEqualLength));
+                  checkTypes(requested.columnNames(), described, target, rows::mayHaveBinaryType));
     }
     TableSchema schema = target.schema();
-    ZoneId zone = settings.getTimeZone();
-    CopyRows rows =
-        new CopyRows(file, requested.columnNames(), copy.options(), copy.isBinary(), zone);
     Operation.WithRows operation =
         schema != null && schema.hasPrimaryKey()
             ? new Operation.Upsert(target.name(), RowInput.of(rows))
