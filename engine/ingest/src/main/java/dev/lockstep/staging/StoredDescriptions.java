@@ -33,13 +33,17 @@ public record StoredDescriptions(
     LoadQueue loadQueue,
     TableSchema schema,
     BiFunction<Object, Column, Object> converter) {
-  /** Returns the row count of {@code file} if its footer or values contradict its description. */
+  /**
+   * Returns the row count of {@code file} if it has no bounds, or if its footer or values
+   * contradict its description.
+   */
   public OptionalLong findTrueRowCount(DataFile file) {
     StoredTail tail = StoredTail.read(store, file.location());
     ParquetFooter footer = tail.parseFooter();
     boolean isFalse =
         footer.getRowCount() != file.rowCount()
-            || (file.rowCount() > 0 && hasFalseBounds(file, tail, footer));
+            || (file.rowCount() > 0
+                && (file.bounds().isUnknown() || hasFalseBounds(file, tail, footer)));
     return isFalse ? OptionalLong.of(footer.getRowCount()) : OptionalLong.empty();
   }
 

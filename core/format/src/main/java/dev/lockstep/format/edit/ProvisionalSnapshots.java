@@ -34,7 +34,11 @@ public final class ProvisionalSnapshots {
     RootManifest baseRoot = base.getRootManifest();
     NamespaceEditor namespace = new NamespaceEditor(pack, base.getReader(), baseRoot.datasets());
     RootEditor editor =
-        new RootEditor(namespace, version, /* packVersion= */ version, /* epochSecond= */ 0);
+        new RootEditor(
+            namespace,
+            version,
+            /* packVersion= */ version,
+            baseRoot.commit().timestamp().getEpochSecond());
     editor.checkReads(changeSet.readSet(), base);
     // Positions are compared only with the version that the commit follows.
     changeSet.changes().stream()

@@ -43,6 +43,11 @@ public final class Bounds {
     this.encoded = encoded;
   }
 
+  /** Returns whether no column has bounds. It decodes none. */
+  public boolean isUnknown() {
+    return encoded == null ? columns().isEmpty() : encoded.length == 0;
+  }
+
   /** Returns the bounds in the order of their column ids. */
   public Map<Integer, ColumnBounds> columns() {
     Map<Integer, ColumnBounds> decoded = columns;

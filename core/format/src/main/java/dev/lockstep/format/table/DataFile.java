@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.lockstep.format.Messages;
+import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.proto.TableProtos;
 import dev.lockstep.format.schema.Column;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 /**
  * A Parquet file and what is known about its rows.
  *
+ * @param rowCount only an estimate if no column has bounds; see {@link FileEntry#fromProto}
  * @param schemaId the schema under which the file was written, which fixes its column types
  * @param columnIds the columns that the file holds; every other column reads as NULL
  * @param importedNames for an imported file, its own name for each of {@code columnIds}; else empty
@@ -232,6 +234,25 @@ public record DataFile(
    */
   public Set<Integer> listUncheckedColumnIds() {
     return Sets.difference(Set.copyOf(columnIds), bounds.listColumnIds());
+  }
+
+  /** Returns false if the location or the decoded size shows that a node described this file. */
+  boolean mayHaveClientDescription() {
+    return decodedBytes == 0
+        && sourceUri.isEmpty()
+        && StagingPrefix.findOwner(location.objectKey())
+            .filter(prefix -> !prefix.getDataPackKey().equals(location.objectKey()))
+            .isPresent();
+  }
+
+  /** Returns this file without bounds. Its row count is positive, so that no reader skips it. */
+  DataFile withoutDescription() {
+    return new DataFile(
+            location, Math.max(1, rowCount), schemaId, columnIds, importedNames, Bounds.UNKNOWN)
+        .withLevel(level)
+        .withImportIds(importIds)
+        .withPartials(partials)
+        .withResolution(resolution);
   }
 
   /** Returns the URI from which the rows were imported, whether in place or by conversion. */

@@ -11,7 +11,8 @@ import java.util.List;
 /**
  * Totals and extremes of a set of entries. A minimum over no entry is {@link Long#MAX_VALUE}.
  *
- * @param rowCount rows in data files, before deletes and deduplication
+ * @param rowCount rows in data files, before deletes and deduplication; only an estimate if no
+ *     column has bounds
  * @param minFileBytes the size of the smallest data file that is neither imported nor sealed
  * @param minRowSequence the lowest sequence of a data file
  * @param oldestPackedVersion the lowest {@code objectVersion} of a file inside a data pack
@@ -118,15 +119,19 @@ public record EntrySummary(
 
   private static EntrySummary fromBytes(ByteString bytes) {
     var proto = Messages.parse(TableProtos.EntrySummary.parser(), bytes);
+    LayoutSummary layout =
+        proto.hasLayout() ? LayoutSummary.fromProto(proto.getLayout()) : LayoutSummary.UNKNOWN;
+    // Such a summary includes the descriptions that FileEntry.fromProto discards.
+    boolean isUnchecked = layout.includesFormatVersion1();
     return new EntrySummary(
         proto.getEntryCount(),
         proto.getDeleteCount(),
-        proto.getRowCount(),
+        isUnchecked ? Math.max(1, proto.getRowCount()) : proto.getRowCount(),
         proto.getByteCount(),
         proto.hasMinFileBytes() ? proto.getMinFileBytes() : NONE,
         proto.hasMinRowSequence() ? proto.getMinRowSequence() : NONE,
         proto.hasOldestPackedVersion() ? proto.getOldestPackedVersion() : NONE,
-        Bounds.fromProto(proto.getBoundsList()),
-        proto.hasLayout() ? LayoutSummary.fromProto(proto.getLayout()) : LayoutSummary.UNKNOWN);
+        isUnchecked ? Bounds.UNKNOWN : Bounds.fromProto(proto.getBoundsList()),
+        layout);
   }
 }

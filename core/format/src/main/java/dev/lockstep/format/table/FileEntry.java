@@ -15,8 +15,8 @@ import java.util.List;
  * @param position orders the file index. Compaction keeps its inputs' position, so that files of
  *     similar age, and therefore similar bounds, stay in one subtree.
  * @param objectVersion the version that first referenced the entry's object
- * @param epochSecond the wall-clock time of the version before the entry, which only schedules
- *     compaction; 0 for packed rows, or if unknown
+ * @param epochSecond the wall-clock time of the version before the entry, which schedules
+ *     compaction; 0 for most packed rows, for an expedited delete, and in format version 1
  */
 public record FileEntry(
     long id,
@@ -60,6 +60,11 @@ public record FileEntry(
     return sequence == Sequences.getEndOfVersion(Sequences.getVersion(sequence));
   }
 
+  /** Returns whether compaction wrote the file for this entry, and did not just keep an input. */
+  public boolean isRewritten() {
+    return isCompacted() && objectVersion >= getAddedVersion();
+  }
+
   /** Returns about the stored size of the predicates among {@code entries}. */
   public static long sumPredicateBytes(List<FileEntry> entries) {
     return entries.stream()
@@ -79,14 +84,35 @@ public record FileEntry(
         .build();
   }
 
+  /**
+   * Discards a description that format version 1, whose entries have no time, may have taken from a
+   * client unchecked. See journal/bugs/stored-false-value-list.md.
+   */
   public static FileEntry fromProto(TableProtos.FileEntry proto) {
     long id = proto.getId();
-    return new FileEntry(
-        id,
-        id - proto.getSequenceOffset(),
-        id - proto.getPositionOffset(),
-        Sequences.getVersion(id) - proto.getObjectVersionOffset(),
-        EntryContent.fromProto(proto.getContent()),
-        proto.getEpochSecond());
+    FileEntry entry =
+        new FileEntry(
+            id,
+            id - proto.getSequenceOffset(),
+            id - proto.getPositionOffset(),
+            Sequences.getVersion(id) - proto.getObjectVersionOffset(),
+            EntryContent.fromProto(proto.getContent()),
+            proto.getEpochSecond());
+    return entry.epochSecond == 0 ? entry.discardClientDescription() : entry;
+  }
+
+  private FileEntry discardClientDescription() {
+    EntryContent trusted =
+        switch (content) {
+          case EntryContent.Rows(DataFile file)
+              when file.mayHaveClientDescription() && !isRewritten() ->
+              new EntryContent.Rows(file.withoutDescription());
+          // An expedited delete has no time either, but a new id.
+          case EntryContent.EqualityDelete(DataFile file)
+              when file.mayHaveClientDescription() && sequence == id ->
+              new EntryContent.EqualityDelete(file.withoutDescription());
+          default -> content;
+        };
+    return new FileEntry(id, sequence, position, objectVersion, trusted, epochSecond);
   }
 }

@@ -116,6 +116,11 @@ public record LayoutSummary(
             || (hasDroppedColumn && summary.layout().columnIds.andNot(currentIds).signum() != 0);
   }
 
+  /** Returns whether this is {@link #UNKNOWN}, or was merged from it. */
+  boolean includesFormatVersion1() {
+    return columnIds.testBit(0);
+  }
+
   public long getLevelBytes(int level) {
     return level <= levelBytes.length() ? levelBytes.get(level - 1) : 0;
   }

@@ -175,7 +175,9 @@ public final class TableEditor {
   }
 
   private long getEntryTime(EntryContent content) {
-    return content instanceof EntryContent.Rows(DataFile file) && file.location().isPacked()
+    return content instanceof EntryContent.Rows(DataFile file)
+            && file.location().isPacked()
+            && !file.mayHaveClientDescription()
         ? 0
         : epochSecond;
   }

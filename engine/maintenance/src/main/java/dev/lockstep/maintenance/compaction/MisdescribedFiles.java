@@ -17,7 +17,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Finds the files for which an earlier release stored a client's false row count or bounds. See
+ * Finds the files that have no bounds, or a client's false description from an earlier release. See
  * journal/bugs/stored-false-file-description.md. Thread-safe.
  */
 final class MisdescribedFiles {
@@ -60,10 +60,7 @@ final class MisdescribedFiles {
       return false;
     }
     DataFile file = FileWeights.getFile(entry);
-    boolean isKeptInput = entry.objectVersion() < entry.getAddedVersion();
-    return !file.location().isPacked()
-        && file.findImportUri().isEmpty()
-        && (!entry.isCompacted() || isKeptInput);
+    return !file.location().isPacked() && file.findImportUri().isEmpty() && !entry.isRewritten();
   }
 
   private static FileEntry replaceDescription(FileEntry entry, long rowCount) {

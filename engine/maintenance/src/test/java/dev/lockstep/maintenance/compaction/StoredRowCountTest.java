@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -54,6 +55,21 @@ class StoredRowCountTest {
         .map(entry -> FileWeights.getFile(entry).rowCount())
         .containsExactly((long) ROW_COUNT);
     assertThat(countRows("true")).isEqualTo(ROW_COUNT);
+  }
+
+  /** Readers see a staged file of format version 1 without its bounds. */
+  @ParameterizedTest
+  @ValueSource(longs = {3, ROW_COUNT, 25})
+  void countsAndRewritesFileWithoutBounds(long storedCount) {
+    TableName name = warehouse.createTable("events", false);
+    commitFile(name, file -> describeFile(file, storedCount, Bounds.UNKNOWN));
+    assertThat(countRows("true")).isEqualTo(ROW_COUNT);
+
+    warehouse.compactFully();
+
+    assertThat(listEntries(name))
+        .map(entry -> FileWeights.getFile(entry).bounds().listColumnIds())
+        .containsExactly(Set.of(1, 2, 3));
   }
 
   @Test

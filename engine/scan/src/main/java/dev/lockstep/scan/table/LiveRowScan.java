@@ -386,7 +386,10 @@ public final class LiveRowScan implements Scan {
     AtomicLong provenCount = new AtomicLong();
     queue.setInterceptor(
         split -> {
-          boolean isProven = queue.getFilter().mustMatch(split) && deletions.areAllLive(split);
+          boolean isProven =
+              split.hasExactRowCount()
+                  && queue.getFilter().mustMatch(split)
+                  && deletions.areAllLive(split);
           provenCount.addAndGet(isProven ? split.getRowCount() : 0);
           return isProven;
         });

@@ -143,4 +143,9 @@ public final class ScanEntry implements Split {
   public long getRowCount() {
     return file == null ? 0 : file.rowCount();
   }
+
+  @Override
+  public boolean hasExactRowCount() {
+    return file == null || !file.bounds().isUnknown();
+  }
 }

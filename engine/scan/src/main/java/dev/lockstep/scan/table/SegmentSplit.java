@@ -15,4 +15,9 @@ record SegmentSplit(ScanEntry entry, Segment segment) implements Split {
   public long getRowCount() {
     return segment.getRowCount();
   }
+
+  @Override
+  public boolean hasExactRowCount() {
+    return true;
+  }
 }

@@ -6,4 +6,7 @@ import dev.lockstep.scan.file.BoundsSource;
 sealed interface Split extends BoundsSource permits Subtree, ScanEntry, SegmentSplit {
   /** Returns the number of rows before filters and deletes. */
   long getRowCount();
+
+  /** Returns false if {@link #getRowCount} is only an estimate, which is then positive. */
+  boolean hasExactRowCount();
 }

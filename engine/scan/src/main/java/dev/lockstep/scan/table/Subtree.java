@@ -21,6 +21,11 @@ record Subtree(NodeRef ref, EntrySummary summary, CacheSlot<IndexNode> slot) imp
     return summary.rowCount();
   }
 
+  @Override
+  public boolean hasExactRowCount() {
+    return !summary.bounds().isUnknown();
+  }
+
   /**
    * Returns false only if the subtree was written before the pack with {@code packSequence}. The
    * nodes of a transaction are numbered from its base, but follow all maintenance since that base.
