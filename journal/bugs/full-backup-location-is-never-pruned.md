@@ -18,6 +18,6 @@ An unreadable unlisted manifest or ledger stops this pass, because [a repair may
 **Failed attempts.** The first fix deleted only objects that were absent from the newest backup's whole ledger. That is safe too, but cleanup lags, so on MinIO it freed 11 of 55 MB, and the quota of 40 MiB stayed exceeded.
 A reserve object was not built: MinIO counts usage late, so a bucket can exceed its quota by any amount.
 
-**Cost.** One more index write for each pruning. While writes are refused, expired backups are listed but lack objects, and `backup verify` reports them. A pruning with a longer `--keep` can fail on them until the first one is repeated.
+**Cost.** One more index write for each pruning. While writes are refused, expired backups are listed but lack objects, and `backup verify` reports them. A pruning with a longer `--keep` [works beside them](damaged-backup-stops-pruning.md), and leaves them listed.
 
 **Tests.** `BackupPruningTest.prunesALocationThatRefusesWritesUntilSpaceIsFree` and `completesPruningOnceAFullLocationAcceptsWrites` failed without the fix. `keepsTheObjectsOfAPausedBackupAtAFullLocation` fails if unlisted manifests are ignored. `failsABackupThatPausedBeforeItsManifestAtAFullLocation` covers the other order.

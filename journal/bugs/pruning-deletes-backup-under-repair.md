@@ -10,10 +10,10 @@
 **Cause.** An [attempt at another bug](damaged-backup-stops-pruning.md) took two failed reads for a permanent loss, and kept no objects for that backup. But a repair deletes the copy before its PUT, and the next backup copies any lost pack that the warehouse has.
 At a full location, the pruner skipped a backup in progress in the same way.
 
-**Fix.** That attempt is undone: the pruner fails if it cannot read a backup that it must keep.
+**Fix.** That attempt is undone: the pruner keeps every object that an unreadable backup can need.
 
 **Failed attempts.** None.
 
-**Cost.** The other bug is open again.
+**Cost.** The other bug was open again, until its second fix.
 
 **Tests.** `BackupPruningTest.keepsTheObjectsOfABackupThatIsRepairedLater` and `keepsTheObjectsOfAPausedBackupAtAFullLocation` failed without the fix.

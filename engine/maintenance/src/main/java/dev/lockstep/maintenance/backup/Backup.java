@@ -37,7 +37,7 @@ record Backup(BackupManifest manifest) {
             || versions.containsAnyBetween(object.firstVersion(), object.droppedVersion());
   }
 
-  private ObjectLedger openLedger(NodeReader reader) {
+  ObjectLedger openLedger(NodeReader reader) {
     return new ObjectLedger(reader, Head.read(reader, getPointer()).ledger());
   }
 

@@ -16,8 +16,10 @@ import dev.lockstep.storage.StoreLocation;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -193,6 +195,19 @@ public final class BackupRepository implements AutoCloseable {
   Backup readBackup(String key) {
     return new Backup(
         Messages.parse(BackupManifest.parser(), PackTrailer.read(key, store.getObject(key))));
+  }
+
+  /** Returns the result of {@code read}, or empty if an object is missing or damaged. */
+  static <T> Optional<T> findReadable(Supplier<T> read) {
+    try {
+      return Optional.of(read.get());
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.DATA_CORRUPTED) {
+        throw e;
+      }
+      LOG.warn("a backup is unreadable; run backup verify: {}", e.getMessage());
+      return Optional.empty();
+    }
   }
 
   static String formatAttachmentKey(long baseId, String name) {

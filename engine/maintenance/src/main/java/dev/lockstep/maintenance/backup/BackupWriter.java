@@ -183,15 +183,10 @@ final class BackupWriter {
   }
 
   private List<ImportedFile> readBaseCopies() {
-    try {
-      return base == null ? List.of() : repository.readBackup(base).manifest().getImportsList();
-    } catch (LockstepException e) {
-      if (e.getCode() != ErrorCode.DATA_CORRUPTED) {
-        throw e;
-      }
-      LOG.warn("copying all imported files, because backup id={} is unreadable", baseId, e);
-      return List.of();
-    }
+    return Optional.ofNullable(base)
+        .flatMap(indexed -> BackupRepository.findReadable(() -> repository.readBackup(indexed)))
+        .map(backup -> backup.manifest().getImportsList())
+        .orElse(List.of());
   }
 
   /** These checks follow the read of {@code index}, so a later pruning makes the swap fail. */

@@ -3,11 +3,14 @@ package dev.lockstep.maintenance.backup;
 import com.google.common.collect.Range;
 import com.google.common.hash.BloomFilter;
 import com.google.common.hash.Funnels;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.maintenance.proto.BackupIndex;
 import dev.lockstep.maintenance.proto.IndexedBackup;
 import dev.lockstep.storage.ObjectSummary;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,8 @@ final class NeededKeys {
   private final NodeReader reader;
   private final Range<String> range;
   private final BloomFilter<CharSequence> filter;
+  private final long minId;
+  private Predicate<String> isRemoved = _ -> true;
   private @Nullable Backup lastBackup;
   private long nextId;
 
@@ -38,19 +43,34 @@ final class NeededKeys {
     this.filter =
         BloomFilter.create(
             Funnels.unencodedCharsFunnel(), keyCount + SPARE_KEY_COUNT, FALSE_POSITIVE_RATE);
+    this.minId = minId;
     this.nextId = minId;
   }
 
   /**
-   * Adds the kept backups of {@code index} that an earlier call has not. Throws if one is
-   * unreadable: a later backup can repair it, so its objects must stay.
+   * Adds the kept backups of {@code index} that an earlier call has not. An unreadable one can be
+   * repaired, so all keys but the {@link RemovedKeys} then count as needed. Throws if the newest is
+   * unreadable, because an expired one may then be the last that can be restored.
    */
   void addBackups(BackupIndex index) {
-    for (IndexedBackup indexed : index.getBackupsList()) {
+    List<IndexedBackup> backups = index.getBackupsList();
+    IndexedBackup newest = backups.stream().max(BackupRepository.VERSION_ORDER).orElse(null);
+    long unreadableVersion = Long.MAX_VALUE;
+    for (IndexedBackup indexed : backups) {
       if (indexed.getId() >= nextId) {
-        addBackup(indexed.getManifestKey());
+        if (indexed.equals(newest)) {
+          addBackup(indexed.getManifestKey());
+        } else if (BackupRepository.findReadable(() -> addBackup(indexed.getManifestKey()))
+            .isEmpty()) {
+          unreadableVersion = Math.min(unreadableVersion, indexed.getVersion());
+        }
         nextId = indexed.getId() + 1;
       }
+    }
+    if (unreadableVersion != Long.MAX_VALUE) {
+      isRemoved =
+          new RemovedKeys(repository, reader, key -> range.contains(key) && !mayContain(key))
+              .findKeys(backups, minId, unreadableVersion);
     }
   }
 
@@ -68,7 +88,8 @@ final class NeededKeys {
         .forEach(this::addBackup);
   }
 
-  private void addBackup(String manifestKey) {
+  @CanIgnoreReturnValue
+  private Backup addBackup(String manifestKey) {
     addKey(manifestKey);
     Backup backup = repository.readBackup(manifestKey);
     backup.manifest().getImportsList().forEach(file -> addKey(file.getCopyKey()));
@@ -78,10 +99,11 @@ final class NeededKeys {
         page ->
             page.forEach(object -> addKey(BackupRepository.OBJECT_PREFIX + object.objectKey())));
     lastBackup = backup;
+    return backup;
   }
 
   boolean mayContain(String key) {
-    return filter.mightContain(key);
+    return filter.mightContain(key) || !isRemoved.test(key);
   }
 
   private void addKey(String key) {

@@ -3,24 +3,25 @@ package dev.lockstep.maintenance.backup;
 import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
+import dev.lockstep.commit.runtime.ConcurrentRangeReader;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.pack.NodeFetcher;
 import dev.lockstep.maintenance.proto.BackupSchedule;
 import dev.lockstep.maintenance.proto.IndexedBackup;
 import dev.lockstep.maintenance.verification.VerificationReport;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Locations with many or old backups. */
 class BackupPruningTest extends BackupFixture {
@@ -151,7 +152,11 @@ class BackupPruningTest extends BackupFixture {
     createReplacedBackups();
     String packKey = getHeadPackKey(backups.listBackups(LOCATION).get(2).getManifestKey());
 
-    pruneWithoutObject(packKey, Duration.ofHours(36));
+    runWithoutObject(
+        "objects/" + packKey,
+        () ->
+            assertThat(backups.pruneBackups(LOCATION, Duration.ofHours(36)).removedBackupCount())
+                .isEqualTo(2));
 
     var _ = backups.pruneBackups(LOCATION, Duration.ofHours(36));
     assertThat(listIds()).containsExactly(3L, 4L);
@@ -169,19 +174,64 @@ class BackupPruningTest extends BackupFixture {
     assertThat(listProblems()).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/damaged-backup-stops-pruning.md",
-      withExceptions = LockstepException.class)
-  void prunesBesideAnUnreadableKeptBackup() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void prunesBesideAnUnreadableKeptBackup(boolean isManifestLost) {
     createReplacedBackups();
-    deleteMetadata(/* backupIndex= */ 2, /* isManifest= */ true);
+    List<String> dataKeys = listDataKeys(/* backupIndex= */ 0);
+    deleteMetadata(/* backupIndex= */ 2, isManifestLost);
 
     PruneReport report = backups.pruneBackups(LOCATION, Duration.ofHours(36));
 
     assertThat(report.deletedObjectCount()).isPositive();
+    assertThat(listKeys(openRepository().getObjects())).doesNotContainAnyElementsOf(dataKeys);
     assertThat(listIds()).containsExactly(3L, 4L);
     assertRestoredRowCount(4);
+  }
+
+  /** Only the lost manifest has the tag, whose objects the backup before it does not need. */
+  @Test
+  void keepsTheTaggedObjectsOfAnUnreadableBackup() {
+    long taggedVersion = writeRow(0);
+    warehouse.context.retention().createTag("old", taggedVersion);
+    createBackup();
+    writeRow(1);
+    warehouse.compactFully();
+    warehouse.passTime(RETENTION.multipliedBy(2));
+    warehouse.context.retention().deleteTag("old");
+    createBackupAfter(Duration.ofDays(1));
+    warehouse.context.retention().createTag("again", taggedVersion);
+    writeRow(2);
+    createBackupAfter(Duration.ofDays(2));
+    warehouse.context.retention().deleteTag("again");
+    writeRow(3);
+    warehouse.compactFully();
+    warehouse.passTime(RETENTION.multipliedBy(4));
+    createBackupAfter(Duration.ofDays(3));
+
+    runWithoutObject(
+        backups.listBackups(LOCATION).get(2).getManifestKey(),
+        () ->
+            assertThat(backups.pruneBackups(LOCATION, Duration.ofHours(60)).removedBackupCount())
+                .isOne());
+
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @Test
+  void prunesWithALongerPeriodAfterAFullLocationLostExpiredObjects() {
+    createReplacedBackups();
+    refuseWritesWhile(() -> true);
+    assertPruningNeedsQuota();
+    refuseWritesWhile(() -> false);
+
+    assertThat(backups.pruneBackups(LOCATION, Duration.ofHours(60)).removedBackupCount()).isOne();
+
+    assertThat(listProblems()).isNotEmpty();
+    assertRestoredRowCount(4);
+    var _ = backups.pruneBackups(LOCATION, Duration.ofHours(1));
+    assertThat(listIds()).containsExactly(4L);
+    assertThat(listProblems()).isEmpty();
   }
 
   @ParameterizedTest
@@ -242,7 +292,13 @@ class BackupPruningTest extends BackupFixture {
                     .filter(key -> key.endsWith(BackupRepository.MANIFEST_SUFFIX))
                     .toList()
                     .getLast();
-            pruneWithoutObject(getHeadPackKey(manifestKey), Duration.ofHours(1));
+            String packKey = getHeadPackKey(manifestKey);
+            runWithoutObject(
+                "objects/" + packKey,
+                () ->
+                    assertThatThrownBy(() -> backups.pruneBackups(LOCATION, Duration.ofHours(1)))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_CORRUPTED)
+                        .hasMessageContaining(packKey));
           } else {
             assertPruningNeedsQuota();
           }
@@ -271,12 +327,12 @@ class BackupPruningTest extends BackupFixture {
         .hasMessageContaining("raise its quota");
   }
 
-  /** Prunes between the delete and the PUT of a repair. The pruning may fail. */
-  private void pruneWithoutObject(String key, Duration keepDuration) {
-    ObjectStore objects = openRepository().getObjects();
+  /** Runs {@code action} between the delete and the PUT of a repair. */
+  private void runWithoutObject(String key, Runnable action) {
+    ObjectStore objects = openRepository().getStore();
     byte[] content = objects.getObject(key);
     var _ = objects.deleteObjects(List.of(key));
-    var _ = catchThrowable(() -> backups.pruneBackups(LOCATION, keepDuration));
+    action.run();
     refuseWritesWhile(() -> false);
     objects.putIfAbsent(key, content);
   }
@@ -347,6 +403,18 @@ class BackupPruningTest extends BackupFixture {
         repository
             .getStore()
             .deleteObjects(List.of(isManifest ? backup.getManifestKey() : "objects/" + packKey));
+  }
+
+  private List<String> listDataKeys(int backupIndex) {
+    BackupRepository repository = openRepository();
+    List<String> keys = new ArrayList<>();
+    repository
+        .readBackup(backups.listBackups(LOCATION).get(backupIndex))
+        .visitKeys(
+            new NodeFetcher(
+                new ConcurrentRangeReader(repository.getObjects()::getRange, warehouse.scheduler)),
+            keys::addAll);
+    return keys.stream().filter(key -> key.startsWith("data/")).toList();
   }
 
   private String getHeadPackKey(String manifestKey) {
