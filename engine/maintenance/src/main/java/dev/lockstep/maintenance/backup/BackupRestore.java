@@ -57,7 +57,7 @@ public final class BackupRestore {
   }
 
   /** {@code version} has the backup's content, and so does {@code latestVersion}. */
-  public record Result(long version, long latestVersion) {}
+  public record Result(long backupId, long version, long latestVersion) {}
 
   private final BackupRepository repository;
   private final Catalog catalog;
@@ -76,7 +76,7 @@ public final class BackupRestore {
    * Fills the empty catalog and the empty target.
    *
    * @param selector of the backups that it matches, the one that an earlier run has left incomplete
-   *     is used, or else the newest
+   *     is used, or else the newest; see {@link #selectByTags} for several of one version
    * @param accessWriter stores the backup's snapshot of the access log in the target
    */
   public Result restoreBackup(
@@ -125,7 +125,7 @@ public final class BackupRestore {
             ? Timestamps.toInstant(manifest.getConfirmedTimeMicros())
             : Instant.ofEpochMilli(selected.getCreatedAtMillis()));
     fork.publishWarehouse(catalog, backup.getPointer());
-    return new Result(selected.getVersion(), fork.getVersion());
+    return new Result(selected.getId(), selected.getVersion(), fork.getVersion());
   }
 
   private void checkEndpointsVerified() {
@@ -139,19 +139,43 @@ public final class BackupRestore {
   }
 
   private IndexedBackup selectBackup(List<IndexedBackup> backups, Selector selector) {
-    return backups.stream()
-        .filter(selector::matches)
-        .max(BackupRepository.VERSION_ORDER)
-        .orElseThrow(
-            () ->
-                new LockstepException(
-                    ErrorCode.VERSION_NOT_FOUND,
-                    "%s has no such backup, only %s"
-                        .formatted(
-                            repository.getStore().getLocation(),
-                            backups.stream()
-                                .map(BackupRestore::formatBackup)
-                                .collect(Collectors.joining(", ")))));
+    List<IndexedBackup> matches = backups.stream().filter(selector::matches).toList();
+    if (matches.isEmpty()) {
+      throw new LockstepException(
+          ErrorCode.VERSION_NOT_FOUND,
+          "%s has no such backup, only %s"
+              .formatted(
+                  repository.getStore().getLocation(),
+                  backups.stream()
+                      .map(BackupRestore::formatBackup)
+                      .collect(Collectors.joining(", "))));
+    }
+    return selector.version == null
+        ? Collections.max(matches, BackupRepository.VERSION_ORDER)
+        : selectByTags(matches);
+  }
+
+  /**
+   * Returns the last of the backups of one version, unless an earlier one has all its tags and
+   * more. Deleting a tag creates no version, and a backup without the tag lacks its rows.
+   */
+  private IndexedBackup selectByTags(List<IndexedBackup> backups) {
+    IndexedBackup selected = backups.getLast();
+    Map<String, Long> selectedTags = readTags(selected);
+    for (IndexedBackup earlier : backups.subList(0, backups.size() - 1).reversed()) {
+      Map<String, Long> tags =
+          BackupRepository.findReadable(() -> readTags(earlier)).orElse(Map.of());
+      if (tags.size() > selectedTags.size()
+          && tags.entrySet().containsAll(selectedTags.entrySet())) {
+        selected = earlier;
+        selectedTags = tags;
+      }
+    }
+    return selected;
+  }
+
+  private Map<String, Long> readTags(IndexedBackup backup) {
+    return repository.readBackup(backup).manifest().getTagsMap();
   }
 
   private Backup readSupportedBackup(IndexedBackup indexed) {

@@ -224,6 +224,31 @@ class BackupTest extends BackupFixture {
   }
 
   @Test
+  void selectsTheLastBackupOfAVersionUnlessItOnlyLacksTags() {
+    long version = writeRow(0);
+    BackupRestore.Selector selector = new BackupRestore.Selector(null, version);
+    createBackup();
+    warehouse.context.retention().createTag("audit", version);
+    createBackup();
+    createBackup();
+    assertThat(getRestoredId(selector)).isEqualTo(3);
+
+    warehouse.context.retention().deleteTag("audit");
+    createBackup();
+    assertThat(getRestoredId(selector)).isEqualTo(3);
+    assertThat(getRestoredId(NEWEST)).isEqualTo(4);
+
+    warehouse.context.retention().createTag("other", version);
+    createBackup();
+    assertThat(getRestoredId(selector)).isEqualTo(5);
+  }
+
+  private long getRestoredId(BackupRestore.Selector selector) {
+    return runRestore(selector, new InMemoryCatalog(), new InMemoryObjectStore(), store -> store)
+        .backupId();
+  }
+
+  @Test
   void restoresTheLastImportedContentOfAUri() throws Exception {
     String uri = "s3://lake/daily.parquet";
     for (int day = 0; day < 6; day++) {

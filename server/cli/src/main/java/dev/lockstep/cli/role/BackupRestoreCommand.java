@@ -45,7 +45,8 @@ public final class BackupRestoreCommand implements Callable<Integer> {
   @Option(
       names = "--at-version",
       paramLabel = "N",
-      description = "The version of a backup; of several, the last. Default: the highest.")
+      description =
+          "The version of a backup; of several, the last, unless an earlier one has its tags and more. Default: the highest.")
   private @Nullable Long version;
 
   @Option(
@@ -80,8 +81,8 @@ public final class BackupRestoreCommand implements Callable<Integer> {
           .commandLine()
           .getOut()
           .printf(
-              "Restored version %d, and continued as version %d. Start the nodes, enable the tokens that are still valid, and schedule backups to a new prefix.%n",
-              result.version(), result.latestVersion());
+              "Restored version %d, and continued as version %d. The backup has id %d. Start the nodes, enable the tokens that are still valid, and schedule backups to a new prefix.%n",
+              result.version(), result.latestVersion(), result.backupId());
     }
     return ExitCode.OK;
   }
