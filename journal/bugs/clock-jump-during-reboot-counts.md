@@ -9,7 +9,12 @@
 
 **Cause.** No monotonic clock spans two boots, so `ConfirmedClock` takes a short gap in wall time for downtime.
 
-**Why it is not fixed.** The jump and the downtime give the same readings of every clock. So no rule on that machine can count one and not the other.
+**Why it is not fixed.** No fix is possible. These histories give the same readings of every clock, including that of a store on the machine:
+
+1. The machine is down for 14 minutes.
+2. It restarts at once, and its clock jumps ahead by 14 minutes.
+
+After N such reboots, N × 14 minutes have passed in the first, and none in the second. A row with that TTL must expire in the first, because only a shutdown over 15 minutes may delay it (TL4, TL5), and must stay in the second (TL2).
 
 **Failed attempt.** `ConfirmedClock` counted only the uptime of the new boot. The test below then passed, but each reboot of ten minutes delayed all later expiry by another ten, and `accumulatesNoDelayOverShortReboots` and two other tests failed. It was reverted.
 

@@ -21,8 +21,19 @@ A member's tree is known only from its newest snapshot on, so it cannot be repla
 Mostly done for a newer snapshot. `MissingWrites` compares the most advanced tree with each other member's, after advancing that by the consecutive transactions of the first one's log.
 A znode that has not changed since must be equal in both. The history counts as an empty disk if it lacks one write that a majority has.
 
-No fix is possible for a single member: a log that ends between two records is byte for byte what ZooKeeper's own truncation leaves.
-In the second case, the disk equals that of an intact member which got a leader's snapshot that had deleted the znode. Discarding that could lose the only copy of a write if another disk is old.
+No fix is possible for a single member. These histories leave the same bytes, because those releases stored the log's length nowhere:
+
+1. The member logs the writes 1 to N + 1, and its disk loses the last record.
+2. The member logs the writes 1 to N, and stops.
+
+It must start in the second, and so starts in the first. Nodes then still [adopt the missing commits](../../docs/catalog.md#restarts-and-lost-disks) from the store.
+
+In the second case, the members B and C have the znode X. Member A has a later snapshot without X, and no log record that deletes it.
+
+1. A has lost the record that created X. Its history must be discarded.
+2. A and B acknowledged the delete of X in a later epoch. A then got a leader's snapshot in place of that record, C lags, and B is back on an old disk. The history of A has the only copy of the delete, and must be kept.
+
+The parent's counters agree too, because each insert carries their values. Each history has one faulty disk, from which the catalog must recover by itself (R1, R2), so refusing to start is wrong in both.
 
 ## Failed attempts
 

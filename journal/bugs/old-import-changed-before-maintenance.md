@@ -17,15 +17,22 @@ the URIs. It recorded no ETag. Page checksums are optional, pyarrow writes none 
 
 ## Fix
 
-None is possible for a change from before the first read: a changed file and an intact file with that content leave the same warehouse. The ETag
-of several parts depends on their sizes, which the store did not keep, so a mismatch proves no damage.
+None is possible for a change from before the first read. Take two contents A and B with one size and one footer.
+
+1. Release 0.1.0 imports A, and the store later changes it to B.
+2. Release 0.1.0 imports B.
+
+Both leave the same warehouse and the same object, on a store whose ETag is no hash that a node can recompute. The ETag of several parts, for one, depends on their sizes, which the store did not keep.
+A query must fail in the first history (I11) and return B in the second. A check before the first read has nothing to compare with, and a refusal would hit every intact import of that release.
+Page checksums are verified if the file has them.
 
 `RetainedImportScanner` stores the checksums of the files in each tagged version and in the first version of each retained range, a minute after
 the collector starts and then every 15 minutes. A file that only versions inside a range reference waits until one of them is the first.
 
 ## Failed attempts
 
-None was built. The object's modification time would show an overwrite, but no damage, and every copy or move of the bucket changes it too, so intact files would be refused.
+None was built. The object's modification time would show an overwrite, but no damage, and every copy of the bucket or repeated upload changes it too, so intact files would be refused.
+The entry has no time to compare it with either, and the version of the import has usually expired.
 
 ## Cost
 

@@ -9,7 +9,12 @@
 
 **Cause.** [The check](old-node-outlives-backup-restore.md) and the delete are two requests, and S3 has none that is conditional on another object.
 
-**Why it is not fixed.** The pause can follow any check in the old process, and the delete can as well be delayed in the network, so only the request itself could be made harmless:
+**Why it is not fixed.** No fix is possible while the restored objects keep their keys. The old node has checked the id, and its delete of key K is delayed in the process or the network.
+
+1. The delete arrives while the prefix is still the original's, and must remove K.
+2. The prefix is lost and restored meanwhile, and the delete must not remove K.
+
+The store gets the same request for an object with the same key and content. Until the delete arrives, the restore sees what it sees when no old node runs, so it could refuse only by refusing every restore in place. The options were:
 
 - A delete that is conditional on the ETag still matches, because the restored object has the same content.
 - A second pass of the restore finds only the deletes that arrive before it ends.

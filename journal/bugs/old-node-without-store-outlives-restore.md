@@ -18,8 +18,13 @@ The fence is in the store, and a warm read sends the store no request.
 Done for a node that reaches the store. The restore now waits for 7 s between its fence and its own pack, and a node checks every 5 s, so it has stopped before the new catalog can commit.
 A node that is more than 1,000 packs behind finds the restore's marker.
 
-A node that is cut off, and its catalog, receive exactly the messages that they receive in an outage of the store without any restore. In that outage, cached latest reads must continue. So a fix must either stop those reads
-in every such outage, by a lease that the design excludes because safety would depend on clocks, or contact the old catalog, whose loss is the reason for the restore.
+None is possible for a node that does not. Its catalog runs, and it has cached the latest version V.
+
+1. The store is down.
+2. The node and its catalog are cut off from the store and the operator, who restores the catalog elsewhere and commits V + 1.
+
+The node and its catalog receive the same messages in both. A latest read must give V in the first, where only commits and uncached reads may fail (O9), and must not in the second (P4).
+The restore cannot tell the second from a lost catalog, so it cannot wait for the old one either. A lease from the store would fail all latest reads in each of its outages, and make safety depend on clocks.
 
 ## Failed attempts
 
