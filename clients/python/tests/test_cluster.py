@@ -2,12 +2,14 @@
 
 import datetime
 import json
+import os
 import subprocess
 import uuid
 from collections.abc import Iterator
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import pandas as pd
@@ -192,6 +194,50 @@ def test_transaction_runs_again_if_its_query_is_outdated(client: lockstep.Client
     client.run_transaction("store-count", store_count, repeatable=True)
 
     assert read_rows(client, counts) == [(1,)]
+
+
+@pytest.mark.parametrize("form", ["generator", "reader"])
+def test_transaction_runs_again_if_its_lazy_query_is_outdated(
+    client: lockstep.Client, form: str
+) -> None:
+    source = create_table(client, "id BIGINT")
+    counts = create_table(client, "id BIGINT")
+
+    def generate_batches(snapshot: lockstep.Snapshot) -> Iterator[pa.RecordBatch]:
+        count = snapshot.query(f"SELECT count(*) AS id FROM {source}")
+        client.commit(f"concurrent-{form}", [Append(source, pa.table({"id": [7]}))])
+        yield from count.to_batches()
+
+    def generate_operations(snapshot: lockstep.Snapshot) -> Any:
+        yield Append(counts, pa.Table.from_batches(list(generate_batches(snapshot))))
+
+    def create_reader(snapshot: lockstep.Snapshot) -> Any:
+        schema = pa.schema({"id": pa.int64()})
+        return [
+            Append(counts, pa.RecordBatchReader.from_batches(schema, generate_batches(snapshot)))
+        ]
+
+    function = generate_operations if form == "generator" else create_reader
+    client.run_transaction(f"lazy-{form}", function, repeatable=True)
+
+    assert read_rows(client, counts) == [(1,)]
+
+
+def test_transaction_refuses_reads_in_a_forked_process(client: lockstep.Client) -> None:
+    table = create_table(client, "id BIGINT")
+    plain_snapshot = client.open_snapshot()
+
+    def read_in_child(snapshot: lockstep.Snapshot) -> list[lockstep.Operation]:
+        with mock.patch("os.getpid", return_value=os.getpid() + 1):
+            assert plain_snapshot.query(f"FROM {table}").num_rows == 0
+            with pytest.raises(RuntimeError, match="declare_read"):
+                snapshot.declare_read(table)
+            return [Append(table, snapshot.query("SELECT 1 AS id"))]
+
+    with pytest.raises(RuntimeError, match="declare_read"):
+        client.run_transaction("forked", read_in_child)
+
+    assert read_rows(client, table) == []
 
 
 def test_transaction_commits_rows_of_reader_after_conflict(client: lockstep.Client) -> None:

@@ -4,12 +4,13 @@ import base64
 import datetime
 import decimal
 import json
+import os
 import re
 import ssl
 import time
 import uuid
 from collections.abc import Callable, Sequence
-from dataclasses import asdict, dataclass, field
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal, Self
 from urllib.parse import quote
@@ -68,9 +69,12 @@ class Snapshot:
     client: "Client"
     version: int
     reads: list[Read | _QueryRead] = field(default_factory=list)
+    transaction_process_id: int | None = None
+    """The process that commits ``reads``, in ``run_transaction``."""
 
     def query(self, sql: str, parameters: Sequence[object] = ()) -> pa.Table:
         """In ``run_transaction``, a concurrent change to what it reads is a conflict."""
+        self._check_process()
         read = _QueryRead(sql, list(map(_encode_parameter, parameters)))
         try:
             table = self.client.query(sql, parameters, version=self.version).table
@@ -86,7 +90,15 @@ class Snapshot:
 
     def declare_read(self, table: str, where: str = "true") -> None:
         """In ``run_transaction``, makes a concurrent change to the matching rows a conflict."""
+        self._check_process()
         self.reads.append(Read(table, where))
+
+    def _check_process(self) -> None:
+        if self.transaction_process_id not in (None, os.getpid()):
+            raise RuntimeError(
+                "the transaction cannot record the reads of a forked process; call "
+                f"client.query(sql, version={self.version}) there, and declare_read in the parent"
+            )
 
 
 class Client:
@@ -226,6 +238,7 @@ class Client:
                         + _RERUN_ADVICE
                     )
             snapshot = self._open_snapshot_before(outcome.version)
+            snapshot.transaction_process_id = os.getpid()
             try:
                 operations = build_operations(snapshot)
                 fields = {"base_version": snapshot.version, "compare": "operations"}
@@ -331,8 +344,7 @@ def _encode_request(
     # HTTP drops the spaces around a header's value, so different keys would become one.
     if not re.fullmatch("[!-~]([ -~]*[!-~])?", key):
         raise ValueError(f"key={key!r} must be printable ASCII, without a space at either end")
-    fields = {**fields, "reads": [asdict(read) for read in reads] or None}
-    return encode_commit(_drop_none_values(fields), operations)
+    return encode_commit(_drop_none_values(fields), operations, reads)
 
 
 def _drop_none_values(fields: dict[str, Any]) -> dict[str, Any]:

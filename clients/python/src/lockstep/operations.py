@@ -5,7 +5,7 @@ import secrets
 import threading
 import weakref
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import asdict, dataclass, field
 from typing import Any, Protocol, TypeAlias
 
 import pyarrow as pa
@@ -111,18 +111,24 @@ class EncodedCommit:
     """The table and the row count of each operation with data."""
 
 
-def encode_commit(fields: Mapping[str, Any], operations: Sequence[Operation]) -> EncodedCommit:
-    """Encodes a commit with the top-level ``fields``."""
+def encode_commit(
+    fields: Mapping[str, Any], operations: Sequence[Operation], reads: Sequence[Any] = ()
+) -> EncodedCommit:
+    """Encodes a commit with the top-level ``fields``, and the dataclasses ``reads``."""
     descriptions = []
     data_parts = []
     row_counts = []
-    for index, operation in enumerate(operations):
+    for index, operation in enumerate(list(operations)):
         description = _describe_operation(operation)
         if isinstance(operation, Append | Upsert | Overwrite):
             description["part"] = f"operation-{index}"
-            data_parts.append((description["part"], operation))
+            chunks, row_count = _encode_data(operation)
+            data_parts.append((description["part"], chunks))
+            row_counts.append((operation.table, row_count))
         descriptions.append(description)
-    commit = json.dumps({**fields, "operations": descriptions}).encode()
+    # Last, because a generator of operations or of batches can query, and so add to reads.
+    read_fields = {"reads": [asdict(read) for read in reads]} if reads else {}
+    commit = json.dumps({**fields, **read_fields, "operations": descriptions}).encode()
 
     boundary = secrets.token_hex(16)
     body = _Body(copies_buffers=False)
@@ -135,10 +141,8 @@ def encode_commit(fields: Mapping[str, Any], operations: Sequence[Operation]) ->
 
     start_part("commit", "application/json")
     body.write(commit + b"\r\n")
-    for name, operation in data_parts:
+    for name, chunks in data_parts:
         start_part(name, ARROW_STREAM)
-        chunks, row_count = _encode_data(operation)
-        row_counts.append((operation.table, row_count))
         for chunk in chunks:
             body.write(chunk)
         body.write(b"\r\n")

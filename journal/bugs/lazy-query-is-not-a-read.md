@@ -1,0 +1,17 @@
+# A Python transaction lost the reads of lazy queries
+
+- Status: fixed
+- Rank: 1
+- Found by: an independent tester (a model), testing the clients and connectors
+
+**Symptom.** Two overlapping withdrawals of 80 from 100 both committed, if the function was a generator, or queried while its `RecordBatchReader` was read. 0.3.0 has the same code.
+
+**Cause.** The client copied `snapshot.reads` before it iterated the operations and their streams.
+
+**Fix.** The reads are encoded last. A forked process would record its reads in a copy, so there a transaction's snapshot raises `RuntimeError`. The Java client stages rows inside the function, and has no such window.
+
+**Failed attempts.** None.
+
+**Cost.** A function that queries in forked processes must use `client.query` and `declare_read`.
+
+**Tests.** `test_transaction_runs_again_if_its_lazy_query_is_outdated` and `test_transaction_refuses_reads_in_a_forked_process`.
