@@ -200,7 +200,7 @@ public final class LockstepClient implements AutoCloseable {
                   "key '%s' has not committed, and an earlier call has run its function; %s"
                       .formatted(key, RERUN_ADVICE));
             }
-            body.accept(transaction);
+            transaction.runFunction(body);
             if (clock.hasElapsed(startNanos, REFUSAL_RECHECK_AGE)
                 && !areRunsRefused(key, keyIndex)) {
               // A repeat of the job would stop at the expired key, and miss this run's commit.
@@ -209,7 +209,7 @@ public final class LockstepClient implements AutoCloseable {
                   ErrorCode.ATTEMPT_DISCARDED,
                   "the refusal of an earlier run of key '%s' has expired".formatted(key));
             }
-            return transaction.commit();
+            return transaction.finishAndCommit();
           } catch (Throwable e) {
             // An Error, or a checked exception from Scala or Kotlin, also leaves input consumed.
             if (!isRepeatable) {
@@ -263,7 +263,7 @@ public final class LockstepClient implements AutoCloseable {
     try (Transaction transaction =
         (Transaction)
             beginTransaction("replay-" + UUID.randomUUID(), findRetainedVersion(baseVersion))) {
-      body.accept(transaction);
+      transaction.runFunction(body);
       return transaction;
     }
   }

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -59,6 +60,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
   private boolean hasStagedRows;
   private boolean hasRead;
   private boolean finished;
+  private boolean belongsToFunction;
   private boolean hasUnknownOutcome;
 
   Transaction(
@@ -209,6 +211,19 @@ public final class Transaction implements BeginResult, AutoCloseable {
    */
   @CanIgnoreReturnValue
   public Committed commit() {
+    checkState(
+        !belongsToFunction,
+        "a transaction function must not call commit(); the client commits when it returns");
+    return finishAndCommit();
+  }
+
+  /** Runs a transaction function, which cannot commit: a replay would apply its changes again. */
+  void runFunction(Consumer<Transaction> body) {
+    belongsToFunction = true;
+    body.accept(this);
+  }
+
+  Committed finishAndCommit() {
     checkOpen();
     uploadPack();
     request.put("content_digest", computeContentDigest());
@@ -347,7 +362,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
     operations.add(operation);
     ArrayNode fields = content.addArray();
     CONTENT_FIELDS.forEach(name -> fields.add(operation.get(name)));
-    if (operation.has("stream")) {
+    if (operation.has("stream") || operation.has("options")) {
       fields.add(operation);
     }
     parts.forEach(part -> fields.add(part.getContentDigest()));

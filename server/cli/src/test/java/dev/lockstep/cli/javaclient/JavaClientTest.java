@@ -37,6 +37,7 @@ import java.sql.Statement;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -174,6 +175,14 @@ class JavaClientTest extends JavaClientTestBase {
           });
       importer.runRepeatableTransaction(
           "import", transaction -> transaction.importFiles(table, List.of("s3://archive/own/")));
+      assertThatThrownBy(
+              () ->
+                  importer.runRepeatableTransaction(
+                      "import",
+                      transaction ->
+                          transaction.importFiles(
+                              table, List.of("s3://archive/own/"), ZoneId.of("Europe/Berlin"))))
+          .satisfies(hasCode(ErrorCode.IDEMPOTENCY_KEY_REUSED));
     }
 
     assertThat(readRows(table)).hasSize(3).containsOnly(List.of(1L, 7L));

@@ -70,6 +70,24 @@ class OneShotInputTest extends JavaClientTestBase {
   }
 
   @Test
+  void commitsNothingFromAFunctionThatCallsCommit() {
+    String table = createTable("id BIGINT");
+    String key = "commit " + table;
+    Consumer<Transaction> insert =
+        transaction -> transaction.executeSql("INSERT INTO " + table + " VALUES (1)");
+    Consumer<Transaction> insertAndCommit = insert.andThen(Transaction::commit);
+
+    assertThatThrownBy(() -> client.runRepeatableTransaction(key, insertAndCommit))
+        .isInstanceOf(IllegalStateException.class);
+    assertThat(readRows(table)).isEmpty();
+
+    client.runRepeatableTransaction(key, insert);
+    assertThatThrownBy(() -> client.runRepeatableTransaction(key, insertAndCommit))
+        .isInstanceOf(IllegalStateException.class);
+    assertThat(readRows(table)).containsExactly(List.of(1L));
+  }
+
+  @Test
   void replaysOnlyEqualRows() {
     String table = createTable("id BIGINT");
     commitPartition(table, createOneShotRows(1L, 2L));
