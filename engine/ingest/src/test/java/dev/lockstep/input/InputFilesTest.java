@@ -95,6 +95,8 @@ class InputFilesTest {
         .isEqualTo(noon);
     assertThat(readPartitionValue("2027-01-07 12%3A00%3A00", "TIMESTAMP", Map.of()))
         .isEqualTo(LocalDateTime.of(2027, 1, 7, 12, 0));
+    assertThat(readPartitionValue("2027-01-07 12%3A00%3A00", "TIMESTAMP", berlin))
+        .isEqualTo(LocalDateTime.of(2027, 1, 7, 12, 0));
   }
 
   private static Object readPartitionValue(String text, String type, Map<String, String> options) {

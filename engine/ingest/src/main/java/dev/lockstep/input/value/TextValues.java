@@ -69,11 +69,10 @@ public final class TextValues {
     };
   }
 
-  /** Like {@link #parseText}, but a timestamp without an offset is in the writer's time zone. */
+  /** Like {@link #parseText}, but a TIMESTAMPTZ without an offset is in the writer's time zone. */
   Object parsePartitionText(String text, ColumnType type) {
-    TypeKind kind = type.kind();
-    return kind == TypeKind.TIMESTAMPTZ || (kind == TypeKind.TIMESTAMP && partitionTimeZone != null)
-        ? temporals.parseInZone(trim(text), kind, partitionTimeZone)
+    return type.kind() == TypeKind.TIMESTAMPTZ
+        ? temporals.parseInZone(trim(text), type.kind(), partitionTimeZone)
         : parseText(text, type);
   }
 
