@@ -353,7 +353,6 @@ final class TableExportTest {
     warehouse.commitSql(
         "INSERT INTO %s SELECT %s, md5(i::VARCHAR) FROM range(%d) t(i)"
             .formatted(name, value, STANDALONE_ROW_COUNT));
-    warehouse.commitSql("ALTER TABLE %s ADD added DOUBLE".formatted(name));
     assertThat(planFiles(loadTable(name), Expressions.alwaysTrue()))
         .singleElement()
         .asString()

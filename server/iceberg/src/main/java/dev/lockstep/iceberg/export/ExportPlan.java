@@ -81,7 +81,13 @@ record ExportPlan(
     return !file.location().isPacked()
         && file.listUncheckedColumnIds().isEmpty()
         && !hasConvertedColumn(schema, file)
-        && !hasDroppedColumn(schema, file);
+        && !hasDroppedColumn(schema, file)
+        && !lacksColumn(schema, file);
+  }
+
+  /** PyIceberg takes {@code column != value} for true in every row of a file without the column. */
+  private static boolean lacksColumn(TableSchema schema, DataFile file) {
+    return !Set.copyOf(file.columnIds()).containsAll(schema.getColumnIds());
   }
 
   /** A signature covers the whole file, and the reader of a clone may never have had the column. */

@@ -34,6 +34,23 @@ class ExportPlanTest {
     assertThat(plan.rewrites()).containsExactly(List.of(unchecked));
   }
 
+  @Test
+  void rewritesFileThatLacksAColumn() {
+    TableSchema schema =
+        TableSchema.create(
+            List.of(
+                new Column(1, "id", ColumnType.of(TypeKind.BIGINT), true),
+                new Column(2, "status", ColumnType.of(TypeKind.VARCHAR), true)),
+            List.of(),
+            List.of());
+    FileEntry entry = createEntry(1, new Bounds(Map.of(1, ColumnBounds.of(null, null, true))));
+
+    ExportPlan plan = ExportPlan.create(schema, List.of(entry), Set.of());
+
+    assertThat(plan.referencedFiles()).isEmpty();
+    assertThat(plan.rewrites()).containsExactly(List.of(entry));
+  }
+
   private static FileEntry createEntry(long id, Bounds bounds) {
     FileLocation location = new FileLocation("file-" + id, 0, 1, 0, null);
     DataFile file = new DataFile(location, 1, 0, List.of(1), List.of(), bounds);
