@@ -25,6 +25,9 @@ final class StreamPositions {
   private final Map<TopicPartition, PartitionPosition> positions = new HashMap<>();
   private final Map<String, Long> tombstoneRetentions;
 
+  /** These topics pass every gap. They store their read times, since a table can get a key. */
+  private final Set<String> keylessTopics;
+
   /**
    * Reads the positions.
    *
@@ -36,8 +39,9 @@ final class StreamPositions {
     NavigableMap<String, Long> stored = new TreeMap<>(fetchPositions());
     tombstoneRetentions = fetchTombstoneRetentions(partitions);
     TableCache tables = new TableCache(services.client());
-    Map<String, Long> checkedRetentions =
-        Map.copyOf(Maps.filterKeys(tombstoneRetentions, topic -> mayDeleteRows(topic, tables)));
+    keylessTopics =
+        Set.copyOf(
+            Maps.filterKeys(tombstoneRetentions, topic -> !mayDeleteRows(topic, tables)).keySet());
     services
         .logs()
         .fetchRanges(partitions)
@@ -49,7 +53,7 @@ final class StreamPositions {
                         services,
                         partition,
                         range,
-                        checkedRetentions.getOrDefault(
+                        tombstoneRetentions.getOrDefault(
                             partition.topic(), TombstoneDeadline.UNLIMITED_RETENTION),
                         stored)));
     recordEndOffsets();
@@ -111,7 +115,9 @@ final class StreamPositions {
 
   /** Returns an error if {@code gap}, which was just fetched, may have held a tombstone. */
   Optional<DataException> checkGap(TopicPartition partition, Range<Long> gap) {
-    return getPosition(partition).getTombstoneDeadline().checkGap(partition, gap);
+    return keylessTopics.contains(partition.topic())
+        ? Optional.empty()
+        : getPosition(partition).getTombstoneDeadline().checkGap(partition, gap);
   }
 
   private Map<String, Long> fetchPositions() {

@@ -53,7 +53,8 @@ final class TombstoneDeadline {
   /**
    * @param positions the streams that start with {@code prefix}
    * @param isFirstLoad whether the partition has no position, so that no stored time applies
-   * @param startOffset the start of the log. A move back to it begins a new load
+   * @param startOffset the start of the log. After a move back to it, the read time still holds,
+   *     because compaction removes a record before the retention of its tombstone begins
    */
   TombstoneDeadline(
       TaskServices services,
@@ -78,10 +79,8 @@ final class TombstoneDeadline {
     this.readOffset = position;
     this.retentionMillis = topicRetentionMillis;
     long storedOffset = storedValues.getOrDefault(formatOffsetStream(), position);
-    boolean isMovedBack = position < storedOffset;
-    if (!isFirstLoad
-        && !(isMovedBack && position == startOffset)
-        && services.config().checksTombstones()) {
+    boolean isMovedBack = position < storedOffset && position != startOffset;
+    if (!isFirstLoad && services.config().checksTombstones()) {
       for (var stored : storedTimes.entrySet()) {
         readOffset = Math.min(position, storedOffset);
         readMillis = isMovedBack ? UNKNOWN_TIME : Math.min(readMillis, stored.getValue());

@@ -125,6 +125,33 @@ class CompactedTopicTest extends SinkTestBase {
     assertThat(dataset.listPositions().values()).containsExactly(3L);
   }
 
+  @Test
+  void failsAtAGapAfterTheRetentionIfThePositionIsMovedToTheStart() throws Exception {
+    addVehicle(2);
+    worker.loadAllRecords();
+    topics.now = topics.now.plus(RETENTION);
+    worker.triggerIdleCheck();
+    worker.pollUntil(() -> getReadTime().getValue() == topics.now.toEpochMilli());
+    addVehicleAfterGap(3);
+    topics.now = topics.now.plus(RETENTION);
+    dataset.movePosition(0L);
+
+    assertThatThrownBy(startWorker()::loadAllRecords).hasMessageContaining("unread tombstones");
+  }
+
+  @Test
+  void failsAtAGapIfTheTableGotItsKeyDuringAStop() throws Exception {
+    stopKeylessLoadForRetention();
+    cluster.client.commitChanges(
+        "add key " + dataset.name,
+        new Changes()
+            .executeSql(
+                "CREATE OR REPLACE TABLE %1$s.vehicles PRIMARY KEY (id) AS FROM %1$s.vehicles"
+                    .formatted(dataset.name)));
+
+    assertThatThrownBy(startWorker()::loadAllRecords).hasMessageContaining("unread tombstones");
+  }
+
   private void loadGapAndStoreLaterReadTime() throws Exception {
     addVehicleAfterGap(2);
     worker.loadAllRecords();
@@ -176,11 +203,15 @@ class CompactedTopicTest extends SinkTestBase {
   }
 
   private FakeWorker restartKeylessLoadAfterRetention(String... settings) throws Exception {
+    stopKeylessLoadForRetention(settings);
+    return startWorker(settings);
+  }
+
+  private void stopKeylessLoadForRetention(String... settings) throws Exception {
     dataset = cluster.createDataset("vehicles (id BIGINT)", "depots (id BIGINT PRIMARY KEY)");
     startWorker(settings).loadAllRecords();
     addVehicleAfterGap(2);
     topics.now = topics.now.plus(RETENTION);
-    return startWorker(settings);
   }
 
   @Test
