@@ -13,7 +13,9 @@ A job reads a balance, writes a new one, and commits. Its retry under the same k
 Only a first write selects the version before the commit, because the port cannot know whether a transaction that starts with a query will write.
 
 ## Fix
-The client must say that the transaction is a job, before its first query. `BEGIN READ WRITE` could serve.
+None is possible with these messages. Up to its first result, the retry sends exactly what a reader with the same key sends, and that reader must see the commit.
+After that result, its writes differ from the committed ones, as those of another job that reuses the key do, so accepting them would be a false replay.
+The client would have to mark the transaction as a job before its first query, which is a new setting. `BEGIN READ WRITE` cannot serve, since a reader may send it too.
 
 ## Failed attempts
 Selecting that version for any query after `BEGIN` gave [stale reads](committed-key-reads-stale.md), and was undone.

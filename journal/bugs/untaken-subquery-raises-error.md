@@ -29,7 +29,7 @@ Guards from all conditions refused statements that had worked: a subquery cannot
 
 ## Cost
 
-One more join for a wrapped subquery. A guard that is itself a key of grouping sets, beside its column, is refused.
+One more join for a wrapped subquery: on a loaded machine, one over 500,000 rows took 0.28 s instead of 0.13 s, and another was no slower. A guard that is itself a key of grouping sets, beside its column, is refused.
 
 ## Tests
 

@@ -19,6 +19,8 @@ No scale fits all rows: an average of 10^15 and this quotient need 40 digits in 
 `Numbers.storeNumeric` was made to fail for every inexact value. The tests of views passed, and the case above became an error. But so does an error rate of 1 in 30,000, and the product of two averages, depending on the rows of the day.
 A dashboard over HTTP would stop for a difference after the 16th digit, so the change was undone.
 
+A scale of 24 would hold every single quotient from 1e-8 on, but would fail over HTTP from 1e14 on, as for an average of microseconds, and still round products. The types cannot choose between the two scales, since a count and a time are both `bigint`. It was not built.
+
 ## Test
 
 `ViewTemplateTest.givesTheSameQuotientOverHttp`, expected to fail.
