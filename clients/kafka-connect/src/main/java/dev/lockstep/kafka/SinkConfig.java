@@ -114,6 +114,10 @@ final class SinkConfig extends AbstractConfig {
       throw new ConfigException(
           "set consumer.override.isolation.level=read_committed, so that aborted records are not loaded");
     }
+    if ("consumer".equalsIgnoreCase(originalsStrings().get(CONSUMER_PREFIX + "group.protocol"))) {
+      throw new ConfigException(
+          "set consumer.override.group.protocol=classic; with the protocol consumer, Kafka Connect 4.1 fails idle tasks in a rebalance");
+    }
     // Connect also skips a record whose conversion it is retrying when the task stops.
     boolean retriesErrors =
         !originalsStrings().getOrDefault("errors.retry.timeout", "0").strip().equals("0");
