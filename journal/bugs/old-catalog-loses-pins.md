@@ -6,16 +6,23 @@
 - Found by: a developer (a model), in a review of the fixes after release 0.3.0
 
 **Symptom.** The whole catalog restarts from disks that have every commit, but not the last changes of the retention record. A version that was pinned or read since could expire before that period ended, and its reader got `VERSION_EXPIRED`.
-This remains for a read in the 5 s before the catalog stopped, and for a read or pin while the store refused writes or no maintenance node could reach it.
+This remains for a read in the 5 s before the catalog stopped, and for a read or pin while the store refused writes or no maintenance node could reach it, if its node stopped too.
+The same holds if the version expires in the seconds before that node has reconnected.
 
 **Cause.** A pin changed only the catalog, so no [comparison with the store](old-catalog-loses-tags.md) revealed its loss.
 
 **Fix.** Done for pins, and for earlier reads. An explicit pin stores an empty object under `pins/` before its answer, [if the store accepts it](pin-fails-while-store-refuses-writes.md). The collector stores those of reads and leases with its next check of the rotation.
 Before its first rotation on a new catalog connection, it pins again what the record lacks. It deletes the objects with their generation.
+Each node also compares the record with the one that it saw last, within 3 s of a new catalog connection, and pins again what is missing.
 
-**Why the rest is not fixed.** A read of an older version would wait for a PUT once in each generation, so cached reads and the renewal of leases would fail in an outage of the store. Restarting every version's period at each new connection would stop expiry while nodes reconnect.
+**Why the rest is not fixed.** No fix is possible while cached reads work without the store (O9). These histories leave the same disks and objects:
 
-**Cost.** A pin of any but the latest version takes one more catalog read and a PUT, for which it waits up to 15 s in an outage of the store. The collector lists `pins/` at each rotation, and sends a PUT for each newly pinned range; expiry waits while that fails. Not measured.
+1. A node serves a read of version V. The node stops, and the catalog restarts from disks of the moment before the read.
+2. Nobody reads V. The node stops, and the catalog restarts from its current disks.
+
+If either repeats in every period, V must stay for good in the first (P8), and be erased in the second (M6). So restarting every version's period with the catalog would trade an error for lost erasure.
+
+**Cost.** A pin of any but the latest version takes one more catalog read and a PUT, for which it waits up to 15 s in an outage of the store. The collector lists `pins/` at each rotation, and sends a PUT for each newly pinned range; expiry waits while that fails. Each node reads the record once more after a new connection. Not measured.
 
 **Tests.** `RetentionTest.keepsAPinThatAnOldCatalogLacks` failed without the fix. `keepsTheVersionOfAReadThatAnOldCatalogLacks` and `expiresAPinnedVersionWhileTheCatalogConnectionKeepsChanging` cover the collector.
-`keepsTheVersionOfAReadJustBeforeTheCatalogIsLost` is expected to fail.
+`keepsTheVersionOfAReadJustBeforeTheCatalogIsLost` was expected to fail, and passes. `keepsTheVersionOfAReadJustBeforeTheCatalogAndItsNodeAreLost` is expected to fail.

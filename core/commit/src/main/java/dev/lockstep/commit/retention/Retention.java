@@ -53,8 +53,8 @@ public final class Retention {
   private static final Duration MAX_UNRECORDED_DURATION =
       RetentionPolicy.DEFAULT.getRotationInterval();
 
-  /** {@code record} was current at some time after {@code nanos}. */
-  private record Confirmed(RetentionRecord record, long nanos) {}
+  /** {@code record} was current at some time after {@code nanos} and {@code connectionId}. */
+  private record Confirmed(RetentionRecord record, long nanos, long connectionId) {}
 
   /** The generation {@code rotationCount} was already open at {@code nanos}. */
   private record Observation(long rotationCount, long nanos) {}
@@ -470,12 +470,14 @@ public final class Retention {
       Function<RetentionRecord, RetentionRecord> change, Runnable onUnknownOutcome) {
     for (int attempt = 0; attempt < MAX_SWAP_ATTEMPTS; attempt++) {
       long startNanos = scheduler.getNanos();
+      long connectionId = catalog.getConnectionId();
+      Confirmed earlier = confirmed;
       Entry entry = catalog.read(PATH).orElse(null);
       RetentionRecord current =
           entry == null ? createInitialRecord() : RetentionRecord.fromBytes(entry.value());
-      RetentionRecord next = applyChange(change, current);
+      RetentionRecord next = applyChange(change, regainPins(current, earlier));
       if ((entry != null && next.equals(current)) || swap(entry, next, onUnknownOutcome)) {
-        confirmed = new Confirmed(next, startNanos);
+        confirmed = new Confirmed(next, startNanos, connectionId);
         return next;
       }
       scheduler.sleep(BACKOFF.getDelay(attempt, scheduler.getRandom()));
@@ -483,6 +485,18 @@ public final class Retention {
     throw new LockstepException(
         ErrorCode.UNAVAILABLE,
         "the retention record could not be updated in %d attempts".formatted(MAX_SWAP_ATTEMPTS));
+  }
+
+  /** A catalog that has restarted from old disks can lack pins that this node has seen. */
+  private RetentionRecord regainPins(RetentionRecord record, @Nullable Confirmed earlier) {
+    return earlier == null || earlier.connectionId == catalog.getConnectionId()
+        ? record
+        : record.regainPins(earlier.record);
+  }
+
+  /** Returns whether the record was last read on an earlier catalog connection. Does no I/O. */
+  boolean hasReconnected() {
+    return requireNonNull(confirmed).connectionId != catalog.getConnectionId();
   }
 
   /** A restore must not undo an expiry that a client has learned of. */

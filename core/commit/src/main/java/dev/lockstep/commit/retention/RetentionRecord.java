@@ -140,6 +140,12 @@ record RetentionRecord(
     return uses.containsVersion(version) || settings.tags().containsValue(version);
   }
 
+  /** Pins again what the open generation of {@code earlier} had, if this record lacks it. */
+  RetentionRecord regainPins(RetentionRecord earlier) {
+    VersionSet versions = earlier.generations.getLast().versions.intersect(retained);
+    return lacksPin(earlier.rotationCount, versions) ? pin(versions) : this;
+  }
+
   RetentionRecord pin(VersionSet versions) {
     checkRetained(versions);
     if (isPinned(versions)) {

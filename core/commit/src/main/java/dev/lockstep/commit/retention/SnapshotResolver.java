@@ -315,7 +315,10 @@ public final class SnapshotResolver implements AutoCloseable {
     }
   }
 
-  /** Waits for one renewal interval or a change of the period. Returns false once closed. */
+  /**
+   * Waits for one renewal interval, or a change of the period or the connection. Returns false once
+   * closed.
+   */
   private boolean waitForRenewal() {
     RetentionPolicy policy = retention.getPolicy();
     Duration remaining = getRenewalInterval(policy);
@@ -324,7 +327,7 @@ public final class SnapshotResolver implements AutoCloseable {
         return false;
       }
       try {
-        if (!retention.readPolicyStale().equals(policy)) {
+        if (!retention.readPolicyStale().equals(policy) || retention.hasReconnected()) {
           return true;
         }
       } catch (LockstepException _) {

@@ -413,7 +413,9 @@ class RetentionTest {
         () -> {
           warehouse.passTime(
               RetentionPolicy.DEFAULT.getRotationInterval().multipliedBy(lostRotationCount));
-          var _ = context.snapshots().createPin(new VersionSelector.Exact(oldVersion));
+          try (SnapshotResolver resolver = warehouse.startResolver(startNode(null))) {
+            var _ = resolver.createPin(new VersionSelector.Exact(oldVersion));
+          }
         });
 
     assertThat(isRetained(oldVersion)).isTrue();
@@ -430,7 +432,7 @@ class RetentionTest {
             assertThat(resolver.createPin(new VersionSelector.Exact(oldVersion)).version())
                 .isEqualTo(oldVersion);
           }
-          context.retention().rotateIfDue();
+          startNode(null).rotateIfDue();
         });
 
     assertThat(isRetained(oldVersion)).isTrue();
@@ -440,9 +442,16 @@ class RetentionTest {
   void keepsTheVersionOfAReadThatAnOldCatalogLacks() {
     loseCatalogWrites(
         () -> {
-          readOldVersion();
-          context.retention().rotateIfDue();
+          readOldVersionOnLostNode();
+          startNode(null).rotateIfDue();
         });
+
+    assertThat(isRetained(oldVersion)).isTrue();
+  }
+
+  @Test
+  void keepsTheVersionOfAReadJustBeforeTheCatalogIsLost() {
+    loseCatalogWrites(this::readOldVersion);
 
     assertThat(isRetained(oldVersion)).isTrue();
   }
@@ -451,8 +460,8 @@ class RetentionTest {
   @ExpectedToFail(
       value = "journal/bugs/old-catalog-loses-pins.md",
       withExceptions = AssertionError.class)
-  void keepsTheVersionOfAReadJustBeforeTheCatalogIsLost() {
-    loseCatalogWrites(this::readOldVersion);
+  void keepsTheVersionOfAReadJustBeforeTheCatalogAndItsNodeAreLost() {
+    loseCatalogWrites(this::readOldVersionOnLostNode);
 
     assertThat(isRetained(oldVersion)).isTrue();
   }
@@ -472,6 +481,13 @@ class RetentionTest {
 
   private void readOldVersion() {
     context.snapshots().openSnapshot(new VersionSelector.Exact(oldVersion)).close();
+  }
+
+  /** No node that runs afterwards remembers this read. */
+  private void readOldVersionOnLostNode() {
+    try (SnapshotResolver resolver = warehouse.startResolver(startNode(null))) {
+      resolver.openSnapshot(new VersionSelector.Exact(oldVersion)).close();
+    }
   }
 
   /** Undoes the catalog writes of {@code action}, and then lets one period pass. */
