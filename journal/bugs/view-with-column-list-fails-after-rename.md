@@ -1,6 +1,6 @@
 # A view that reads a star by position failed after `RENAME COLUMN`
 
-- Status: open
+- Status: fixed
 - Ids: the rest of retest-answers-2
 - Rank: 3
 - Found by: an independent tester (a model), testing the fixes of views and of the translator
@@ -16,7 +16,7 @@
 **Tests.** `ViewSignatureTest.followsARenamedColumnThatItReadsByPosition` failed without the fix. `doesNotTakeAnotherColumnForARenamedOne` and `failsIfARenamedColumnCapturesAnAlias` check the refusals.
 
 **A regression of this fix** (atksql-3, rank 2; found by an independent tester, a model). `CREATE VIEW v(tax, gross) AS SELECT COLUMNS('^eur_') FROM t` returned other columns after `net` was renamed to `eur_net`: the ids were in place, but the pattern selects by name.
-A view now records ids only if it has nothing but plain stars, and no `BY NAME`, `NATURAL`, `USING` or `PIVOT`; and an id does not count if the text has the column's old name. Other views fail after a rename, as before the fix.
-`failsAfterARenameIfItAlsoSelectsColumnsByName` (three of four cases) and `failsIfAColumnThatItFiltersSwapsItsName` failed without that, and the script holds.
+The next fix recorded ids only for plain stars, and ignored an id if the text had the column's old name. That refused views that 0.3.0 answers rightly, such as `sum(n)` over a union of two stars after the second table's `n` is renamed.
 
-**What remains.** Those other views include some that 0.3.0 answers rightly, such as `sum(n)` over a union of two stars after the second table's `n` is renamed. `followsARenamedColumnWhoseNameItTakesFromAnotherTable` is expected to fail.
+**The final fix.** DuckDB binds the view once with the old names of the kept columns and once with the current ones. A plan refers to columns by position, so the view means the same if the two are equal apart from their aliases. That replaces both rules, and costs two plans for each shape after a rename.
+`followsARenamedColumnWhoseNameItTakesFromAnotherTable` failed without it. `followsARenamedColumnThatItDoesNotSelectByName` covers patterns and joins by name; `failsAfterARenameIfItAlsoSelectsColumnsByName`, `failsIfAColumnThatItFiltersSwapsItsName` and `failsIfANewColumnTakesTheNameOfARenamedOne` check the refusals.

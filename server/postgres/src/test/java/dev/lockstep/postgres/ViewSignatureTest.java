@@ -28,7 +28,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After any DDL, a view means what it meant at its creation, or the DDL or the view fails. */
 class ViewSignatureTest extends EndpointTestBase {
@@ -240,7 +239,6 @@ class ViewSignatureTest extends EndpointTestBase {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/view-with-column-list-fails-after-rename.md")
   void followsARenamedColumnWhoseNameItTakesFromAnotherTable() throws SQLException {
     executeInEngine("CREATE TABLE r AS SELECT 1 AS n");
     executeInEngine("CREATE TABLE s AS SELECT 2 AS n");
@@ -248,6 +246,34 @@ class ViewSignatureTest extends EndpointTestBase {
     executeInEngine("ALTER TABLE s RENAME COLUMN n TO amount");
 
     assertThat(queryInEngine("SELECT total FROM v")).containsExactly("3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * EXCLUDE (note) FROM r",
+        "SELECT COLUMNS('^(k|n|amount)$') FROM r",
+        "SELECT * FROM r JOIN s USING (k)",
+        "SELECT * FROM r NATURAL JOIN s",
+        "WITH c AS MATERIALIZED (FROM r) SELECT * FROM c JOIN s USING (k)"
+      })
+  void followsARenamedColumnThatItDoesNotSelectByName(String query) throws SQLException {
+    executeInEngine("CREATE TABLE r AS SELECT 1 AS k, 2 AS n, 'a' AS note");
+    executeInEngine("CREATE TABLE s AS SELECT 1 AS k");
+    executeInEngine("CREATE VIEW v(p, q) AS " + query);
+    executeInEngine("ALTER TABLE r RENAME COLUMN n TO amount");
+
+    assertThat(queryInEngine("SELECT q FROM v")).containsExactly("2");
+  }
+
+  @Test
+  void failsIfANewColumnTakesTheNameOfARenamedOne() {
+    executeInEngine("CREATE TABLE r AS SELECT 1 AS a, 2 AS b");
+    executeInEngine("CREATE VIEW v(p, q) AS SELECT * FROM r WHERE b = 2");
+    executeInEngine("ALTER TABLE r RENAME COLUMN b TO c");
+    executeInEngine("ALTER TABLE r ADD COLUMN b INTEGER");
+
+    assertThatThrownBy(() -> queryInEngine("SELECT q FROM v")).hasMessageContaining(LOST_MEANING);
   }
 
   @Test

@@ -37,7 +37,7 @@ public record ViewSignature(List<Source> sources, boolean hasFixedTypes) {
    *
    * @param columns with {@link Usage#NAMES}, only those whose names occur in the text
    * @param columnIds the ids of {@code columns} in the table {@code tableId}, if the view reads
-   *     that by position alone; otherwise empty
+   *     that by position; otherwise empty
    */
   public record Source(
       TableName name, List<Field> columns, Usage usage, long tableId, List<Integer> columnIds) {

@@ -1,10 +1,12 @@
 package dev.lockstep.query.bind;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -45,21 +47,24 @@ final class ViewColumns {
   private static final Pattern SPELLING =
       Pattern.compile(MASK + "\\d+|\"query_location(_length)?\":\\d+,?");
 
+  private static final String JSON_STRING = "\"(?:[^\"\\\\]++|\\\\.)*+\"";
+  private static final Pattern COLUMN_NAMES =
+      Pattern.compile("\"alias\":%1$s|\"bound_columns\":\\[(?:%1$s,?)*+]".formatted(JSON_STRING));
+
   /** A source, and the columns that it has gained or lost and that the view may notice. */
   private record Difference(Source source, List<Field> current, Set<Field> changed) {
     /** Returns an empty relation with the columns of both times, but names only for one time. */
     String renderStub(boolean isOriginal, String mask) {
       Set<Field> all = new LinkedHashSet<>(current);
       all.addAll(changed);
-      return all.stream()
-          .map(
-              field -> {
-                boolean isVisible =
-                    !changed.contains(field) || current.contains(field) != isOriginal;
-                return ExposedRelations.renderNull(
-                    new ResultColumn(field.name() + (isVisible ? "" : mask), field.type()));
-              })
-          .collect(joining(", ", "(SELECT ", ")"));
+      return renderRelation(
+          all.stream()
+              .map(
+                  field ->
+                      !changed.contains(field) || current.contains(field) != isOriginal
+                          ? field
+                          : new Field(field.name() + mask, field.type()))
+              .toList());
     }
   }
 
@@ -117,7 +122,6 @@ final class ViewColumns {
     return resolver
         .findTable(name)
         .filter(_ -> usage == Usage.LEADING_POSITIONS || usage == Usage.ALL_POSITIONS)
-        .filter(_ -> !StarPositions.dependsOnNames(execution, parsed.sql()))
         .map(AuthorizedTable::table)
         .map(
             table ->
@@ -167,21 +171,31 @@ final class ViewColumns {
    */
   void checkSignature(ViewSignature signature, Function<Map<TableName, String>, String> renderer) {
     List<Difference> differences = new ArrayList<>();
+    Map<TableName, List<Field>> renamedSources = new LinkedHashMap<>();
+    Map<TableName, List<Field>> restoredSources = new LinkedHashMap<>();
     for (Source source : signature.sources()) {
-      findColumns(source.name(), source.usage())
-          .filter(current -> !current.equals(source.columns()))
-          .map(current -> compareSource(signature, source, current))
-          .filter(difference -> !difference.changed().isEmpty())
-          .ifPresent(differences::add);
+      List<Field> current = findColumns(source.name(), source.usage()).orElse(source.columns());
+      List<Field> restored = restoreNames(source, current);
+      if (!restored.equals(current)) {
+        renamedSources.put(source.name(), current);
+        restoredSources.put(source.name(), restored);
+      }
+      if (!restored.equals(source.columns())) {
+        differences.add(compareSource(signature, source, restored));
+      }
     }
+    checkRenames(renderer, renamedSources, restoredSources);
+    differences.removeIf(difference -> difference.changed().isEmpty());
     if (differences.isEmpty()) {
       return;
     }
     // A name in the text can belong to another table, so only DuckDB's binder can tell its effect.
-    Optional<String> originalPlan = createPlan(renderer, differences, true);
+    Optional<String> originalPlan =
+        createPlan(renderer, renderStubs(restoredSources, differences, true));
     if (originalPlan.isEmpty()
-        || !originalPlan.equals(createPlan(renderer, differences, false))
-        || differences.stream().anyMatch(this::changesKeyword)
+        || !originalPlan.equals(
+            createPlan(renderer, renderStubs(restoredSources, differences, false)))
+        || differences.stream().anyMatch(difference -> changesKeyword(difference.changed()))
         || differences.stream().anyMatch(this::mayJoinItselfNaturally)) {
       throw createError(
           differences.stream()
@@ -191,6 +205,52 @@ final class ViewColumns {
                           .formatted(difference.source().name(), listNames(difference.changed())))
               .collect(joining(", and ")));
     }
+  }
+
+  /** Returns {@code current} with the original name of each column that has kept its position. */
+  private List<Field> restoreNames(Source source, List<Field> current) {
+    int keptCount = countKeptColumns(source, resolver);
+    return IntStream.range(0, current.size())
+        .mapToObj(
+            index ->
+                index < keptCount
+                    ? new Field(source.columns().get(index).name(), current.get(index).type())
+                    : current.get(index))
+        .toList();
+  }
+
+  /** A plan refers to columns by position, so it stays the same unless a name mattered. */
+  private void checkRenames(
+      Function<Map<TableName, String>, String> renderer,
+      Map<TableName, List<Field>> current,
+      Map<TableName, List<Field>> restored) {
+    if (current.isEmpty()) {
+      return;
+    }
+    Function<Map<TableName, List<Field>>, Optional<String>> planner =
+        sources ->
+            createPlan(renderer, Maps.transformValues(sources, ViewColumns::renderRelation))
+                .map(plan -> COLUMN_NAMES.matcher(plan).replaceAll(""));
+    Optional<String> originalPlan = planner.apply(restored);
+    if (originalPlan.isEmpty()
+        || !originalPlan.equals(planner.apply(current))
+        || current.keySet().stream()
+            .anyMatch(
+                name ->
+                    changesKeyword(
+                        Sets.symmetricDifference(
+                            Set.copyOf(requireNonNull(current.get(name))),
+                            Set.copyOf(requireNonNull(restored.get(name))))))) {
+      throw createError(
+          "it selects columns of %s by name, and some have other names"
+              .formatted(current.keySet()));
+    }
+  }
+
+  private static String renderRelation(List<Field> columns) {
+    return columns.stream()
+        .map(field -> ExposedRelations.renderNull(new ResultColumn(field.name(), field.type())))
+        .collect(joining(", ", "(SELECT ", ")"));
   }
 
   private Difference compareSource(ViewSignature signature, Source source, List<Field> current) {
@@ -206,19 +266,8 @@ final class ViewColumns {
                   ? commonCount
                   : Math.max(oldNames.size(), newNames.size());
         };
-    int keptCount = countKeptColumns(source, resolver);
     IntPredicate isSameColumn =
-        index ->
-            index < commonCount
-                && (oldNames.get(index).equals(newNames.get(index))
-                    || (index < keptCount
-                        && !identifiers.contains(oldNames.get(index))
-                        && (!signature.hasFixedTypes()
-                            || source
-                                .columns()
-                                .get(index)
-                                .type()
-                                .equals(current.get(index).type()))));
+        index -> index < commonCount && oldNames.get(index).equals(newNames.get(index));
     if (!IntStream.range(0, comparedCount).allMatch(isSameColumn)) {
       throw createError(
           "it reads the columns of %s by position, and those have changed"
@@ -258,23 +307,28 @@ final class ViewColumns {
   }
 
   /** A column takes precedence over a session keyword, which the template has already replaced. */
-  private boolean changesKeyword(Difference difference) {
-    return listNames(difference.changed()).stream()
-        .anyMatch(parsed.template().keywords().names()::contains);
+  private boolean changesKeyword(Set<Field> changed) {
+    return listNames(changed).stream().anyMatch(parsed.template().keywords().names()::contains);
   }
 
   private static List<String> listNames(Set<Field> fields) {
     return fields.stream().map(Field::name).distinct().toList();
   }
 
-  /** Returns empty if the query does not bind. */
-  private Optional<String> createPlan(
-      Function<Map<TableName, String>, String> renderer,
+  private static Map<TableName, String> renderStubs(
+      Map<TableName, List<Field>> restoredSources,
       List<Difference> differences,
       boolean isOriginal) {
     Map<TableName, String> stubs = new LinkedHashMap<>();
     differences.forEach(
         each -> stubs.put(each.source().name(), each.renderStub(isOriginal, MASK + stubs.size())));
+    restoredSources.forEach((name, columns) -> stubs.putIfAbsent(name, renderRelation(columns)));
+    return stubs;
+  }
+
+  /** Returns empty if the query does not bind. */
+  private Optional<String> createPlan(
+      Function<Map<TableName, String>, String> renderer, Map<TableName, String> stubs) {
     String query = SqlLiterals.quote("FROM (" + renderer.apply(stubs) + ")");
     String plan =
         String.valueOf(

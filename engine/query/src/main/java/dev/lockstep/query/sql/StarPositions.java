@@ -53,18 +53,6 @@ public final class StarPositions {
         : nodes.stream().mapToInt(StarPositions::findLastPosition).max().orElse(0);
   }
 
-  /** Returns whether renaming a column of a source can move the columns of a star. */
-  public static boolean dependsOnNames(Execution execution, String sql) {
-    List<ObjectNode> nodes = Ast.listNodes(Ast.parse(execution, sql));
-    return mayOmitColumns(nodes)
-        || nodes.stream()
-            .anyMatch(
-                node ->
-                    Ast.getText(node, "setop_type").equals("UNION_BY_NAME")
-                        || Ast.getText(node, "ref_type").equals("NATURAL")
-                        || !node.path("using_columns").isEmpty());
-  }
-
   private static boolean mayOmitColumns(List<ObjectNode> nodes) {
     long plainStarCount =
         nodes.stream()
