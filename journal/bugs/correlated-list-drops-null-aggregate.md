@@ -1,15 +1,20 @@
-# A correlated `list` drops the NULL of an aggregate without input
+# A correlated aggregate without input lost its row
 
-- Status: open for a `list` that the statement calls itself; fixed for `IN`, `ANY` and `ALL`
+- Status: fixed
 - Ids: none
 - Rank: 2
 - Found by: a developer (a model), comparing subqueries with and without `random()`
 
-**Symptom.** `(SELECT list(top) FROM (SELECT max(x) AS top FROM b WHERE b.g = a.g))` is NULL instead of `[NULL]` for a row without a match, as in plain DuckDB.
-[The rewrite of a volatile `IN`](correlated-not-in-shares-nulls.md) builds such a list, so `x NOT IN (SELECT max(x) ... AND random() < 2)` was true instead of NULL. No release has that second form.
+**Symptom.** `(SELECT list(top) FROM (SELECT max(x) AS top FROM b WHERE b.g = a.g))` was NULL instead of `[NULL]` for a row without a match, as in plain DuckDB.
+The fixer found that `list` was only one case. The row was also missing from a join, a `UNION ALL`, a window, a materialized CTE (`count(*)` was 0), any outer aggregate and `y IN (max(x), z)`, also under `LEFT JOIN LATERAL`.
+[The rewrite of a volatile `IN`](correlated-not-in-shares-nulls.md) builds such a list, so `x NOT IN (SELECT max(x) ... AND random() < 2)` was true instead of NULL. No release has that form.
 
-**Cause.** DuckDB's binder restores the row of a correlated aggregate without input only if it sees an expression above it that can turn NULL into a value. It does not count `list` as one.
+**Cause.** DuckDB's binder restores the row of a correlated aggregate without input only if it sees an expression that can turn NULL into a value. It assumes that other operators pass NULL on. The Java executor reads the same plan.
 
-**Fix.** The rewrite gives its `list` a filter with `IS NULL` that is always true. Doing that for a statement's own calls was not attempted; `ARRAY(subquery)` is right.
+**Fix.** `EmptyAggregates` gives such aggregates a `FILTER` that changes no row and counts as such an expression. It skips a query with a count, which DuckDB gets right, and the outermost query of a subquery unless that has a window or `IN`. The Java executor drops a filter that is always true.
 
-**Tests.** `CorrelatedSubqueryTest.comparesWithTheNullOfAnAggregateWithoutInput`. `listsTheNullOfAnAggregateWithoutInput` is expected to fail.
+**Failed attempts.** `coalesce(max(x))` has no effect. `HAVING count(*) >= 0` would turn a query whose aggregates all belong to the outer query into an aggregation.
+
+**Cost.** One more left join, with the distinct outer values, in those correlated subqueries. A macro takes no `FILTER`, so a query whose only aggregate is `geomean` is not rewritten.
+
+**Tests.** `CorrelatedSubqueryTest.listsTheNullOfAnAggregateWithoutInput` failed without the fix. Plain DuckDB gave wrong rows for the forms of `keepsTheRowOfAnAggregateWithoutInput` and `joinsTheRowOfAnAggregateWithoutInput` that were tried on it. `FunctionsTest` compares the names of the aggregates with DuckDB's catalog.

@@ -2,7 +2,7 @@
 
 - Ids: sqltest-6, atksql-4
 - Rank: 2
-- Status: open for `-0.0`; fixed for intervals
+- Status: fixed
 - Found by: an independent tester (a model), testing SQL on both ports
 
 ## Symptom
@@ -19,21 +19,23 @@ DuckDB's binder, whose plan the Java executor reads too, runs a subquery once fo
 `CorrelatedJoins` finds such a join on an interval, unless the subquery only compares its interval columns and returns none.
 `CorrelatedSubqueries` adds a call of `error` that never runs. DuckDB evaluates such a volatile subquery for each outer row. If that does not change the plan, the statement is refused.
 
-## Failed attempt
+For an outer float, `ZeroSigns` follows the value through the whole plan. The subquery is rewritten only if its sign can reach the result, a text, a divisor or a function such as `signbit`. A comparison, `sum`, `avg`, `abs`, an even power and `nullif(x, 0)` end it.
+
+DuckDB accepts no volatile subquery behind an alias that `WHERE`, `HAVING` or `QUALIFY` uses, or as a window key. `VolatilePositions` copies the subquery to the alias's uses, or moves the key to a lateral join.
+
+## Failed attempts
 
 The first fix also rewrote the subqueries of an outer float, if the statement divided, called a function such as `signbit` or turned a float into text. A tester (a model, testing that fix) found that any `/` then made `WHERE b.x <= a.x` quadratic in the rows, 0.3 s before and over 10 s after at 100,000, or had it refused. That was worse than the bug, and is undone.
 
-## Still open
-
-A subquery can read an outer `-0.0` as `0.0`, which equals it, or the reverse. An exact test must follow the outer column through the subquery's plan to a divisor, a text or the result.
-
-A rewritten subquery is refused as a window key, or if `WHERE` or `QUALIFY` uses its alias, because DuckDB accepts no volatile call there. Release 0.3.0 answered those, wrongly if two outer intervals were equal but not identical.
+Twelve positions of the volatile call were tried, to hide it from the checks of aliases and window keys. The only one that passed those also left the join by equality.
 
 ## Cost
 
-A rewritten statement runs in DuckDB, and its subquery runs for each row instead of each distinct value. That includes a subquery that compares the outer interval and computes only with one of its own.
+A rewritten statement runs in DuckDB, and its subquery runs for each row instead of each distinct value. That includes a subquery that compares the outer interval and computes only with one of its own, and one such as `(SELECT max(b.y * a.x) FROM b)`.
+It is refused, with the advice to write a join, in a statement above 256 KiB, if `GROUP BY` repeats it, and as a window key of a query that also groups.
 
 ## Tests
 
 `CorrelatedSubqueryTest.distinguishesAMonthFromThirtyDays`, `returnsTheIntervalOfTheOuterRow` and `leavesASubqueryThatComparesAnOuterValue`.
-`distinguishesTheSignsOfZero`, `returnsANegativeZeroOfTheOuterRow` and `filtersByTheAliasOfASubqueryThatComputesWithAnOuterInterval` are expected to fail.
+`distinguishesTheSignsOfZero`, `returnsANegativeZeroOfTheOuterRow` and `filtersByTheAliasOfASubqueryThatComputesWithAnOuterInterval` failed without the second fix.
+`usesASubqueryThatReadsTheSignOfAnOuterZero` and `joinsANegativeZeroOfTheOuterRow` cover other positions, and `leavesASubqueryThatCannotShowTheSignOfAZero` the subqueries that must stay as they are.

@@ -15,7 +15,7 @@ From that operator on, `JsonComparisons` took every text column for JSON text.
 
 ## Fix
 
-It traces each column through projections, filters, sorts, groups, windows, joins, set operations and CTEs, in `JsonTextColumns`.
+It traces each column through projections, filters, sorts, groups, windows, joins, set operations and CTEs, in `ColumnTracer`.
 The outputs of a recursive CTE or a table function, and the variables of a lambda, still all count as JSON text if one of their inputs is. A comparison with a constant then uses `DOUBLE`, which rounds nothing.
 
 ## Failed attempts

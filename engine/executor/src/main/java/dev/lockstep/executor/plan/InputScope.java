@@ -14,6 +14,7 @@ import dev.lockstep.executor.expression.ValueType.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the expressions of one serialized operator, whose input has {@code types}. */
 record InputScope(List<ValueType> types) {
@@ -97,9 +98,14 @@ record InputScope(List<ValueType> types) {
         option == null ? arguments : arguments.subList(0, 1),
         ValueType.fromJson(node.path("return_type")),
         distinct,
-        filter.isObject() ? readExpression(filter) : null,
+        filter.isObject() ? readFilter(filter) : null,
         ORDER_INSENSITIVE_FUNCTIONS.contains(name) ? List.of() : readSortKeys(orders),
         option);
+  }
+
+  private @Nullable Expression readFilter(JsonNode node) {
+    Expression filter = readExpression(node);
+    return filter.equals(new Constant(1L, ValueType.BOOLEAN)) ? null : filter;
   }
 
   WindowCall readWindowCall(JsonNode node) {

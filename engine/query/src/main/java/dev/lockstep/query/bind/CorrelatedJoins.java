@@ -25,32 +25,34 @@ final class CorrelatedJoins {
     }
     return Optional.of(
         new Defects(
-            countNodes(plans, CorrelatedJoins::mergesValues),
+            countNodes(plans, join -> mergesValues(plans, join)),
             countNodes(plans, CorrelatedJoins::sharesNulls)));
   }
 
   private static int countNodes(JsonNode node, Predicate<JsonNode> predicate) {
-    int count = node.isObject() && predicate.test(node) ? 1 : 0;
-    for (JsonNode child : node) {
-      count += countNodes(child, predicate);
-    }
-    return count;
+    return (int) SerializedPlans.listNodes(node).stream().filter(predicate).count();
   }
 
   /**
    * A subquery runs once for each distinct outer key. {@code mark_types} lists its outer values.
    */
-  private static boolean mergesValues(JsonNode join) {
-    return !join.path("mark_types").isEmpty()
-        && join.path("conditions")
+  private static boolean mergesValues(JsonNode plans, JsonNode join) {
+    if (join.path("mark_types").isEmpty()) {
+      return false;
+    }
+    List<JsonNode> keys =
+        join.path("conditions")
             .valueStream()
             .filter(CorrelatedJoins::isOuterKey)
+            .map(condition -> condition.path("left"))
             // Unnamed keys belong to the enclosing subquery, whose own join counts.
-            .filter(key -> key.path("left").has("alias") || !isMarkJoin(join))
-            .anyMatch(key -> hasInterval(key.at("/left/return_type")))
-        && (mayReturnInterval(join)
-            || computesWithInterval(join.path("conditions"), false)
-            || computesWithInterval(join.at("/children/1"), false));
+            .filter(key -> key.has("alias") || !isMarkJoin(join))
+            .toList();
+    return (keys.stream().anyMatch(key -> hasInterval(key.path("return_type")))
+            && (mayReturnInterval(join)
+                || computesWithInterval(join.path("conditions"), false)
+                || computesWithInterval(join.at("/children/1"), false)))
+        || ZeroSigns.showsOuterSign(plans, join, keys);
   }
 
   /** {@code right_projection_map} lists the columns that the subquery returns. */

@@ -12,11 +12,7 @@ import dev.lockstep.duckdb.Execution;
 import dev.lockstep.sql.json.JsonFunction;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -26,7 +22,7 @@ import java.util.stream.IntStream;
  * Refuses a statement in which DuckDB would round a JSON value or order it as text, so that 50.4
  * equals 50 and exceeds 100.8. Only the binder knows the types, so this inspects the bound plan.
  */
-final class JsonComparisons {
+final class JsonComparisons extends ColumnTracer {
   private static final Pattern JSON_SYNTAX = Pattern.compile("(?i)json|->");
   private static final Pattern ROUNDING_TYPE =
       Pattern.compile("U?(TINY|SMALL|BIG|HUGE)?INT(EGER)?|BIGNUM|DECIMAL|FLOAT");
@@ -72,10 +68,7 @@ final class JsonComparisons {
   private boolean sortsJson;
   private boolean hasExtractedValue;
 
-  /** Decides for the columns that come from elsewhere in the plan, as in a recursive CTE. */
   private boolean hasTextExtraction;
-
-  private final Map<Integer, JsonTextColumns> columnsByCte = new HashMap<>();
 
   private JsonComparisons(boolean hasSummary) {
     this.hasSummary = hasSummary;
@@ -119,7 +112,7 @@ final class JsonComparisons {
   }
 
   private void checkPlans(JsonNode plans) {
-    hasTextExtraction = readsJsonText(plans, JsonTextColumns.NONE);
+    hasTextExtraction = readsJsonText(plans, ColumnFlags.NONE);
     plans.forEach(this::visitOperator);
     // Sorting whole documents only makes an order repeatable, as in ORDER BY ALL.
     if (sortsJson && hasExtractedValue) {
@@ -127,94 +120,27 @@ final class JsonComparisons {
     }
   }
 
-  /** Checks {@code operator} and its inputs, and returns its columns. */
-  private JsonTextColumns visitOperator(JsonNode operator) {
-    String type = operator.path("type").asText().replace("LOGICAL_", "");
-    List<JsonTextColumns> inputs = visitInputs(operator, type);
-    JsonTextColumns scope =
-        inputs.stream().reduce(JsonTextColumns::appendColumns).orElse(JsonTextColumns.NONE);
-    boolean computesText = false;
-    for (Map.Entry<String, JsonNode> field : operator.properties()) {
-      if (field.getKey().equals("conditions") && inputs.size() == 2) {
-        field.getValue().forEach(condition -> visitCondition(condition, operator, inputs));
-      } else if (!field.getKey().equals("children")) {
-        visitNode(field.getValue(), operator, scope);
-        computesText |= readsJsonText(field.getValue(), JsonTextColumns.NONE);
-      }
-    }
-    JsonTextColumns computed = traceExpressions(operator.path("expressions"), scope);
-    JsonTextColumns unknown = JsonTextColumns.ofUnknown(scope.hasText() || computesText);
-    return switch (type) {
-      case "PROJECTION" -> computed;
-      case "FILTER", "LIMIT", "DISTINCT", "SAMPLE" ->
-          scope.selectColumns(operator.path("projection_map"));
-      case "ORDER_BY" -> scope.selectColumns(operator.path("projections"));
-      case "CROSS_PRODUCT" -> scope;
-      case "WINDOW", "UNNEST" -> scope.appendColumns(computed);
-      case "AGGREGATE_AND_GROUP_BY" ->
-          traceExpressions(operator.path("groups"), scope)
-              .appendColumns(computed)
-              .appendColumns(JsonTextColumns.ofPlain(operator.path("grouping_functions").size()));
-      case "UNION", "EXCEPT", "INTERSECT" ->
-          inputs.stream().reduce(JsonTextColumns::mergeColumns).orElse(unknown);
-      case "COMPARISON_JOIN", "ANY_JOIN", "ASOF_JOIN" ->
-          traceJoin(operator, inputs).orElse(unknown);
-      case "MATERIALIZED_CTE" -> inputs.getLast();
-      case "CTE_REF" ->
-          columnsByCte.getOrDefault(
-              operator.path("cte_index").asInt(), JsonTextColumns.ofUnknown(hasTextExtraction));
-      case "DUMMY_SCAN" -> JsonTextColumns.ofPlain(1);
-      case "DELIM_GET" -> JsonTextColumns.ofUnknown(hasTextExtraction);
-      default -> unknown;
-    };
+  @Override
+  boolean hasExternalFlag() {
+    return hasTextExtraction;
   }
 
-  private List<JsonTextColumns> visitInputs(JsonNode operator, String type) {
-    List<JsonTextColumns> inputs = new ArrayList<>();
-    for (JsonNode child : operator.path("children")) {
-      inputs.add(visitOperator(child));
-      if (inputs.size() == 1 && type.equals("MATERIALIZED_CTE")) {
-        columnsByCte.put(operator.path("table_index").asInt(), inputs.getFirst());
-      }
-    }
-    return inputs;
+  @Override
+  boolean createsFlag(JsonNode expressions) {
+    return readsJsonText(expressions, ColumnFlags.NONE);
   }
 
-  /** Each side of a join's comparison numbers the columns of its own input. */
-  private void visitCondition(JsonNode condition, JsonNode join, List<JsonTextColumns> inputs) {
-    String comparison = condition.path("comparison").asText();
-    JsonTextColumns left = inputs.getFirst();
-    JsonTextColumns right = inputs.getLast();
-    if (comparison.contains("THAN") && returnsJson(condition.path("left"))) {
+  @Override
+  void visitCondition(JsonNode condition, JsonNode join, List<ColumnFlags> inputs) {
+    if (condition.path("comparison").asText().contains("THAN")
+        && returnsJson(condition.path("left"))) {
       throw createOrderError();
     }
-    visitNode(
-        condition.path("left"),
-        join,
-        comparison.equals("INVALID") ? left.appendColumns(right) : left);
-    visitNode(condition.path("right"), join, right);
+    super.visitCondition(condition, join, inputs);
   }
 
-  private static Optional<JsonTextColumns> traceJoin(JsonNode join, List<JsonTextColumns> inputs) {
-    JsonTextColumns left = inputs.getFirst().selectColumns(join.path("left_projection_map"));
-    return switch (join.path("join_type").asText()) {
-      case "SEMI", "ANTI" -> Optional.of(left);
-      case "MARK" -> Optional.of(left.appendColumns(JsonTextColumns.ofPlain(1)));
-      case "INNER", "LEFT", "RIGHT", "FULL", "SINGLE" ->
-          Optional.of(
-              left.appendColumns(
-                  inputs.getLast().selectColumns(join.path("right_projection_map"))));
-      default -> Optional.empty();
-    };
-  }
-
-  private static JsonTextColumns traceExpressions(JsonNode expressions, JsonTextColumns scope) {
-    return JsonTextColumns.of(
-        expressions.valueStream().map(expression -> mayBeJsonText(expression, scope)).toList());
-  }
-
-  /** {@code consumer} is the nearest expression or operator above {@code node}. */
-  private void visitNode(JsonNode node, JsonNode consumer, JsonTextColumns scope) {
+  @Override
+  void visitNode(JsonNode node, JsonNode consumer, ColumnFlags scope) {
     String name = getName(node);
     JsonNode arguments = node.path("children");
     if (SerializedPlans.isImplicitCast(node)) {
@@ -231,9 +157,9 @@ final class JsonComparisons {
     }
     boolean isConsumer = node.has("expression_class") || node.has("null_order");
     // The references of a lambda number its parameters and captures, not the operator's input.
-    JsonTextColumns innerScope =
+    ColumnFlags innerScope =
         arguments.valueStream().anyMatch(argument -> argument.has("lambda_expr"))
-            ? JsonTextColumns.ofUnknown(scope.hasText() || readsJsonText(arguments, scope))
+            ? ColumnFlags.ofUnknown(scope.hasFlag() || readsJsonText(arguments, scope))
             : scope;
     for (JsonNode child : node) {
       if (child.isContainerNode()) {
@@ -242,11 +168,11 @@ final class JsonComparisons {
     }
   }
 
-  private static void checkImplicitCast(JsonNode cast, JsonNode consumer, JsonTextColumns scope) {
+  private void checkImplicitCast(JsonNode cast, JsonNode consumer, ColumnFlags scope) {
     JsonNode operand = cast.path("children").path(0);
     JsonNode source = getType(operand);
     JsonNode target = getType(cast);
-    if ((isNumber(target, false) && mayBeJsonText(operand, scope))
+    if ((isNumber(target, false) && isFlagged(operand, scope))
         || pairsJsonWithNumber(source, target, false)
         || (pairsJsonWithNumber(target, source, true)
             && !ACCEPTS_CONVERTED_NUMBER.matcher(getName(consumer)).matches())) {
@@ -257,7 +183,8 @@ final class JsonComparisons {
   }
 
   /** Returns whether {@code expression} is or holds text that may come from {@code ->>}. */
-  private static boolean mayBeJsonText(JsonNode expression, JsonTextColumns scope) {
+  @Override
+  boolean isFlagged(JsonNode expression, ColumnFlags scope) {
     return containsType(JsonComparisons::isText, getType(expression))
         && readsJsonText(expression, scope);
   }
@@ -266,9 +193,9 @@ final class JsonComparisons {
     return type.path("id").asText().equals("VARCHAR");
   }
 
-  private static boolean readsJsonText(JsonNode node, JsonTextColumns scope) {
+  private static boolean readsJsonText(JsonNode node, ColumnFlags scope) {
     return TEXT_EXTRACTIONS.contains(getName(node))
-        || (getName(node).equals("BOUND_REF") && scope.isText(node.path("index").asInt()))
+        || (getName(node).equals("BOUND_REF") && scope.isSet(node.path("index").asInt()))
         || node.valueStream().anyMatch(child -> readsJsonText(child, scope));
   }
 

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
@@ -71,8 +73,19 @@ final class SerializedPlans {
     return tokens.stream().anyMatch(token -> token.kind() == Token.Kind.PARAMETER);
   }
 
+  /** Returns {@code root} and all objects below it. */
+  static List<JsonNode> listNodes(JsonNode root) {
+    return Streams.stream(Traverser.<JsonNode>forTree(node -> node).depthFirstPreOrder(root))
+        .filter(JsonNode::isObject)
+        .toList();
+  }
+
   static boolean isImplicitCast(JsonNode node) {
     return getName(node).equals("__cast") && !node.at("/function_data/try_cast").asBoolean();
+  }
+
+  static boolean isExactNumber(JsonNode type) {
+    return type.path("id").asText().matches("DECIMAL|.*INT|U?INTEGER|BIGNUM");
   }
 
   static List<JsonNode> listElementTypes(JsonNode type) {

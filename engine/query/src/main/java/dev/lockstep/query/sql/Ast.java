@@ -163,6 +163,16 @@ final class Ast {
     return node.objectNode().setAll(node);
   }
 
+  /** Returns an action that gives each of {@code nodes} its current fields again. */
+  static Runnable saveNodes(List<ObjectNode> nodes) {
+    List<ObjectNode> copies = nodes.stream().map(Ast::copyNode).toList();
+    return () -> {
+      for (int index = 0; index < nodes.size(); index++) {
+        nodes.get(index).removeAll().setAll(copies.get(index));
+      }
+    };
+  }
+
   /** Turns {@code node} into {@code replacement}, keeping its alias. */
   static void replaceExpression(ObjectNode node, ObjectNode replacement) {
     node.retain("alias").setAll(replacement);

@@ -31,14 +31,17 @@ final class CorrelatedCounts {
         .map(CorrelatedCounts::listOutputNodes)
         .filter(nodes -> nodes.stream().anyMatch(node -> Ast.hasClass(node, "SUBQUERY")))
         .flatMap(List::stream)
-        .filter(
-            node -> Ast.hasClass(node, "FUNCTION") && FUNCTIONS.contains(Ast.getFunctionName(node)))
+        .filter(CorrelatedCounts::isCount)
         .filter(call -> !Ast.containsNode(call, node -> Ast.hasClass(node, "STAR")))
         .toList();
   }
 
+  static boolean isCount(JsonNode node) {
+    return Ast.hasClass(node, "FUNCTION") && FUNCTIONS.contains(Ast.getFunctionName(node));
+  }
+
   /** Returns the expressions that {@code select} evaluates with or after its aggregation. */
-  private static List<ObjectNode> listOutputNodes(JsonNode select) {
+  static List<ObjectNode> listOutputNodes(JsonNode select) {
     return ColumnUsage.listOwnNodes(
         ((ObjectNode) select)
             .objectNode()

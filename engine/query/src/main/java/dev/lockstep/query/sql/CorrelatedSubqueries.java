@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toList;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.duckdb.Execution;
 import java.util.LinkedHashMap;
@@ -103,7 +102,7 @@ public final class CorrelatedSubqueries {
       throw Ast.createError(
           (remaining.sharedNullCount > 0
                   ? "this IN, ANY or ALL in a correlated subquery"
-                  : "this subquery, which reads an interval of the outer query,")
+                  : "this subquery, which reads an interval or a floating-point value of the outer query,")
               + " is not supported; write a join");
     }
     return rewritten;
@@ -152,13 +151,18 @@ public final class CorrelatedSubqueries {
       if (defectCount == 0) {
         return;
       }
-      List<ObjectNode> originals = List.copyOf(Lists.transform(nodes, Ast::copyNode));
+      Runnable restorer = Ast.saveNodes(nodes);
       nodes.forEach(rewriter);
+      Predicate<Defects> isReduced = found -> counter.applyAsInt(found) < defectCount;
+      Optional<Defects> found = inspector.get();
       Optional<Defects> reduced =
-          inspector.get().filter(found -> counter.applyAsInt(found) < defectCount);
+          found.isPresent()
+              ? found.filter(isReduced)
+              : new VolatilePositions(execution, nodes)
+                  .tryMoves(query, () -> inspector.get().filter(isReduced));
       defects = reduced.orElse(defects);
-      for (int index = 0; reduced.isEmpty() && index < nodes.size(); index++) {
-        nodes.get(index).removeAll().setAll(originals.get(index));
+      if (reduced.isEmpty()) {
+        restorer.run();
       }
     }
   }

@@ -1,12 +1,15 @@
 package dev.lockstep.query.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import dev.lockstep.format.schema.Identifiers;
 import java.util.Set;
 
 /**
- * Classifies the scalar functions whose result is not determined by their arguments. A test
- * compares these sets with DuckDB's catalog, so an upgrade cannot add such a function unnoticed.
+ * Classifies the aggregates, and the scalar functions whose result is not determined by their
+ * arguments. A test compares these sets with DuckDB's catalog, so an upgrade cannot add such a
+ * function unnoticed.
  */
 public final class Functions {
   /** These read or change the state of the instance, run SQL, block, or take raw internal state. */
@@ -56,7 +59,28 @@ public final class Functions {
           "pg_conf_load_time",
           "pg_postmaster_start_time");
 
+  static final Set<String> AGGREGATES =
+      Set.copyOf(
+          Splitter.on(CharMatcher.whitespace())
+              .splitToList(
+                  """
+                  any_value approx_count_distinct approx_quantile approx_top_k arbitrary arg_max
+                  arg_max_null arg_max_nulls_last arg_min arg_min_null arg_min_nulls_last argmax
+                  argmin array_agg avg bit_and bit_or bit_xor bitstring_agg bool_and bool_or
+                  combine_aggr corr count count_if count_star countif covar_pop covar_samp
+                  decimal_average entropy favg first fsum group_concat histogram histogram_exact
+                  kahan_sum kurtosis kurtosis_pop last list listagg lttb mad max max_by mean
+                  median min min_by mode product quantile quantile_cont quantile_disc regr_avgx
+                  regr_avgy regr_count regr_intercept regr_r2 regr_slope regr_sxx regr_sxy
+                  regr_syy reservoir_quantile sem skewness stddev stddev_pop stddev_samp
+                  string_agg sum sum_no_overflow sumkahan var_pop var_samp variance
+                  variant_group_object"""));
+
   private Functions() {}
+
+  static boolean isAggregate(JsonNode node) {
+    return Ast.hasClass(node, "FUNCTION") && AGGREGATES.contains(Ast.getFunctionName(node));
+  }
 
   static boolean isForbidden(String name) {
     return FORBIDDEN.contains(name) || name.startsWith("__");

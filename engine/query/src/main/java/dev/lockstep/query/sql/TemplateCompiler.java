@@ -11,6 +11,7 @@ import dev.lockstep.format.schema.Identifiers;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Validates one syntax tree, rewrites it and has DuckDB format it. Used once. */
 final class TemplateCompiler {
@@ -34,7 +35,9 @@ final class TemplateCompiler {
     boolean hasVolatileValue = Ast.containsNode(query, Functions::hasUnrepeatableValue);
     boolean readsNow = Ast.containsNode(query, SessionValue::isTransactionTime);
     SessionKeywords keywords = SessionKeywords.find(query);
-    preserveColumnNames(query);
+    EmptyAggregates emptyAggregates = new EmptyAggregates(query);
+    preserveColumnNames(query, node -> isSubstituted(node) || emptyAggregates.appliesTo(node));
+    emptyAggregates.rewriteCalls();
     for (ObjectNode node : Ast.listNodes(query)) {
       if (StrftimeGuard.appliesTo(node)) {
         StrftimeGuard.rewriteCall(node);
@@ -74,6 +77,10 @@ final class TemplateCompiler {
     references.addShortNameSlots();
     Ast.listNodes(query).forEach(ImpliedJoinKeys::addKeys);
     Ast.listNodes(query).forEach(RandomFilters::rewriteFilters);
+    boolean hasRandomJoin = Ast.containsNode(query, RandomFilters::hasRandomJoinCondition);
+    if (hasRandomJoin) {
+      Ast.listNodes(query).forEach(CommaJoinKeys::addKeys);
+    }
     return new Template(
         slots.split(formatChecked(query)),
         scans,
@@ -81,7 +88,7 @@ final class TemplateCompiler {
         deterministic,
         hasVolatileValue,
         readsNow,
-        Ast.containsNode(query, RandomFilters::hasRandomJoinCondition),
+        hasRandomJoin,
         Ast.containsNode(query, SortedWindows::appliesTo),
         Ast.containsNode(query, TemplateCompiler::usesVariant),
         Ast.containsNode(query, TemplateCompiler::isAliasedSeries),
@@ -127,7 +134,7 @@ final class TemplateCompiler {
   /**
    * DuckDB names a column after its expression, which must not show what the engine substitutes.
    */
-  private void preserveColumnNames(JsonNode query) {
+  private void preserveColumnNames(JsonNode query, Predicate<JsonNode> isSubstituted) {
     Set<String> renamedTables = TableReferences.findCorrelatedNames(query);
     IdentityHashMap<ObjectNode, Fragment> names = new IdentityHashMap<>();
     for (JsonNode select : Ast.listNodes(query)) {
@@ -139,7 +146,7 @@ final class TemplateCompiler {
         if (mayShowAlias && Ast.hasClass(item, "COLUMN_REF") && isNamedByExpression(item)) {
           ((ObjectNode) item).set("alias", item.path("column_names").path(0));
         } else if (isNamedByExpression(item)
-            && (mayShowAlias || Ast.containsNode(item, TemplateCompiler::isSubstituted))) {
+            && (mayShowAlias || Ast.containsNode(item, isSubstituted))) {
           names.put(
               (ObjectNode) item, slots.splitColumnName(Ast.formatExpression(execution, item)));
         }

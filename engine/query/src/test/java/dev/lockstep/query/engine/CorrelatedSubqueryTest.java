@@ -4,14 +4,12 @@ import static dev.lockstep.query.engine.TestWarehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A correlated subquery has a result of its own for each outer row. */
 final class CorrelatedSubqueryTest extends EngineTestBase {
@@ -89,13 +87,45 @@ final class CorrelatedSubqueryTest extends EngineTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/correlated-list-drops-null-aggregate.md",
-      withExceptions = AssertionError.class)
   void listsTheNullOfAnAggregateWithoutInput() {
     assertBothExecutorsReturn(
         "SELECT len((SELECT list(top) FROM (SELECT max(product) AS top FROM f.allowed WHERE owner = customer))) FROM f.orders WHERE id = 4",
         "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ", LATERAL (SELECT (SELECT sum(k) FROM (SELECT max(product) %s), (VALUES (3), (4)) v(k)) AS n)",
+        ", LATERAL (SELECT (SELECT sum(7) FROM (SELECT min(product) FILTER (product > 0) %s)) AS n)",
+        "LEFT JOIN LATERAL (SELECT sum(k) AS n FROM (SELECT max(product) %s), (VALUES (7)) v(k)) ON true"
+      })
+  void joinsTheRowOfAnAggregateWithoutInput(String join) {
+    assertBothExecutorsReturn(
+        "SELECT id, n FROM f.orders %s WHERE id IN (1, 4) ORDER BY id"
+            .formatted(join.formatted("FROM f.allowed WHERE owner = customer")),
+        "1,7;4,7");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT k FROM (SELECT max(product) %s), (VALUES (7)) v(k) | 7
+          SELECT sum(k) FROM (SELECT ALL avg(product) %s GROUP BY ALL), (VALUES (7)) v(k) | 7
+          SELECT sum(7) FROM (SELECT max(product) %s GROUP BY ROLLUP (product)) | 7
+          SELECT sum(7) FROM (SELECT "max(product)" FROM (SELECT max(product) FILTER (true), max(product) %s)) | 7
+          SELECT max(product) %s UNION ALL SELECT 1 ORDER BY max(product) NULLS FIRST LIMIT 1 | null
+          WITH c AS MATERIALIZED (SELECT max(product) %s) SELECT count(*) FROM c | 1
+          SELECT row_number() OVER () %s HAVING max(product) IS NULL | 1
+          SELECT id IN (max(product), id) %s | true
+          """)
+  void keepsTheRowOfAnAggregateWithoutInput(String subquery, String expected) {
+    assertBothExecutorsReturn(
+        "SELECT (%s) AS n FROM f.orders WHERE id = 4"
+            .formatted(subquery.formatted("FROM f.allowed WHERE owner = customer")),
+        expected);
   }
 
   @Test
@@ -160,9 +190,6 @@ final class CorrelatedSubqueryTest extends EngineTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/correlation-on-equal-values.md",
-      withExceptions = LockstepException.class)
   void filtersByTheAliasOfASubqueryThatComputesWithAnOuterInterval() {
     assertBothExecutorsReturn(
         "SELECT id, (SELECT DATE '2026-02-01' + term > DATE '2026-03-02') AS is_late FROM %s WHERE is_late"
@@ -170,31 +197,89 @@ final class CorrelatedSubqueryTest extends EngineTestBase {
         "2,true");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/correlation-on-equal-values.md",
-      withExceptions = AssertionError.class)
-  void distinguishesTheSignsOfZero() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT id, %s AS s FROM f.speeds WHERE s AND s IS NOT NULL | 2,true
+          SELECT id, %s AS s FROM f.speeds QUALIFY s AND rank() OVER () = 1 | 2,true
+          SELECT id, %s AS s FROM f.speeds GROUP BY id, speed HAVING s | 2,true
+          SELECT id, %s AS speed FROM f.speeds WHERE speed = 0 ORDER BY id | 1,false;2,true
+          SELECT id, rank() OVER (ORDER BY %s DESC) FROM f.speeds ORDER BY id | 1,2;2,1
+          SELECT * FROM f.speeds QUALIFY count(*) OVER (PARTITION BY id > 0 ORDER BY %s) = 1 | 1,0.0
+          """)
+  void usesASubqueryThatReadsTheSignOfAnOuterZero(String format, String expected) {
+    createSpeeds();
+
+    assertBothExecutorsReturn(
+        format.formatted("(SELECT signbit(speed) FROM f.allowed WHERE owner = 1)"), expected);
+  }
+
+  private void createSpeeds() {
     warehouse.createTable("f.speeds", "id BIGINT, speed DOUBLE");
     warehouse.insert("f.speeds", row(1L, 0.0), row(2L, -0.0));
+  }
 
-    for (String test :
-        new String[] {"signbit(speed)", "speed::VARCHAR = '-0.0'", "atan2(speed, -1) < 0"}) {
-      assertBothExecutorsReturn(
-          "SELECT id, (SELECT %s FROM f.allowed WHERE owner = 1) FROM f.speeds ORDER BY id"
-              .formatted(test),
-          "1,false;2,true");
-    }
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "signbit(speed)",
+        "speed::VARCHAR = '-0.0'",
+        "atan2(speed, -1) < 0",
+        "max(owner / speed) < 0",
+        "pow(speed * owner, -1) < 0",
+        "list_transform([1], lambda n: signbit(speed))[1]",
+        "(SELECT signbit(s) FROM (SELECT speed AS s, 1 AS k) WHERE k = owner)"
+      })
+  void distinguishesTheSignsOfZero(String test) {
+    createSpeeds();
+
+    assertBothExecutorsReturn(
+        "SELECT id, (SELECT %s FROM f.allowed WHERE owner = 1) FROM f.speeds ORDER BY id"
+            .formatted(test),
+        "1,false;2,true");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/correlation-on-equal-values.md",
-      withExceptions = AssertionError.class)
   void returnsANegativeZeroOfTheOuterRow() {
     assertBothExecutorsReturn(
         "SELECT id, (SELECT speed FROM f.allowed WHERE owner = 1) FROM (VALUES (1, 0.0::DOUBLE), (2, '-0.0'::DOUBLE)) v(id, speed) ORDER BY id",
         "1,0.0;2,-0.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, (SELECT speed FROM (SELECT owner - 1e0 AS y FROM f.allowed) WHERE y = speed) FROM f.speeds",
+        "SELECT id, s FROM f.speeds, LATERAL (SELECT speed * owner AS s FROM f.allowed WHERE owner = 1)",
+        "SELECT id, s FROM f.speeds, unnest([speed, 1]) t(s) WHERE s = 0",
+        "SELECT id, s FROM f.speeds LEFT JOIN LATERAL (SELECT unnest([speed]) AS s) ON true"
+      })
+  void joinsANegativeZeroOfTheOuterRow(String sql) {
+    createSpeeds();
+
+    assertBothExecutorsReturn(sql + " ORDER BY id", "1,0.0;2,-0.0");
+  }
+
+  /** Such a subquery runs once for each distinct value. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id / 2, (SELECT max(b.speed) FROM f.speeds b WHERE b.speed <= a.speed * 2) FROM f.speeds a",
+        "SELECT (SELECT sum(b.speed * a.speed) / 3 FROM f.speeds b) FROM f.speeds a",
+        "SELECT (SELECT max(b.speed) / nullif(a.speed, 0) FROM f.speeds b) FROM f.speeds a",
+        "SELECT (SELECT min(sqrt(pow(b.speed - a.speed, 2) + abs(a.speed))) FROM f.speeds b) FROM f.speeds a",
+        "SELECT (SELECT arg_min(b.id::VARCHAR, b.speed - a.speed) FROM f.speeds b) FROM f.speeds a",
+        "SELECT * FROM f.speeds a WHERE speed >= (SELECT max(b.speed - a.speed) FROM f.speeds b)",
+        "SELECT * FROM f.speeds a, LATERAL (SELECT count(*), max(b.speed) FROM f.speeds b WHERE b.speed < a.speed)",
+        "SELECT id, speed::VARCHAR FROM f.speeds a WHERE EXISTS (FROM f.speeds b WHERE b.speed = a.speed)"
+      })
+  void leavesASubqueryThatCannotShowTheSignOfAZero(String sql) {
+    createSpeeds();
+    engine = openEngine(UnaryOperator.identity());
+
+    assertThat(query("EXPLAIN " + sql)).contains("executor").doesNotContain("outer interval");
   }
 
   @Test

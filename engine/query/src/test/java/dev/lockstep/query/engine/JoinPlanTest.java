@@ -192,11 +192,28 @@ final class JoinPlanTest extends EngineTestBase {
   }
 
   @Test
+  void hashesAJoinBesideARandomOuterJoinCondition() {
+    String join = "a LEFT JOIN b ON a.k = b.k AND random() < 2, a AS c WHERE c.k = a.k";
+
+    assertThat(explainJoin(join, 1000)).doesNotContainPattern(ALL_PAIRS_OPERATOR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a AS c, a LEFT JOIN b ON a.k = b.k AND random() < 2, b AS d WHERE d.k = b.k AND a.k = C.k",
+        "(FROM a) c, a JOIN b ON a.k = b.k + (random() * 0)::INTEGER WHERE c.k = a.k AND b.k = c.k"
+      })
+  void hashesCommaJoinsWithoutTheOptimizer(String join) {
+    assertThat(explainJoin(join, 1000)).doesNotContainPattern(ALL_PAIRS_OPERATOR);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/random-outer-join-disables-optimizer.md",
       withExceptions = AssertionError.class)
-  void hashesAJoinBesideARandomOuterJoinCondition() {
-    String join = "a LEFT JOIN b ON a.k = b.k AND random() < 2, a AS c WHERE c.k = a.k";
+  void hashesAnUnqualifiedKeyBesideARandomOuterJoinCondition() {
+    String join = "a LEFT JOIN b ON a.k = b.k AND random() < 2, a AS c(j) WHERE j = a.k";
 
     assertThat(explainJoin(join, 1000)).doesNotContainPattern(ALL_PAIRS_OPERATOR);
   }

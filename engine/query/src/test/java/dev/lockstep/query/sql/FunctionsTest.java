@@ -11,6 +11,17 @@ import org.junit.jupiter.api.Test;
 
 class FunctionsTest {
   @Test
+  void listsEveryAggregate() throws SQLException {
+    String sql =
+        "SELECT DISTINCT function_name FROM duckdb_functions() WHERE function_type = 'aggregate'";
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:")) {
+      assertThat(new RowReader(connection, sql, Long.MAX_VALUE).readAllRows().rows())
+          .map(row -> (String) row.getFirst())
+          .containsExactlyInAnyOrderElementsOf(Functions.AGGREGATES);
+    }
+  }
+
+  @Test
   void classifiesEveryFunctionThatDependsOnMoreThanItsArguments() throws SQLException {
     String sql =
         """
