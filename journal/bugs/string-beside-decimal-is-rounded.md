@@ -1,16 +1,26 @@
-# A string beside a DECIMAL is rounded to its scale
+# A string beside a DECIMAL was rounded to its scale
 
-- Status: open
+- Status: fixed
 - Ids: a lead beside atksql-1
-- Rank: 3, since the manual has described it since release 0.3.0
+- Rank: 3, since the manual had described it since release 0.3.0
 - Found by: an independent tester (a model), testing [the fix of rounded decimals](common-type-drops-decimals.md)
 
-**Symptom.** Over HTTP, `coalesce(price, $1)` with the string parameter `"0.001"` gives 0.00, as does the literal `'0.001'`. That holds for `DECIMAL(12,2)` as for `DECIMAL(38,2)`.
-`{"type": "DECIMAL", "value": "0.001"}`, which [both clients send](parameters-sent-as-text.md) for a decimal, gives 0.001.
+**Symptom.** Over HTTP, `amount > '0.005'` missed 0.01, `amount = $1` with `"0.001"` found and deleted 0.00, and `coalesce(price, '0.001')` gave 0.00. `id = '1.5'` found the integer 2.
 
-**Cause.** A string takes the type of its context, through a cast that rounds. The common type is not involved.
+**Cause.** A string takes the type of its context, through a cast that rounds. Four places evaluate it: DuckDB, the slots of a cached Java plan, pruning, and stored deletes.
 
-**Attempts.** None was implemented. The Java executor casts a string to the type of its slot in a cached plan, and the binder, pruning and stored deletes each evaluate it too.
-All must change together, or a `DELETE` and a `SELECT` with one condition would choose different rows. That also changes documented behavior, and no time was left to have it tested.
+**Fix.** A string with more decimals than its integer or `DECIMAL` context now means the numeric literal, in all four.
 
-**Test.** `CommonDecimalTypeTest.keepsTheDecimalsOfAString`, expected to fail.
+- `RoundedStrings` finds those casts in the bound plan, and `NumericStrings` replaces the strings. Equal strings can have different uses, so a probe gives each its own digits.
+- A Java slot that would round hands the statement to DuckDB.
+- Pruning and stored deletes share `NumericStrings.renderValue`.
+
+A string that no `DECIMAL` holds, or whose literal does not bind, as in `round(x, '1.5')`, is refused. Deletes that are already stored keep their rows.
+
+**Failed attempt.** The plan alone missed `x * coalesce('0.25', 1.0)`, and `'0.3' = 0 OR ...`, since the binder folds those constants. The first 32 uncast strings that the plan lacks are therefore probed as a parameter, unless they are in a list.
+
+**Cost.** A statement with a fractional string is planned once more, as one with a decimal is. One that needs the literal runs in DuckDB, and cannot define a materialized view.
+
+**Not changed.** A `VARCHAR` column or expression that is compared with a number is still cast to the number's type, as in DuckDB; so is a string that spells a whole list.
+
+**Tests.** `CommonDecimalTypeTest.keepsTheDecimalsOfAString` failed without the fix. `NumericStringTest` compares queries with three forms of delete. The differential test now gives its reference the same literals.

@@ -1,21 +1,26 @@
 # Some statements with wide decimals of two scales are refused
 
-- Status: open
+- Status: open for rare forms
 - Ids: the rest of atksql-7 and atksql-2
 - Rank: 3
 - Found by: an independent tester (a model), testing [the fix of rounded decimals](common-type-drops-decimals.md), and the fixer of those finds
 
-**Symptom.** Over HTTP, a statement that release 0.3.0 answered with rounded values is `INVALID_SQL` until it casts them to one type, if it:
+**Symptom.** Over HTTP, a statement that release 0.3.0 answered with rounded values is `INVALID_SQL` until it casts them to one type.
 
-- is longer than 256 KiB;
-- has an `UNPIVOT` of several values, or one that names its columns with strings;
-- unpacks `*COLUMNS(...)` into a list;
-- sorts a union that has a star or `BY NAME` by an operand's expression, or repeats a `GROUP BY` expression over a join with other qualifiers (both by reading).
+**Cause.** `CommonTypeOperands` could not mark those operands.
 
-A materialized view of 0.3.0 with such an expression still blocks a replacement of its table that gives its columns other ids or types (by reading).
+**Fixed.**
 
-**Cause.** `CommonTypeOperands` cannot mark those operands. The length limit bounds the heap for the syntax tree and the plan of the probe, so it was not raised.
+- A statement above 256 KiB. The heap for its syntax tree is reserved as for any other, so only the markers need a limit: 100,000 operands.
+- An `UNPIVOT` that names its columns with strings, and `*COLUMNS(...)` in a list or a function. DuckDB accepts no `IS NULL` inside the latter, so the marker is now an equality.
+- A `GROUP BY` expression that a join repeats with other qualifiers.
 
-**Why the fix stays.** The refusal applies nothing and names the remedy; the old answer was silently wrong.
+**Still open.**
 
-**Test.** `CommonDecimalTypeTest.keepsTheLargestScaleInALongStatement`, expected to fail.
+- An `UNPIVOT` of several values. Casts were tried: DuckDB accepts only bare columns in its tuples. Casting the source's columns instead would change those that also belong to another value.
+- A union with `BY NAME`, or with a star before the item, that is sorted by an operand's expression (by reading).
+- A materialized view of 0.3.0 with such an expression blocks a replacement of its table that gives its columns other ids or types (by reading).
+
+The refusal applies nothing and names the remedy; the old answer was silently wrong.
+
+**Tests.** `CommonDecimalTypeTest.keepsTheLargestScaleInALongStatement` failed without the fix. `keepsTheLargestScaleInAnUnpivotOfSeveralValues` is expected to fail.

@@ -148,6 +148,7 @@ class CommonDecimalTypeTest extends WarehouseTestBase {
         SELECT id, k, x FROM d.t UNPIVOT (x FOR k IN (wide AS w, fine)) ORDER BY x => [2|fine|0.001, 1|w|1.250, 1|fine|1.251]
         UNPIVOT (SELECT wide, fine FROM d.t) ON wide, fine INTO NAME k VALUE x ORDER BY x => [fine|0.001, wide|1.250, fine|1.251]
         UNPIVOT (SELECT id, wide, fine FROM d.t) ON COLUMNS(* EXCLUDE id) INTO NAME k VALUE x ORDER BY x => [2|fine|0.001, 1|wide|1.250, 1|fine|1.251]
+        SELECT k, x FROM d.t UNPIVOT (x FOR k IN ('wide', 'fine')) ORDER BY x => [fine|0.001, wide|1.250, fine|1.251]
         UNPIVOT (SELECT wide, fine FROM d.t) ON * INTO NAME k VALUE x ORDER BY x => [fine|0.001, wide|1.250, fine|1.251]
         """);
   }
@@ -198,24 +199,60 @@ class CommonDecimalTypeTest extends WarehouseTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/string-beside-decimal-is-rounded.md",
-      withExceptions = AssertionError.class)
   void keepsTheDecimalsOfAString() {
     assertThat(warehouse.query("SELECT coalesce(wide, '0.001') FROM d.t WHERE id = 2"))
         .containsExactly("0.001");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/wide-decimals-are-refused.md",
-      withExceptions = LockstepException.class)
   void keepsTheLargestScaleInALongStatement() {
     assertThat(
             warehouse.query(
                 "SELECT coalesce(wide, fine) FROM d.t WHERE id = 2 AND day::TEXT IS DISTINCT FROM '%s'"
                     .formatted("x".repeat(256 << 10))))
         .containsExactly("0.001");
+  }
+
+  @Test
+  void keepsTheLargestScaleBesideALongList() {
+    String ids = IntStream.range(2, 50_000).mapToObj(Integer::toString).collect(joining(", "));
+
+    assertResults(
+        "SELECT coalesce(wide, fine) FROM d.t WHERE id IN (%s) => [0.001]".formatted(ids));
+  }
+
+  @Test
+  void keepsTheLargestScaleInUnpackedColumns() {
+    assertResults(
+        """
+        SELECT list_max([*COLUMNS('wide|fine')]) FROM d.t ORDER BY id => [1.251, 0.001]
+        SELECT coalesce(*COLUMNS(['wide', 'fine'])) FROM d.t ORDER BY id => [1.250, 0.001]
+        """);
+  }
+
+  @Test
+  void repeatsAGroupKeyOfAJoinWithOtherQualifiers() {
+    assertResults(
+        "SELECT coalesce(t.wide, fine) FROM d.t t, range(2) r GROUP BY coalesce(wide, t.fine) ORDER BY 1 => [0.001, 1.250]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/wide-decimals-are-refused.md",
+      withExceptions = LockstepException.class)
+  void keepsTheLargestScaleInAnUnpivotOfSeveralValues() {
+    assertThat(
+            warehouse.query(
+                "SELECT max(x) FROM (FROM d.t, (SELECT 7 AS n)) UNPIVOT ((x, y) FOR k IN ((wide, id), (fine, n)))"))
+        .containsExactly("1.251");
+  }
+
+  @Test
+  void sortsAUnionWithAStarByAnExpressionOfItsOperand() {
+    assertThat(
+            warehouse.query(
+                "SELECT wide + 0, * FROM (SELECT wide FROM d.t WHERE id = 1) UNION ALL SELECT 0.001, 1 ORDER BY wide + 0"))
+        .containsExactly("0.001|1.00", "1.250|1.25");
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.lockstep.executor.expression.Expression.ColumnRef;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.Expression.Parameter;
 import dev.lockstep.scan.vector.Batch;
+import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +27,7 @@ public final class Constants {
     return switch (expression) {
       case Parameter(int index, ValueType type) -> {
         checkSupported(parameters.get(index).size() == 1, "list outside IN");
-        yield cast(parameters.get(index).getFirst(), type);
+        yield castParameter(parameters.get(index).getFirst(), type);
       }
       case Call call -> {
         List<Expression> arguments = new ArrayList<>(call.arguments().size());
@@ -47,13 +48,24 @@ public final class Constants {
       Expression element, List<List<Constant>> parameters) {
     return switch (element) {
       case Parameter(int index, ValueType type) ->
-          Lists.transform(parameters.get(index), value -> cast(value, type));
+          Lists.transform(parameters.get(index), value -> castParameter(value, type));
       case Call call when call.name().equals("cast") ->
           Lists.transform(
               foldElements(call.arguments().getFirst(), parameters),
               value -> foldCall(new Call("cast", List.of(value), call.type())));
       default -> List.of(fold(element, parameters));
     };
+  }
+
+  /** A string with more decimals than its slot needs a plan with other types. */
+  private static Constant castParameter(Constant value, ValueType type) {
+    Constant result = cast(value, type);
+    if (type.kind() == ValueType.Kind.DECIMAL && value.value() instanceof String text) {
+      checkSupported(
+          new BigDecimal(text).stripTrailingZeros().scale() <= type.scale(),
+          "string with more decimals than its context");
+    }
+    return result;
   }
 
   public static Constant cast(Constant constant, ValueType type) {

@@ -14,6 +14,7 @@ import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.query.sql.CommonTypeOperands;
 import dev.lockstep.query.sql.CommonTypeOperands.Column;
+import dev.lockstep.query.sql.NumericStrings;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.math.BigInteger;
@@ -30,7 +31,7 @@ import java.util.regex.Pattern;
 /**
  * Keeps the decimals of values whose common type would need more than 38 digits. DuckDB gives up
  * the scale there, so that 0.001 beside a sum of cents becomes 0.00. With the largest scale, a
- * value is either exact or an overflow error.
+ * value is either exact or an overflow error. {@link RoundedStrings} get their own scale first.
  */
 final class DecimalScales {
   private static final int MAX_PRECISION = 38;
@@ -38,8 +39,11 @@ final class DecimalScales {
   /** A cast can widen the operands of an outer construct, so each level of nesting takes a pass. */
   private static final int MAX_PASS_COUNT = 16;
 
-  private static final int MAX_REWRITTEN_LENGTH = 256 << 10;
-  private static final Pattern DECIMAL_SYNTAX = Pattern.compile("(?i)dec|numeric|\\d\\.|\\.\\d");
+  /** Bounds the heap for the markers that a probe adds to the syntax tree. */
+  private static final int MAX_OPERAND_COUNT = 100_000;
+
+  private static final Pattern DECIMAL_SYNTAX =
+      Pattern.compile("(?i)dec|numeric|\\d\\.|\\.\\d|\\de-");
 
   /** Random, so that no string of a statement contains it. */
   private static final String RELATION_PREFIX =
@@ -65,28 +69,54 @@ final class DecimalScales {
   /** Returns whether {@code sql}, which reads no table, needs {@link #widenOperands}. */
   static boolean roundsValue(Execution execution, String sql) {
     DecimalScales scales = new DecimalScales(execution, new ExposedRelations(execution));
-    return findLoss(scales.readPlans(_ -> sql)).isPresent();
+    JsonNode plans = scales.readPlans(_ -> sql);
+    return findLoss(plans).isPresent() || !scales.findRoundedStrings(sql, plans).isEmpty();
   }
 
   private Optional<BoundStatement.Renderer> rewriteStatement(BoundStatement.Renderer statement) {
-    Optional<String> loss = findLoss(readPlans(statement));
-    if (loss.isEmpty()) {
+    JsonNode plans = readPlans(statement);
+    if (plans.isEmpty()) {
       return Optional.empty();
     }
     String sql =
         exposedRelations.replaceRelations(
             statement.render(scan -> addRelation(subqueries -> subqueries.renderScan(scan))),
             relation -> addRelation(_ -> relation));
+    RoundedStrings strings = findRoundedStrings(sql, plans);
+    if (!strings.isEmpty()) {
+      sql = strings.convertStrings(execution);
+      plans = readPlans(createRenderer(sql));
+    }
+    Optional<String> loss = findLoss(plans);
+    if (loss.isPresent()) {
+      return Optional.of(castOperands(sql, loss.get()));
+    }
+    return strings.isEmpty() ? Optional.empty() : Optional.of(createRenderer(sql));
+  }
+
+  private RoundedStrings findRoundedStrings(String sql, JsonNode plans) {
+    return RoundedStrings.findStrings(
+        sql,
+        plans,
+        probe -> serializePlans(Lexer.tokenize(renderWithStubs(createRenderer(probe)))));
+  }
+
+  private BoundStatement.Renderer castOperands(String sql, String loss) {
     Map<String, List<Column>> columnsByMarker = Map.of();
-    for (int pass = 0; pass < MAX_PASS_COUNT && sql.length() <= MAX_REWRITTEN_LENGTH; pass++) {
+    for (int pass = 0; pass < MAX_PASS_COUNT; pass++) {
+      CommonTypeOperands operands = new CommonTypeOperands(execution, sql);
+      if (operands.countOperands() > MAX_OPERAND_COUNT) {
+        break;
+      }
       Map<String, List<Column>> probed = new HashMap<>();
-      collectOperands(readPlans(addCasts(sql, columnsByMarker, /* isProbe= */ true)), probed);
+      collectOperands(readPlans(addCasts(operands, columnsByMarker, /* isProbe= */ true)), probed);
       // Until the types are stable, a cast can have the scale of an operand that was rounded.
       if (probed.equals(columnsByMarker)) {
-        BoundStatement.Renderer widened = addCasts(sql, probed, /* isProbe= */ false);
+        BoundStatement.Renderer widened =
+            addCasts(new CommonTypeOperands(execution, sql), probed, /* isProbe= */ false);
         JsonNode plans = readPlans(widened);
         if (!plans.isEmpty() && findLoss(plans).isEmpty()) {
-          return Optional.of(widened);
+          return widened;
         }
         break;
       }
@@ -95,7 +125,7 @@ final class DecimalScales {
     throw new LockstepException(
         ErrorCode.INVALID_SQL,
         "the statement would round %s, its common type with another value; cast both to one DECIMAL type"
-            .formatted(loss.get()));
+            .formatted(loss));
   }
 
   private String addRelation(BoundStatement.Renderer relation) {
@@ -104,10 +134,12 @@ final class DecimalScales {
   }
 
   private BoundStatement.Renderer addCasts(
-      String original, Map<String, List<Column>> columnsByMarker, boolean isProbe) {
-    String sql =
-        new CommonTypeOperands(execution, original)
-            .renderCasts(columnsByMarker, DecimalScales::chooseType, isProbe);
+      CommonTypeOperands operands, Map<String, List<Column>> columnsByMarker, boolean isProbe) {
+    return createRenderer(
+        operands.renderCasts(columnsByMarker, DecimalScales::chooseType, isProbe));
+  }
+
+  private BoundStatement.Renderer createRenderer(String sql) {
     return subqueries -> {
       Function<String, String> renderer =
           index -> relations.get(Integer.parseInt(index)).render(subqueries);
@@ -120,12 +152,20 @@ final class DecimalScales {
 
   /** Returns no plans for a statement without decimals. Execution reports a statement's errors. */
   private JsonNode readPlans(BoundStatement.Renderer statement) {
-    String sql = exposedRelations.replaceWithStubs(statement.render(BoundScan::renderEmpty));
+    String sql = renderWithStubs(statement);
     List<Token> tokens = DECIMAL_SYNTAX.matcher(sql).find() ? Lexer.tokenize(sql) : List.of();
     if (tokens.stream().noneMatch(DecimalScales::isDecimalSyntax)
         || SerializedPlans.hasParameter(tokens)) {
       return MissingNode.getInstance();
     }
+    return serializePlans(tokens);
+  }
+
+  private String renderWithStubs(BoundStatement.Renderer statement) {
+    return exposedRelations.replaceWithStubs(statement.render(BoundScan::renderEmpty));
+  }
+
+  private JsonNode serializePlans(List<Token> tokens) {
     try {
       return SerializedPlans.readPlans(execution, tokens);
     } catch (LockstepException e) {
@@ -140,6 +180,7 @@ final class DecimalScales {
 
   private static boolean isDecimalSyntax(Token token) {
     return (token.kind() == Token.Kind.NUMBER && token.text().contains("."))
+        || NumericStrings.getScale(token) > 0
         || token.text().matches("(?i)\"?(dec|decimal|numeric)\"?");
   }
 
@@ -181,7 +222,7 @@ final class DecimalScales {
   }
 
   private static void collectOperands(JsonNode node, Map<String, List<Column>> columnsByMarker) {
-    String marker = node.at("/case_checks/0/when_expr/children/0/value/value").asText();
+    String marker = node.at("/case_checks/0/when_expr/children/0/children/0/value/value").asText();
     if (getName(node).equals("CASE_EXPR") && marker.startsWith(CommonTypeOperands.MARKER_PREFIX)) {
       List<Column> columns = columnsByMarker.computeIfAbsent(marker, _ -> new ArrayList<>());
       Column column = new Column(node.at("/else_expr/alias").asText(), getType(node));

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.CharMatcher;
 import dev.lockstep.query.sql.CommonTypeOperands;
+import dev.lockstep.query.sql.NumericStrings;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -113,7 +114,8 @@ final class JsonProbe {
 
   /**
    * A type depends on the digits on each side of a point, and on a scale as in {@code round(x, 2)}.
-   * Trailing zeros decide whether {@link DecimalScales} finds a constant rounded.
+   * Trailing zeros decide whether {@link DecimalScales} finds a constant rounded, as the decimals
+   * of a string do.
    */
   private static String getShape(Token token, boolean hasArguments) {
     String text = token.text();
@@ -124,6 +126,8 @@ final class JsonProbe {
           : CharMatcher.inRange('0', '9').replaceFrom(digits, '9')
               + text.substring(digits.length());
     }
-    return token.isIdentifier() || token.kind() == Token.Kind.SYMBOL ? text : token.kind().name();
+    return token.isIdentifier() || token.kind() == Token.Kind.SYMBOL
+        ? text
+        : token.kind().name() + NumericStrings.getScale(token);
   }
 }

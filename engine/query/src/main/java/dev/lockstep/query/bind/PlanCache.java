@@ -181,7 +181,8 @@ public final class PlanCache {
       checkSupported(!binder.hasRewrittenRows(), "whole row of a renamed table");
       checkSupported(!binder.castsJsonNumbers(), "JSON value compared without a cast");
       checkSupported(
-          !binder.hasWidenedDecimals(), "wide decimals of different scales without a cast");
+          !binder.hasWidenedDecimals(),
+          "wide decimals of different scales, or a string with more decimals, without a cast");
       checkSupported(sql.length() <= MAX_EXPANDED_LENGTH, "long statement");
       return binder.hasNarrowedParameters()
           ? Optional.empty()

@@ -56,13 +56,18 @@ public final class CommonTypeOperands {
     this.execution = execution;
     this.query = Ast.parse(execution, sql);
     Ast.listNodes(query).forEach(SetOperationKeys::replaceWithOrdinals);
-    collectGroups(query, 0, "");
+    collectGroups(query, 0, Map.of());
   }
 
-  private void collectGroups(JsonNode node, int outerQueryId, String outerAlias) {
+  public int countOperands() {
+    return groups.stream().mapToInt(group -> group.operands.size()).sum();
+  }
+
+  private void collectGroups(JsonNode node, int outerQueryId, Map<String, String> outerQualifiers) {
     int queryId = node.has("cte_map") ? getGroupId(List.of(groupIds.size())) : outerQueryId;
-    String alias = node.has("cte_map") ? node.at("/from_table/alias").asText() : outerAlias;
-    node.forEach(child -> collectGroups(child, queryId, alias));
+    Map<String, String> qualifiers =
+        node.has("cte_map") ? findSoleQualifiers(node) : outerQualifiers;
+    node.forEach(child -> collectGroups(child, queryId, qualifiers));
     for (List<JsonNode> operands :
         listOperandLists(node).stream().flatMap(CommonTypeOperands::addFieldLists).toList()) {
       // An expression that GROUP BY repeats must stay equal to it.
@@ -71,7 +76,7 @@ public final class CommonTypeOperands {
               node.has("class")
                   ? List.of(
                       queryId,
-                      Lists.transform(operands, each -> listUnqualifiedScalars(each, alias))
+                      Lists.transform(operands, each -> listUnqualifiedScalars(each, qualifiers))
                           .toString())
                   : List.of(groupIds.size()));
       groups.add(
@@ -80,7 +85,10 @@ public final class CommonTypeOperands {
                   .mapToObj(
                       index ->
                           new Operand(
-                              (ObjectNode) operands.get(index),
+                              (ObjectNode)
+                                  (isUnpack(operands.get(index))
+                                      ? operands.get(index).at("/children/0")
+                                      : operands.get(index)),
                               MARKER_PREFIX + id + "_" + index,
                               !operands.get(index).has("class"),
                               index == 0
@@ -89,14 +97,48 @@ public final class CommonTypeOperands {
               Ast.getText(node, "setop_type").equals("UNION_BY_NAME"),
               Set.of("EXPRESSION_LIST", "ARRAY_CONSTRUCTOR", "PIVOT")
                       .contains(Ast.getText(node, "type"))
-                  || Ast.getFunctionName(node).equals("list_value")));
+                  || Ast.getFunctionName(node).equals("list_value")
+                  || operands.stream().anyMatch(CommonTypeOperands::isUnpack)));
     }
   }
 
-  private static List<String> listUnqualifiedScalars(JsonNode expression, String tableAlias) {
-    return Ast.listScalars(expression).stream()
-        .filter(scalar -> !scalar.equalsIgnoreCase("column_names=" + tableAlias))
-        .toList();
+  /** Matches {@code *COLUMNS(...)}, whose child stands for several operands. */
+  private static boolean isUnpack(JsonNode operand) {
+    return Ast.hasType(operand, "OPERATOR_UNPACK");
+  }
+
+  /** Returns the table of each column name that {@code select} qualifies with only one table. */
+  private static Map<String, String> findSoleQualifiers(JsonNode select) {
+    Set<String> aliases =
+        Ast.listNodes(select.path("from_table"), node -> !node.has("cte_map")).stream()
+            .filter(Ast::isRelation)
+            .map(table -> Identifiers.normalize(Ast.getText(table, "alias")))
+            .collect(Collectors.toSet());
+    Map<String, String> qualifiers = new HashMap<>();
+    for (JsonNode node : ColumnUsage.listOwnNodes(select)) {
+      List<String> path = getPath(node);
+      if (path.size() > 1 && aliases.contains(path.getFirst())) {
+        qualifiers.merge(
+            path.get(1), path.getFirst(), (first, second) -> first.equals(second) ? first : "");
+      }
+    }
+    return qualifiers;
+  }
+
+  private static List<String> getPath(JsonNode column) {
+    return Lists.transform(Ast.getTexts(column.path("column_names")), Identifiers::normalize);
+  }
+
+  private static List<String> listUnqualifiedScalars(
+      JsonNode expression, Map<String, String> qualifiers) {
+    JsonNode copy = expression.deepCopy();
+    for (ObjectNode node : Ast.listNodes(copy)) {
+      List<String> path = getPath(node);
+      if (path.size() > 1 && path.getFirst().equals(qualifiers.get(path.get(1)))) {
+        node.withArray("column_names").remove(0);
+      }
+    }
+    return Ast.listScalars(copy);
   }
 
   /**
@@ -160,17 +202,28 @@ public final class CommonTypeOperands {
           IntStream.range(0, rows.path(0).size())
               .mapToObj(index -> rows.valueStream().map(row -> row.path(index)).toList())
               .toList();
+      // With several values, DuckDB accepts only columns.
       case "PIVOT" ->
-          node.path("unpivot_names").size() == 1
-              ? List.of(
-                  node.at("/pivots/0/entries")
-                      .valueStream()
-                      .map(entry -> entry.path("star_expr"))
-                      .filter(JsonNode::isObject)
-                      .toList())
-              : List.of();
+          node.path("unpivot_names").size() == 1 ? List.of(listUnpivotedColumns(node)) : List.of();
       default -> List.of();
     };
+  }
+
+  /** Turns each string into the column that it names. */
+  private static List<JsonNode> listUnpivotedColumns(JsonNode unpivot) {
+    List<JsonNode> columns =
+        unpivot
+            .at("/pivots/0/entries")
+            .valueStream()
+            .map(entry -> entry.path("star_expr"))
+            .filter(JsonNode::isObject)
+            .toList();
+    for (JsonNode column : columns) {
+      if (column.at("/literal/kind").asText().equals("STRING")) {
+        Ast.replaceWithColumn((ObjectNode) column, column.at("/literal/text").asText());
+      }
+    }
+    return columns;
   }
 
   private void markOperand(Operand operand) {
@@ -187,8 +240,8 @@ public final class CommonTypeOperands {
     // The binder would fold a constant list with its marker, unless that is volatile.
     ObjectNode marked =
         parseExpression(
-            "CASE WHEN '' IS NULL THEN %s END".formatted(operand.isList ? "error('')" : "NULL"));
-    marked.withObject("/case_checks/0/when_expr/children/0/literal").put("text", operand.marker);
+            "CASE WHEN '' = '' THEN %s END".formatted(operand.isList ? "error('')" : "NULL"));
+    marked.withObject("/case_checks/0/when_expr/left/literal").put("text", operand.marker);
     wrapExpression(node, marked, "else_expr");
   }
 

@@ -59,7 +59,10 @@ public final class ConstantFolder {
   }
 
   public Folded castConstant(Folded constant, ColumnType type) {
-    String sql = SqlLiterals.cast(constant.sql(), type);
+    String sql =
+        constant.value() instanceof Constant.Untyped string
+            ? NumericStrings.renderValue(string, type)
+            : SqlLiterals.cast(constant.sql(), type);
     return constant.value() instanceof Constant.Untyped(_, String text)
             && type.kind() == TypeKind.VARCHAR
         ? new Folded(sql, Constant.of(TypeKind.VARCHAR, text))

@@ -148,8 +148,8 @@ public final class FilterBinder {
             constants.stream()
                 .map(
                     value ->
-                        value instanceof Constant.Untyped(String sql, _)
-                            ? evaluate(SqlLiterals.cast(sql, type))
+                        value instanceof Constant.Untyped string
+                            ? evaluate(NumericStrings.renderValue(string, type))
                             : value)
                 .map(value -> isYear ? toStartOfYear(value) : value)
                 .toList());
@@ -234,8 +234,8 @@ public final class FilterBinder {
     return switch (constant) {
       case Constant.Untyped(_, String text) when kind == TypeKind.VARCHAR ->
           new Bracket(Value.ofString(text), Value.ofString(text));
-      case Constant.Untyped(String sql, _) ->
-          findBracket(type, evaluate(SqlLiterals.cast(sql, type)));
+      case Constant.Untyped string ->
+          findBracket(type, evaluate(NumericStrings.renderValue(string, type)));
       case Constant.Exact(BigDecimal value) when integral || kind == TypeKind.DECIMAL ->
           bracketDecimal(value, type.scale());
       case Constant.Exact(BigDecimal value) when floating -> bracketDouble(value.doubleValue());
