@@ -37,14 +37,16 @@ Found by: an independent tester (a model), testing this fix.
 - atksql-7, rank 3: `UNPIVOT`, fields of structs, the `ORDER BY sum(x)` of a union, and a `GROUP BY` expression with other qualifiers were refused.
   The first two are now operands, such a key becomes an ordinal (`SetOperationKeys`), and the alias of a query's only table is ignored when expressions are matched.
 
-Each has a test in `CommonDecimalTypeTest` that failed without the fix, and the three scripts hold. [Some refusals](wide-decimals-are-refused.md) remain, and [strings](string-beside-decimal-is-rounded.md) are rounded.
+Each has a test in `CommonDecimalTypeTest` that failed without the fix, and the three scripts hold. [Some refusals](wide-decimals-are-refused.md) remain, and [strings](string-beside-decimal-is-rounded.md) have their own fix.
 
 ## Cost
 
 A statement with a decimal is planned once more: per shape if Java runs it, else each time. One that needs the casts runs in DuckDB, reads no partial aggregates, and cannot define a materialized view.
 An `INSERT` of 100 to 1,000 rows of 20 decimals took 10% to 40% longer than in release 0.3.0, in one run on busy cores.
-`DESCRIBE` and `information_schema.columns` show DuckDB's scale for such a column of a view, and a set operation with such casts numbers a repeated column name. A statement that has no serialized plan for another reason is not checked; none is known. Neither are constants that are evaluated before the plan exists: a branch of an `OR` that reads no column, and the constant list of `contains`, if they have a 38-digit constant.
+`DESCRIBE` and `information_schema.columns` show DuckDB's scale for such a column of a view, and a set operation with such casts numbers a repeated column name. A statement that has no serialized plan for another reason is not checked; none is known. Neither are constants that are evaluated before the plan exists: an operand of arithmetic or a branch of an `OR` that reads no column, and the constant list of `contains`, if they have a 38-digit constant.
 
 ## Test
+
+The differential test at first skipped every statement that DuckDB rounds. Its generators now mark the operands, and `ExactStatements` gives the reference explicit casts. If the reference still rounds, the cluster must refuse.
 
 `CommonDecimalTypeTest`. `NumericLimitsTest.keepsTheDecimalsOfAValueBesideAWideDecimalOverHttp` failed without the fix. `ConditionMeaningTest.deletesTheRowsThatAListOfDecimalsSelects` had expected `v IN [0.001, 7]` to delete the row with 0. The other half of K20 is [the key of a numeric](numeric-key-has-64-decimals.md).

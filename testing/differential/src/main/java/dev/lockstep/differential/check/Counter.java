@@ -12,12 +12,14 @@ public enum Counter {
   OLD_VERSION_READS,
   /** Queries that were compared a second time, in DuckDB. The other counters omit that run. */
   FORCED_FALLBACKS,
+  /** Queries whose reference needed casts or numeric literals to keep its decimals. */
+  EXACT_CASTS,
   /** Statements that both sides refused. */
   SHARED_ERRORS,
   /** Statements that the cluster refused because they order JSON values. */
   JSON_ORDER_REFUSALS,
-  /** Statements that were not compared, because DuckDB rounds a decimal to a common type. */
-  ROUNDED_REFERENCES,
+  /** Statements that the cluster refused because FULL JOIN would round a merged column. */
+  ROUNDING_REFUSALS,
   /** Statements that the cluster refused, and that have an expression that fails on a live row. */
   ORDER_DEPENDENT_ERRORS
 }

@@ -35,7 +35,7 @@ public record DifferentialRun(
   private static final Map<Counter, Integer> MAX_PERCENTAGES =
       Map.of(
           Counter.JSON_ORDER_REFUSALS, 5,
-          Counter.ROUNDED_REFERENCES, 2,
+          Counter.ROUNDING_REFUSALS, 1,
           Counter.ORDER_DEPENDENT_ERRORS, 5,
           Counter.SHARED_ERRORS, 10);
 

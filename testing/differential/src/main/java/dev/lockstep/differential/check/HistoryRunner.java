@@ -7,7 +7,9 @@ import dev.lockstep.differential.engine.ClusterClient;
 import dev.lockstep.differential.engine.ClusterDataset;
 import dev.lockstep.differential.engine.Outcome;
 import dev.lockstep.differential.engine.ReferenceDatabase;
+import dev.lockstep.differential.engine.ReferenceDatabase.PlannedWrite;
 import dev.lockstep.differential.engine.ReferencePlan;
+import dev.lockstep.differential.history.DecimalOperands;
 import dev.lockstep.differential.history.Query;
 import dev.lockstep.differential.history.Statement;
 import dev.lockstep.differential.history.Step;
@@ -128,14 +130,17 @@ final class HistoryRunner {
   }
 
   private Expectation computeExpectation(Query query) throws SQLException {
+    String exactSql = reference.addExactCasts(query.unlimited().referenceSql());
+    if (!exactSql.equals(DecimalOperands.removeMarks(query.unlimited().referenceSql()))) {
+      counters.add(Counter.EXACT_CASTS);
+    }
     // DuckDB's optimizer copies a filter across a join's equality, where it can fail on rows
     // without a match.
     boolean mayFail =
         reference.hasFailingRow(query.unlimited())
             || (!query.unlimited().errorProbes().isEmpty()
-                && isEvaluationError(
-                    reference.runOptimizedQuery(query.unlimited().referenceSql())));
-    String sql = mayFail ? query.unlimited().guardedSql() : query.unlimited().referenceSql();
+                && isEvaluationError(reference.runOptimizedQuery(exactSql)));
+    String sql = mayFail ? reference.addExactCasts(query.unlimited().guardedSql()) : exactSql;
     Expectation expectation = createExpectation(query, sql, mayFail);
     if (!(expectation.outcome() instanceof Outcome.Failure failure)) {
       return expectation;
@@ -180,10 +185,8 @@ final class HistoryRunner {
       counters.add(Counter.JSON_ORDER_REFUSALS);
       return Optional.empty();
     }
-    if (expectation.roundsDecimal()
-        && (outcome instanceof Outcome.Rows || refusesRounding(outcome))) {
-      counters.add(Counter.ROUNDED_REFERENCES);
-      return Optional.empty();
+    if (expectation.roundsDecimal()) {
+      return checkRoundingRefusal(outcome, counters);
     }
     if (isEvaluationError(outcome)
         && outcome instanceof Outcome.Failure failure
@@ -209,21 +212,21 @@ final class HistoryRunner {
   private Optional<Mismatch> checkWrite(Step.Write write)
       throws IOException, InterruptedException, SQLException {
     boolean mayFail = write.referenceStatements().stream().anyMatch(reference::hasFailingRow);
-    List<String> statements =
+    List<String> originals =
         write.referenceStatements().stream()
             .map(mayFail ? Statement::guardedSql : Statement::referenceSql)
             .toList();
-    List<ReferencePlan> plans = reference.readPlans(statements);
-    if (plans.stream().anyMatch(ReferencePlan::roundsDecimal)) {
-      // Neither side applies it, so later statements on a view that it creates fail on both.
-      counters.add(Counter.ROUNDED_REFERENCES);
-      return Optional.empty();
-    }
+    List<PlannedWrite> planned = reference.planWrites(originals);
+    List<String> statements = planned.stream().map(PlannedWrite::sql).toList();
+    List<ReferencePlan> plans = planned.stream().map(PlannedWrite::plan).toList();
     Outcome actual =
         dataset.commitOperations(write.operations().stream().map(this::addRestoreVersion).toList());
     if (refusesJsonOrder(actual) && plans.stream().anyMatch(ReferencePlan::ordersJson)) {
       counters.add(Counter.JSON_ORDER_REFUSALS);
       return Optional.empty();
+    }
+    if (plans.stream().anyMatch(ReferencePlan::roundsDecimal)) {
+      return checkRoundingRefusal(actual, counters);
     }
     if (mayFail && isEvaluationError(actual)) {
       counters.add(Counter.ORDER_DEPENDENT_ERRORS);
@@ -237,7 +240,26 @@ final class HistoryRunner {
         expected = reference.runTransaction(guarded.get());
       }
     }
+    if (expected instanceof Outcome.Committed) {
+      reference.updateViews(originals);
+    }
     return compareErrors(expected, actual, counters);
+  }
+
+  /**
+   * No cast can keep the decimals of a column that FULL JOIN merges, so the cluster must refuse.
+   */
+  private static Optional<Mismatch> checkRoundingRefusal(
+      Outcome outcome, Multiset<Counter> counters) {
+    if (refusesRounding(outcome)) {
+      counters.add(Counter.ROUNDING_REFUSALS);
+      return Optional.empty();
+    }
+    return Optional.of(
+        outcome instanceof Outcome.Failure failure
+            ? new Mismatch(Mismatch.Kind.UNEXPECTED_ERROR, failure.message())
+            : new Mismatch(
+                Mismatch.Kind.MISSING_ERROR, "DuckDB rounds a decimal despite the casts"));
   }
 
   private static Optional<Mismatch> compareErrors(

@@ -15,6 +15,7 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,7 +45,12 @@ public final class ReferenceDatabase implements AutoCloseable {
       WHERE schema_name = current_schema() AND data_type IN ('FLOAT', 'DOUBLE')
       """;
 
+  private static final Pattern CREATE_VIEW = Pattern.compile("CREATE OR REPLACE VIEW (\\S+)");
+
   private final Connection connection;
+
+  /** By name. Each view follows those that it reads. */
+  private final Map<String, String> viewDefinitions = new LinkedHashMap<>();
 
   public ReferenceDatabase() throws SQLException {
     Properties properties = new Properties();
@@ -188,25 +194,51 @@ public final class ReferenceDatabase implements AutoCloseable {
     return ReferencePlan.readPlan(connection, sql);
   }
 
-  /**
-   * Returns the plans of {@code statements}, each after the effects of those before it, and changes
-   * nothing.
-   */
-  public List<ReferencePlan> readPlans(List<String> statements) throws SQLException {
-    List<ReferencePlan> plans = new ArrayList<>();
+  /** Returns {@code sql} with the casts that keep the decimals of its values. */
+  public String addExactCasts(String sql) throws SQLException {
+    return ExactStatements.addCasts(connection, sql);
+  }
+
+  /** A statement after {@link #addExactCasts}, and its plan. */
+  public record PlannedWrite(String sql, ReferencePlan plan) {}
+
+  /** Plans {@code statements}, each after the effects of those before it, and changes nothing. */
+  public List<PlannedWrite> planWrites(List<String> statements) throws SQLException {
+    List<PlannedWrite> writes = new ArrayList<>();
     executeSql("BEGIN");
-    try {
-      for (String sql : statements) {
-        plans.add(readPlan(sql));
-        if (plans.size() < statements.size()) {
+    for (String original : statements) {
+      String sql = addExactCasts(original);
+      writes.add(new PlannedWrite(sql, readPlan(sql)));
+      try {
+        if (writes.size() < statements.size()) {
           executeSql(sql);
         }
+      } catch (SQLException _) {
+        // The write fails here again, unless a constant is removed from it.
+        executeSql("ROLLBACK; BEGIN");
       }
-    } catch (SQLException _) {
-      // No statement after a failed one runs.
     }
     executeSql("ROLLBACK");
-    return plans;
+    return writes;
+  }
+
+  /**
+   * Records the views among the committed {@code statements}. A view follows the types of its
+   * tables, so a change of a type gives it other casts.
+   */
+  public void updateViews(List<String> statements) throws SQLException {
+    for (String sql : statements) {
+      Matcher view = CREATE_VIEW.matcher(sql);
+      if (view.lookingAt()) {
+        viewDefinitions.put(requireNonNull(view.group(1)), sql);
+      }
+    }
+    if (statements.stream().anyMatch(sql -> sql.contains(" ALTER COLUMN "))) {
+      for (String definition : viewDefinitions.values()) {
+        // This fails for a view that has lost a column, which no statement reads again.
+        executeTransaction(List.of(addExactCasts(definition)));
+      }
+    }
   }
 
   /** Shows which errors the optimizer can cause. Its rows are no reference. */

@@ -4,13 +4,17 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.lockstep.differential.history.DecimalOperands.Wrapper;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -28,6 +32,10 @@ public final class ReferencePlan {
       Pattern.compile("[<>]=?|min|max|least|greatest|median|quantile(_disc)?");
   private static final Pattern ORDERS_SECOND_ARGUMENT =
       Pattern.compile("arg_?(min|max)|(min|max)_by");
+
+  private static final String PROBE_PREFIX = "operand of group ";
+
+  record DecimalType(int precision, int scale) {}
 
   private final List<JsonNode> nodes = new ArrayList<>();
 
@@ -73,8 +81,8 @@ public final class ReferencePlan {
   }
 
   /**
-   * Returns whether DuckDB rounds a value to a common type of 38 digits, so that its result is no
-   * reference. The generators write no such cast.
+   * Returns whether DuckDB rounds a value to a common type of 38 digits, which the cluster must
+   * never do. The generators write no such cast.
    */
   public boolean roundsDecimal() {
     return nodes.stream()
@@ -84,6 +92,49 @@ public final class ReferencePlan {
                 cast.at("/return_type/type_info/width").asInt() == 38
                     && cast.at("/return_type/type_info/scale").asInt()
                         < cast.at("/arguments/0/type_info/scale").asInt());
+  }
+
+  /** Returns the text around an operand whose type {@link #getOperandTypes} then finds. */
+  static Wrapper createProbe(int groupId) {
+    // The volatile call keeps the binder from folding a constant operand.
+    return new Wrapper(
+        "CASE WHEN false THEN error('%s%d') ELSE ".formatted(PROBE_PREFIX, groupId), " END");
+  }
+
+  /** Returns the types of the probed operands by the id of their group. */
+  Map<Integer, List<DecimalType>> getOperandTypes() {
+    Map<Integer, List<DecimalType>> types = new HashMap<>();
+    for (JsonNode node : nodes) {
+      JsonNode branch = node.at("/case_checks/0/then_expr");
+      while (getFunctionName(branch).matches("__cast|error")) {
+        branch = branch.at("/children/0");
+      }
+      String text = branch.at("/value/value").asText();
+      if (text.startsWith(PROBE_PREFIX)) {
+        int groupId = Integer.parseInt(text.substring(PROBE_PREFIX.length()));
+        findDecimalType(node)
+            .ifPresent(type -> types.computeIfAbsent(groupId, _ -> new ArrayList<>()).add(type));
+      }
+    }
+    return types;
+  }
+
+  /** Returns the DECIMAL type to which each string is cast. */
+  Map<String, DecimalType> getStringTypes() {
+    Map<String, DecimalType> types = new HashMap<>();
+    for (JsonNode node : nodes) {
+      JsonNode text = node.at("/children/0/value/value");
+      if (getFunctionName(node).equals("__cast") && text.isTextual()) {
+        findDecimalType(node).ifPresent(type -> types.put(text.asText(), type));
+      }
+    }
+    return types;
+  }
+
+  private static Optional<DecimalType> findDecimalType(JsonNode expression) {
+    return Optional.of(expression.at("/return_type/type_info"))
+        .filter(info -> info.has("width"))
+        .map(info -> new DecimalType(info.path("width").asInt(), info.path("scale").asInt()));
   }
 
   private static boolean isJson(JsonNode expression) {

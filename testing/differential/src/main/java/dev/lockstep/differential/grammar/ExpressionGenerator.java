@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.lockstep.differential.history.DecimalOperands;
 import dev.lockstep.differential.history.Statement;
 import java.util.List;
 import java.util.function.Supplier;
@@ -20,6 +21,7 @@ final class ExpressionGenerator {
   private final Features features;
   private final StatementBuilder builder = new StatementBuilder();
   private int aliasCount;
+  private int groupCount;
 
   ExpressionGenerator(Choices choices, Schema schema, Features features) {
     this.choices = choices;
@@ -35,6 +37,15 @@ final class ExpressionGenerator {
     return "r" + aliasCount++;
   }
 
+  /** Returns the id for a new group of operands that get a common type. */
+  int createGroupId() {
+    return groupCount++;
+  }
+
+  private static String markOperand(int groupId, TypeFamily family, String sql) {
+    return family == TypeFamily.DECIMAL ? DecimalOperands.markOperand(groupId, sql, "") : sql;
+  }
+
   String generateExpression(TypeFamily family, List<Field> scope, int depth) {
     if (depth <= 0) {
       List<Field> fields = scope.stream().filter(field -> field.family() == family).toList();
@@ -42,7 +53,9 @@ final class ExpressionGenerator {
           ? drawValue(family).toTypedSql()
           : choices.pickOne(fields).sql();
     }
-    Supplier<String> operand = () -> generateExpression(family, scope, depth - 1);
+    int groupId = createGroupId();
+    Supplier<String> operand =
+        () -> markOperand(groupId, family, generateExpression(family, scope, depth - 1));
     return switch (choices.drawInt(0, 9)) {
       case 0 ->
           "(CASE WHEN %s THEN %s%s END)"
@@ -50,12 +63,16 @@ final class ExpressionGenerator {
                   generatePredicate(scope, 0),
                   operand.get(),
                   choices.drawBoolean(60) ? " ELSE " + operand.get() : "");
-      case 1 ->
-          "%s(%s, %s)"
-              .formatted(
-                  choices.pickOne("coalesce", "coalesce", "nullif", "least", "greatest"),
-                  operand.get(),
-                  drawValue(family).toTypedSql());
+      case 1 -> {
+        String name = choices.pickOne("coalesce", "coalesce", "nullif", "least", "greatest");
+        // The result of nullif has the type of its first argument.
+        int secondGroupId = name.equals("nullif") ? createGroupId() : groupId;
+        yield "%s(%s, %s)"
+            .formatted(
+                name,
+                operand.get(),
+                markOperand(secondGroupId, family, drawValue(family).toTypedSql()));
+      }
       default ->
           PLACEHOLDER
               .matcher(choices.pickOne(Templates.listInfallible(family)))
@@ -182,11 +199,13 @@ final class ExpressionGenerator {
       return choices.pickOne("", "NOT ") + "EXISTS (SELECT 1" + source + ")";
     }
     String output = choices.pickOne(outputs).sql();
-    return field.sql()
-        + switch (choices.drawInt(0, 3)) {
-          case 0 -> pickOperator() + "(SELECT max(" + output + ")";
-          case 1 -> pickOperator() + choices.pickOne("ANY", "ALL") + " (SELECT " + output;
-          default -> choices.pickOne(" IN", " NOT IN") + " (SELECT " + output;
+    int groupId = createGroupId();
+    String left = markOperand(groupId, field.family(), field.sql());
+    String right = markOperand(groupId, field.family(), output);
+    return switch (choices.drawInt(0, 3)) {
+          case 0 -> field.sql() + pickOperator() + "(SELECT max(" + output + ")";
+          case 1 -> left + pickOperator() + choices.pickOne("ANY", "ALL") + " (SELECT " + right;
+          default -> left + choices.pickOne(" IN", " NOT IN") + " (SELECT " + right;
         }
         + source
         + ")";

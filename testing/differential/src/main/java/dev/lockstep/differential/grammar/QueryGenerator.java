@@ -55,7 +55,7 @@ final class QueryGenerator {
     if (choices.drawBoolean(12)) {
       Relation other =
           new SelectBuilder(choices, expressions, generateFromClause(0, 1))
-              .buildCompatibleProjection(select.fields());
+              .buildCompatibleProjection(builder);
       return select.withSql(
           select.sql()
               + choices.pickOne(" UNION ", " UNION ", " EXCEPT ", " INTERSECT ")

@@ -1,6 +1,7 @@
 package dev.lockstep.differential.grammar;
 
 import com.google.common.base.Ascii;
+import dev.lockstep.differential.history.DecimalOperands;
 import dev.lockstep.differential.history.Query;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,9 @@ final class SelectBuilder {
   private final String source;
   private final List<String> items = new ArrayList<>();
   private final List<Field> outputs = new ArrayList<>();
+
+  /** For each column, the group that it shares with the other operand of a set operation. */
+  private final List<Integer> groupIds = new ArrayList<>();
 
   SelectBuilder(Choices choices, ExpressionGenerator expressions, Relation from) {
     this.choices = choices;
@@ -56,9 +60,10 @@ final class SelectBuilder {
     return buildRelation("", clauses);
   }
 
-  /** Builds a SELECT that a set operation can combine with one that has {@code fields}. */
-  Relation buildCompatibleProjection(List<Field> fields) {
-    fields.forEach(
+  /** Builds a SELECT that a set operation can combine with that of {@code first}. */
+  Relation buildCompatibleProjection(SelectBuilder first) {
+    groupIds.addAll(first.groupIds);
+    first.outputs.forEach(
         field -> addItem(expressions.generateExpression(field.family(), scope, 0), field.family()));
     return buildRelation("", "");
   }
@@ -70,7 +75,7 @@ final class SelectBuilder {
 
   private String addScalar(Field field) {
     if (choices.drawBoolean(55) && !Field.listNames(outputs).contains(field.name())) {
-      items.add(field.sql());
+      items.add(markItem(field.sql(), field.family(), field.name()));
       outputs.add(Field.createDerived(field.name(), field.family()));
       return field.sql();
     }
@@ -150,6 +155,15 @@ final class SelectBuilder {
     }
   }
 
+  private String markItem(String sql, TypeFamily family, String columnName) {
+    while (groupIds.size() <= items.size()) {
+      groupIds.add(expressions.createGroupId());
+    }
+    return family == TypeFamily.DECIMAL
+        ? DecimalOperands.markOperand(groupIds.get(items.size()), sql, columnName)
+        : sql;
+  }
+
   /** The alias often shadows an input column. */
   private void addItem(String sql, TypeFamily family) {
     List<String> names = family.listUnusedNames(Field.listNames(outputs));
@@ -157,7 +171,7 @@ final class SelectBuilder {
         names.isEmpty() || choices.drawBoolean(40)
             ? Ascii.toLowerCase(family.name()) + "_" + outputs.size()
             : choices.pickOne(names);
-    items.add(sql + " AS " + name);
+    items.add(markItem(sql, family, "") + " AS " + name);
     outputs.add(Field.createDerived(name, family));
   }
 }

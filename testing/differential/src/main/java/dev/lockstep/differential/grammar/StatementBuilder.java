@@ -3,6 +3,7 @@ package dev.lockstep.differential.grammar;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.lockstep.differential.history.DecimalOperands;
 import dev.lockstep.differential.history.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +46,7 @@ final class StatementBuilder {
             });
     String referenceSql = replaceParameters(markedSql, Parameter::literal);
     return new Statement(
-        sql.replace(GUARD_MARKER, ""),
+        DecimalOperands.removeMarks(sql.replace(GUARD_MARKER, "")),
         values,
         referenceSql.replace(GUARD_MARKER, ""),
         referenceSql.replace(GUARD_MARKER, "TRY"),

@@ -1,5 +1,6 @@
 package dev.lockstep.differential.engine;
 
+import static dev.lockstep.differential.history.DecimalOperands.markOperand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
@@ -43,6 +44,23 @@ class ReferenceDatabaseTest {
       assertThat(reference.readPlan(sql))
           .returns(ordersJson, ReferencePlan::ordersJson)
           .returns(roundsDecimal, ReferencePlan::roundsDecimal);
+    }
+  }
+
+  @Test
+  void addsTheCastsThatKeepEveryDecimal() throws SQLException {
+    String inner =
+        "coalesce(%s, %s)".formatted(markOperand(1, "wide", ""), markOperand(1, "0.001", ""));
+    String sql =
+        "SELECT %s AS x FROM t WHERE m < '0.001' UNION SELECT %s FROM t ORDER BY 1"
+            .formatted(markOperand(0, inner, ""), markOperand(0, "m * 1::DECIMAL(36,0)", "m"));
+    try (ReferenceDatabase reference = new ReferenceDatabase()) {
+      reference.runTransaction(
+          List.of("CREATE TABLE t AS SELECT NULL::DECIMAL(38,2) AS wide, 0::DECIMAL(4,2) AS m"));
+
+      assertThat(reference.runQuery(reference.addExactCasts(sql)))
+          .isEqualTo(
+              reference.runQuery("FROM (VALUES (0::DECIMAL(38,3)), (0.001)) AS expected(x)"));
     }
   }
 
