@@ -43,7 +43,7 @@ Each has a test in `CommonDecimalTypeTest` that failed without the fix, and the 
 
 A statement with a decimal is planned once more: per shape if Java runs it, else each time. One that needs the casts runs in DuckDB, reads no partial aggregates, and cannot define a materialized view.
 An `INSERT` of 100 to 1,000 rows of 20 decimals took 10% to 40% longer than in release 0.3.0, in one run on busy cores.
-`DESCRIBE` and `information_schema.columns` show DuckDB's scale for such a column of a view, and a set operation with such casts numbers a repeated column name. A statement that has no serialized plan for another reason is not checked; none is known. Neither are constants that are evaluated before the plan exists: an operand of arithmetic or a branch of an `OR` that reads no column, and the constant list of `contains`, if they have a 38-digit constant.
+`DESCRIBE` and `information_schema.columns` show DuckDB's scale for such a column of a view, and a set operation with such casts numbers a repeated column name. A statement that has no serialized plan for another reason is not checked; none is known. Neither are constants that are evaluated before the plan exists: a constant operand of arithmetic, and the constant list of `contains`, if they have a 38-digit constant.
 
 ## Test
 

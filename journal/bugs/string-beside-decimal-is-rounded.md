@@ -17,7 +17,7 @@
 
 A string that no `DECIMAL` holds, or whose literal does not bind, as in `round(x, '1.5')`, is refused. Deletes that are already stored keep their rows.
 
-**Failed attempt.** The plan alone missed `x * coalesce('0.25', 1.0)`, and `'0.3' = 0 OR ...`, since the binder folds those constants. The first 32 uncast strings that the plan lacks are therefore probed as a parameter, unless they are in a list.
+**Failed attempt.** The plan alone missed `x * coalesce('0.25', 1.0)`, since the binder folds a constant operand of arithmetic. The first 32 uncast strings that the plan lacks are therefore probed as a parameter, unless they are in a list. `ConditionSimplifier` also evaluated `'0.3' = 0 OR ...` before the check, and now leaves a constant that would be rounded.
 
 **Cost.** A statement with a fractional string is planned once more, as one with a decimal is. One that needs the literal runs in DuckDB, and cannot define a materialized view.
 

@@ -75,8 +75,8 @@ final class RoundedStrings {
   }
 
   /**
-   * The binder folds the constant in {@code x * coalesce('0.25', 1.0)} and in {@code '0.3' = 0 OR
-   * x}. It cannot fold a parameter, which gets the same type as the string.
+   * The binder folds the constant in {@code x * coalesce('0.25', 1.0)}. It cannot fold a parameter,
+   * which gets the same type as the string.
    */
   private void probeOperand(Token string) {
     String probe = sql.substring(0, string.offset()) + "$1" + sql.substring(string.getEndOffset());

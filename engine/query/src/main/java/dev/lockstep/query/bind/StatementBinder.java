@@ -205,7 +205,13 @@ public final class StatementBinder {
         template.hasCountBesideSubquery()
             && !probes.canPlan(renderProbe(template.body(), escaped, relations));
     hasRewrittenCounts |= rewritesCounts;
-    Fragment body = ValueRewriter.rewriteBody(execution, template, escaped, rewritesCounts);
+    Fragment body =
+        ValueRewriter.rewriteBody(
+            execution,
+            template,
+            escaped,
+            rewritesCounts,
+            sql -> DecimalScales.roundsValue(execution, sql));
     if (template.mayCorrelate()) {
       body = rewriteSubqueries(body, escaped, relations);
     }

@@ -16,6 +16,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -44,7 +45,7 @@ final class ConditionSimplifier {
   }
 
   /** {@code query} must have its values inline. */
-  static void simplifyQuery(Execution execution, JsonNode query) {
+  static void simplifyQuery(Execution execution, JsonNode query, Predicate<String> isRounded) {
     List<ObjectNode> nodes =
         Ast.listNodes(query).stream().filter(ConditionSimplifier::appliesTo).toList();
     IdentityHashMap<JsonNode, Boolean> values =
@@ -53,7 +54,8 @@ final class ConditionSimplifier {
             nodes.stream()
                 .flatMap(node -> streamLeaves(getCondition(node)))
                 .filter(ConditionSimplifier::isConstant)
-                .toList());
+                .toList(),
+            isRounded);
     nodes.forEach(node -> new ConditionSimplifier(values).simplifyCondition(node));
   }
 
@@ -83,7 +85,7 @@ final class ConditionSimplifier {
 
   /** A constant that fails gets no value, so that the statement reports its error. */
   private static IdentityHashMap<JsonNode, Boolean> evaluateConstants(
-      Execution execution, List<JsonNode> constants) {
+      Execution execution, List<JsonNode> constants, Predicate<String> isRounded) {
     IdentityHashMap<JsonNode, Boolean> values = new IdentityHashMap<>();
     if (constants.isEmpty()) {
       return values;
@@ -97,6 +99,9 @@ final class ConditionSimplifier {
       items.add(Ast.createOperator("OPERATOR_TRY", List.of(isTrue)));
     }
     String row = Ast.formatQuery(execution, select).substring("SELECT ".length());
+    if (isRounded.test("SELECT " + row)) {
+      return values;
+    }
     try {
       // Unlike a select list, VALUES refuses an aggregate, as the condition does.
       List<?> results = execution.queryAll("VALUES (" + row + ")").rows().getFirst();

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.duckdb.Execution;
 import java.util.IdentityHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -15,9 +16,17 @@ public final class ValueRewriter {
 
   private ValueRewriter() {}
 
-  /** Returns the body of {@code template}, which is valid only for {@code arguments}. */
+  /**
+   * Returns the body of {@code template}, which is valid only for {@code arguments}.
+   *
+   * @param isRounded tests for a query that DuckDB computes with fewer decimals than Lockstep
+   */
   public static Fragment rewriteBody(
-      Execution execution, Template template, Arguments arguments, boolean rewritesCounts) {
+      Execution execution,
+      Template template,
+      Arguments arguments,
+      boolean rewritesCounts,
+      Predicate<String> isRounded) {
     boolean hasLongDecimal =
         Stream.concat(arguments.literals().stream(), arguments.parameters().stream())
             .anyMatch(LongDecimals::occursIn);
@@ -35,7 +44,7 @@ public final class ValueRewriter {
           if (rewritesCounts) {
             CorrelatedCounts.rewriteQuery(query);
           }
-          ConditionSimplifier.simplifyQuery(execution, query);
+          ConditionSimplifier.simplifyQuery(execution, query, isRounded);
           SharedCrossProducts.rewriteQuery(execution, query);
           CastKeyFilters.rewriteQuery(query);
         });
