@@ -29,13 +29,14 @@ class CarrierWatchdogTest {
   private static final class BrieflyBlockedInitializer {
     static final boolean HAS_RUN_VIRTUAL_THREAD =
         pinCarriersAndRunVirtualThread(
-            () -> BrieflyBlockedInitializer.HAS_RUN_VIRTUAL_THREAD, Duration.ofSeconds(1));
+            () -> BrieflyBlockedInitializer.HAS_RUN_VIRTUAL_THREAD,
+            CarrierWatchdog.STALL_TIMEOUT.minusMillis(250));
   }
 
   @Test
   @Timeout(120)
   @EnabledOnOs(OS.LINUX)
-  void runsTheThreadThatAClassInitializerNeedsWithinASecond() throws Exception {
+  void runsTheThreadThatAClassInitializerNeedsBeforeTheStallTimeout() throws Exception {
     int parallelism = CARRIERS.getParallelism();
     CarrierWatchdog.startWatching();
 
