@@ -52,7 +52,7 @@ The generator's own retries last 30 s. Commit throughput at the reference load w
 
 Most queries are still refused, within 3 s. So the guess that unbounded commits cause those refusals is not supported; that load is several times what two cold cores serve.
 
-Nothing but the limit on requests bounds the commits in progress.
+Nothing but the limit on requests bounds the commits in progress. In a later run on a busy machine, every refusal came within 2.8 s, and the cluster recovered in 33 s. But 3 of 280 commits took 10 to 11.5 s, and none of the 100 queries succeeded.
 A session on the PostgreSQL port reads its socket on a virtual thread. While it gets no carrier, its statement is neither read nor refused. A fix needs that port on the event loop.
 
 ## Tests

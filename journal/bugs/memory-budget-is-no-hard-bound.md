@@ -23,6 +23,11 @@ The shares are estimates, and sum to more than the heap. Shares that sum to less
 None for these. The cases that were reproduced are fixed: [old bases](old-base-exhausts-heap.md), [positions](positions-exhaust-heap.md), [clones](large-clone-exhausts-heap.md),
 [long values](long-values-exhaust-compaction.md), [exports](export-exhausts-heap.md) and [the delete lists of many tables](delete-lists-of-many-tables-exhaust-heap.md).
 
+Two further changes were rejected on paper, and not built:
+
+- Capping the sum of limited leases at what the caches leave (57/96) would satisfy the test below, but bound nothing: compaction, read-ahead and the collector need heap too. Paused readers would then cause the refusal of a lone large request.
+- A limit for the only large statement would refuse scans that succeed today, because their charge is about four times what they hold.
+
 ## Test
 
 `MemoryBudgetTest.grantsNoMoreThanTheCachesLeaveOfTheHeap` is expected to fail.
