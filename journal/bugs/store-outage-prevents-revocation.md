@@ -30,6 +30,20 @@ Both have rank 2. Found by: an independent tester (a model), testing this fix.
   The state now keeps the sequence number of the creation, and snapshots store it. `issuer replace` and `issuer enable` refuse an issuer whose deletion is pending.
 - **An idle node never stored a pending revocation.** Only requests started a refresh. A node now refreshes every 5 s while it knows of a revocation that the log lacks.
 
+## Bugs in the second fix
+
+Both have rank 2. Found by: an independent tester (a model), testing the core.
+
+- **After `backup restore`, the deletion of an issuer needed the store again** (history-1). The restored log starts with the original's snapshot, whose creation sequence numbers are positions in the original log.
+  The issuer therefore counted as a successor until the new log was as long. The state now caps that number at the entry's own, which also repairs logs that are already restored.
+  Test: `JwtTest.deletesARestoredIssuerWhileTheStoreRefusesWrites`.
+- **One deletion removed two issuers** (history-2). The receiving node's PUT stalled, another node stored the pending deletion, and the admin created the issuer again. The first node then lost its PUT, and repeated a change that checked only the name.
+  The request and the retries now share one change, which checks the creation's sequence number. The request takes its bound from the catalog's pointer, at the cost of one read.
+  Rejected: the node's own state as the bound. A node that had missed a deletion and a creation would acknowledge a deletion without effect.
+  Tests: `JwtTest.keepsTheSuccessorOfAnIssuerWhoseSlowDeletionAnotherNodeHasStored` and `deletesAnIssuerThatWasCreatedAgainWhileTheNodeWasCutOff`.
+
+## Beside nodes of 0.3.0
+
 A limit remains during a rolling upgrade: an access change on a node of 0.3.0 drops the pending revocations from the pointer, and its snapshots lack the creation's sequence number.
 If that happens in the seconds between the store's recovery and the next retry, and all newer nodes then restart before they store it, the revocation is lost. Its response said that it was not durable and must be repeated.
 

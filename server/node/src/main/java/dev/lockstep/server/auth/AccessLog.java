@@ -190,19 +190,22 @@ public final class AccessLog implements AutoCloseable {
   }
 
   /**
-   * Like {@link #applyChange}, for a {@code function} that returns the change of {@code revocation}
-   * and refuses only if its subject is absent. It takes effect even if the store is slow or fails.
+   * Like {@link #applyChange}, but takes effect even if the store is slow or fails. It never
+   * deletes an issuer that is created after this call has started.
    */
-  void applyRevocation(PendingRevocation revocation, Function<AccessState, AccessChange> function) {
-    Update update = new Update(function);
-    CompletableFuture<?> write = updates.submitRequest(update);
+  void applyRevocation(PendingRevocation revocation) {
+    CompletableFuture<PendingRevocation> latest = startRebase(revocation);
+    CompletableFuture<Update> write =
+        latest
+            .thenApply(AccessLog::createUpdate)
+            .thenCompose(update -> updates.submitRequest(update).thenApply(_ -> update));
     boolean isStored =
         write
             .handle((_, failure) -> failure == null)
             .completeOnTimeout(false, REVOCATION_WRITE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
             .join();
     if (isStored || !revocation.appliesTo(getState())) {
-      Futures.await(write);
+      Update update = Futures.await(write);
       if (update.refusal != null) {
         throw update.refusal;
       }
@@ -210,10 +213,10 @@ public final class AccessLog implements AutoCloseable {
     }
     pendingRevocations.addRevocation(revocation);
     scheduleRevocationRetry();
-    CompletableFuture<?> announcement = announcements.submitRequest(revocation);
+    CompletableFuture<?> announcement = latest.thenCompose(announcements::submitRequest);
     try {
       // A refusal means that another node has stored the revocation first.
-      Futures.await(write);
+      var _ = Futures.await(write);
     } catch (LockstepException e) {
       Futures.await(announcement);
       throw new LockstepException(
@@ -222,6 +225,17 @@ public final class AccessLog implements AutoCloseable {
               + e.getMessage(),
           e);
     }
+  }
+
+  /** This node's state may lack an acknowledged issuer, and only the store could complete it. */
+  private CompletableFuture<PendingRevocation> startRebase(PendingRevocation revocation) {
+    return revocation.isIssuer()
+        ? CompletableFuture.supplyAsync(
+            () ->
+                revocation.withMinBaseSequence(
+                    AccessPointer.parseEntry(catalog.read(AccessPointer.PATH)).getSequence()),
+            Futures.VIRTUAL_THREADS)
+        : CompletableFuture.completedFuture(revocation);
   }
 
   private void announceRevocations(List<PendingRevocation> revocations) {
@@ -272,8 +286,9 @@ public final class AccessLog implements AutoCloseable {
     return new Update(
         current -> {
           if (!revocation.appliesTo(current)) {
-            throw new LockstepException(
-                ErrorCode.INVALID_REQUEST, "%s is already stored".formatted(revocation));
+            throw revocation.isIssuer()
+                ? IssuerStore.createUnknownIssuerError()
+                : TokenStore.createUnknownTokenError();
           }
           return revocation.toChange();
         });

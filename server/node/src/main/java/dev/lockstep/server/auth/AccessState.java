@@ -78,9 +78,12 @@ record AccessState(
           case ISSUER -> {
             IssuerMessage issuer = change.getIssuer();
             issuers.put(issuer.getName(), Issuer.fromMessage(issuer));
+            // The first entry of a restored log has the sequence numbers of the original log.
             issuerSequences.putIfAbsent(
                 issuer.getName(),
-                issuer.hasCreationSequence() ? issuer.getCreationSequence() : entry.getSequence());
+                issuer.hasCreationSequence()
+                    ? Math.min(issuer.getCreationSequence(), entry.getSequence())
+                    : entry.getSequence());
           }
           case DELETED_ISSUER_NAME -> {
             issuers.remove(change.getDeletedIssuerName());

@@ -56,14 +56,8 @@ public final class IssuerStore {
 
   public void deleteIssuer(Principal caller, String name) {
     caller.grants().checkAdmin();
-    PendingRevocation revocation =
-        new PendingRevocation(/* isIssuer= */ true, name, log.getState().sequence());
     log.applyRevocation(
-        revocation,
-        state -> {
-          var _ = getIssuer(state, name);
-          return revocation.toChange();
-        });
+        new PendingRevocation(/* isIssuer= */ true, name, log.getState().sequence()));
     Uninterruptibles.sleepUninterruptibly(TokenStore.REVOCATION_DELIVERY_TIME);
   }
 
@@ -75,7 +69,7 @@ public final class IssuerStore {
     return issuer;
   }
 
-  private static LockstepException createUnknownIssuerError() {
+  static LockstepException createUnknownIssuerError() {
     return new LockstepException(
         ErrorCode.INVALID_REQUEST, "no issuer has this name; list the issuers");
   }

@@ -18,6 +18,10 @@ record PendingRevocation(boolean isIssuer, String name, long baseSequence) {
         : state.tokensById().containsKey(name);
   }
 
+  PendingRevocation withMinBaseSequence(long sequence) {
+    return new PendingRevocation(isIssuer, name, Math.max(baseSequence, sequence));
+  }
+
   boolean isObsoleteIn(AccessState state) {
     return state.sequence() >= baseSequence && !appliesTo(state);
   }

@@ -198,9 +198,7 @@ public final class TokenStore {
   public void revokeToken(Principal caller, String id) {
     caller.grants().checkAdmin();
     log.applyRevocation(
-        new PendingRevocation(/* isIssuer= */ false, id, log.getState().sequence()),
-        state ->
-            AccessChange.newBuilder().setRevokedTokenId(getToken(state, id).info().id()).build());
+        new PendingRevocation(/* isIssuer= */ false, id, log.getState().sequence()));
     Uninterruptibles.sleepUninterruptibly(REVOCATION_DELIVERY_TIME);
   }
 
@@ -271,10 +269,14 @@ public final class TokenStore {
   private static StoredToken getToken(AccessState state, String id) {
     StoredToken token = state.tokensById().get(id);
     if (token == null) {
-      throw new LockstepException(
-          ErrorCode.INVALID_REQUEST, "no token has this id; list the tokens");
+      throw createUnknownTokenError();
     }
     return token;
+  }
+
+  static LockstepException createUnknownTokenError() {
+    return new LockstepException(
+        ErrorCode.INVALID_REQUEST, "no token has this id; list the tokens");
   }
 
   private StoredToken requireValid(Optional<StoredToken> token) {

@@ -1,9 +1,13 @@
 package dev.lockstep.server.auth;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -18,8 +22,10 @@ import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
+import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.Messages;
 import dev.lockstep.server.TestCluster;
@@ -27,6 +33,7 @@ import dev.lockstep.server.proto.AccessEntry;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSummary;
 import java.math.BigInteger;
 import java.security.Key;
 import java.security.SecureRandom;
@@ -36,6 +43,9 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
@@ -276,6 +286,77 @@ class JwtTest {
   }
 
   @Test
+  void deletesARestoredIssuerWhileTheStoreRefusesWrites() throws JOSEException {
+    issuers.deleteIssuer(ADMIN, NAME);
+    for (int index = 0; index < 10; index++) {
+      var _ = node.createToken(ADMIN, "name", Grants.ADMIN);
+    }
+    issuers.createIssuer(ADMIN, defineIssuer("fleet", key.toPublicKey()));
+    ByteString snapshot = node.readSnapshot();
+    var _ = objects.deleteObjects(objects.streamObjects("").map(ObjectSummary::key).toList());
+    TokenStore.restoreSnapshot(objects, snapshot);
+    TokenStore restored = startNode(new InMemoryCatalog(), "restored");
+    restored.getIssuers().enableIssuer(ADMIN, NAME);
+    failsPuts = true;
+
+    assertThatThrownBy(() -> restored.getIssuers().deleteIssuer(ADMIN, NAME))
+        .hasMessageContaining("in effect");
+
+    assertRefused(restored, signJwt(key, createClaims()));
+  }
+
+  @Test
+  void keepsTheSuccessorOfAnIssuerWhoseSlowDeletionAnotherNodeHasStored() throws JOSEException {
+    CountDownLatch putGate = new CountDownLatch(1);
+    ObjectStore slowObjects =
+        new ForwardingObjectStore(objects) {
+          @Override
+          public void putIfAbsent(String objectKey, byte[] content) {
+            Uninterruptibles.awaitUninterruptibly(putGate);
+            super.putIfAbsent(objectKey, content);
+          }
+        };
+    IssuerStore slowIssuers = new IssuerStore(createLog(catalog, slowObjects, "store"));
+    assertThat(slowIssuers.listIssuers(ADMIN)).hasSize(1);
+    CompletableFuture<?> deletion = startDeletion(slowIssuers);
+    TestCluster.waitUntil(() -> issuers.listIssuers(ADMIN).isEmpty());
+    issuers.createIssuer(ADMIN, defineIssuer("other", key.toPublicKey()));
+
+    putGate.countDown();
+    deletion.join();
+
+    assertThat(issuers.listIssuers(ADMIN)).hasSize(1);
+    assertThat(node.authenticate(signJwt(key, createClaims())).grants().read())
+        .containsExactly("other");
+  }
+
+  @Test
+  void deletesAnIssuerThatWasCreatedAgainWhileTheNodeWasCutOff() throws JOSEException {
+    AtomicReference<CountDownLatch> catalogGate = new AtomicReference<>(new CountDownLatch(0));
+    Catalog gatedCatalog =
+        Reflection.newProxy(
+            Catalog.class,
+            (_, method, arguments) -> {
+              Uninterruptibles.awaitUninterruptibly(requireNonNull(catalogGate.get()));
+              return method.invoke(catalog, arguments);
+            });
+    AccessLog staleLog = createLog(gatedCatalog, objects, "store");
+    staleLog.loadState();
+    CountDownLatch outage = new CountDownLatch(1);
+    catalogGate.set(outage);
+    issuers.deleteIssuer(ADMIN, NAME);
+    issuers.createIssuer(ADMIN, defineIssuer("other", key.toPublicKey()));
+    CompletableFuture<?> deletion = startDeletion(new IssuerStore(staleLog));
+    TestCluster.waitUntil(
+        () -> staleLog.getPendingRevocations().containsIssuer(staleLog.getState(), NAME));
+
+    outage.countDown();
+    deletion.join();
+
+    assertThat(issuers.listIssuers(ADMIN)).isEmpty();
+  }
+
+  @Test
   void refusesToChangeAnIssuerWhoseDeletionIsPending() throws JOSEException {
     Issuer replacement = defineIssuer("other", key.toPublicKey());
     failsPuts = true;
@@ -331,10 +412,19 @@ class JwtTest {
 
   private TokenStore startNode(InMemoryCatalog nodeCatalog, String address) {
     return new TokenStore(
-        new AccessLog(nodeCatalog, objects, new FixedStoreIdentity(address), () -> 0),
+        createLog(nodeCatalog, objects, address),
         "admin-token-for-tests",
         () -> now,
         new SecureRandom());
+  }
+
+  private static AccessLog createLog(Catalog nodeCatalog, ObjectStore store, String address) {
+    return new AccessLog(nodeCatalog, store, new FixedStoreIdentity(address), () -> 0);
+  }
+
+  private static CompletableFuture<?> startDeletion(IssuerStore store) {
+    return CompletableFuture.runAsync(
+        () -> store.deleteIssuer(ADMIN, NAME), Futures.VIRTUAL_THREADS);
   }
 
   private void waitUntilRevoked(Principal principal) {
