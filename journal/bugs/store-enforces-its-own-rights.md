@@ -23,9 +23,17 @@ If the store copies, the node signs no upload. A header that only one vendor kno
 None is possible for credentials. A store's policy can limit them only by key. Packs hold the files of several datasets, and clones share files, so no prefix matches a dataset.
 Clients need no credentials: by default a node signs each request. [Iceberg](../../docs/iceberg.md#credentials-and-dataset-rights) states the limit.
 
+## A bug in the first fix
+
+history-5, rank 3. Found by: an independent tester (a model), testing the core.
+
+Every 4xx but 429 counted as a refusal of the header, so one `400 RequestTimeout` disabled the check until the node restarted. So did a copy that failed late, with status 200, and a bucket policy that demands encryption headers.
+A refusal now counts only if the same PUT without the header then succeeds, and a second copy is refused with the same status. Otherwise the signature gets `UNAVAILABLE`, and the next one repeats the check.
+Each PUT has its own key, and names the configured KMS key. A list of transient error codes was rejected, because it cannot be complete for an unknown store.
+
 ## Cost
 
-Up to four store requests before a node's first signed upload. On a store that copies, a client needs credentials or sends its rows to a node.
+Up to 11 store requests before a node's first signed upload. On a store that copies, a client needs credentials or sends its rows to a node.
 
 ## Tests
 

@@ -2,7 +2,6 @@ package dev.lockstep.storage.s3;
 
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_IMPLEMENTED;
-import static java.net.HttpURLConnection.HTTP_OK;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Suppliers;
@@ -14,11 +13,16 @@ import dev.lockstep.storage.RequestSigner;
 import dev.lockstep.storage.S3Config;
 import java.io.IOException;
 import java.net.URI;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Supplier;
+import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.HttpExecuteRequest;
+import software.amazon.awssdk.http.HttpExecuteResponse;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
@@ -30,6 +34,11 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
  */
 public final class CopyCheckingSigner implements RequestSigner {
   private static final int HTTP_TOO_MANY_REQUESTS = 429;
+
+  /**
+   * {@code storedBytes} is empty if the PUT created no object, which status 200 does not exclude.
+   */
+  private record PutResult(int status, OptionalLong storedBytes) {}
 
   private final RequestSigner signer;
   private final S3Config config;
@@ -57,50 +66,85 @@ public final class CopyCheckingSigner implements RequestSigner {
   }
 
   private boolean tryUnsignedCopy() {
-    String sourceKey = ConditionalPutProbe.KEY_PREFIX + UUID.randomUUID();
-    String targetKey = ConditionalPutProbe.KEY_PREFIX + UUID.randomUUID();
+    String sourceKey = generateKey();
     store.putIfAbsent(sourceKey, new byte[1]);
     try (SdkHttpClient client = S3Clients.createHttpClientBuilder(config).build()) {
       String failure = "";
       for (URI endpoint : config.endpoints()) {
         try {
-          // A store that ignores the header creates an empty object.
-          return sendCopy(client, endpoint, sourceKey, targetKey) == HTTP_OK
-              && store.findSize(targetKey).orElse(0) > 0;
+          return tryUnsignedCopy(client, endpoint, sourceKey);
         } catch (IOException e) {
           failure = e.toString();
         }
       }
       throw new LockstepException(
-          ErrorCode.UNAVAILABLE, "no store endpoint answered the check of signatures: " + failure);
+          ErrorCode.UNAVAILABLE, "no store endpoint completed the check of signatures: " + failure);
     } finally {
-      var _ = store.deleteObjects(List.of(sourceKey, targetKey));
+      var _ = store.deleteObjects(List.of(sourceKey));
     }
   }
 
-  /** Returns the status, or throws for one that says nothing about the header. */
-  private int sendCopy(SdkHttpClient client, URI endpoint, String sourceKey, String targetKey)
+  /** A refusal counts only if it repeats after a PUT without the header has succeeded. */
+  private boolean tryUnsignedCopy(SdkHttpClient client, URI endpoint, String sourceKey)
       throws IOException {
-    URI uri =
-        URI.create(CharMatcher.is('/').trimTrailingFrom(endpoint.toString()) + toPath(targetKey));
-    Map<String, List<String>> condition = Map.of("if-none-match", List.of("*"));
-    SdkHttpRequest.Builder request =
-        SdkHttpRequest.builder().method(SdkHttpMethod.PUT).uri(uri).headers(condition);
-    signer
-        .signRequest(new Request("PUT", uri, config.region(), condition))
-        .forEach(request::putHeader);
-    request.putHeader("x-amz-copy-source", toPath(sourceKey));
-    int status =
-        client
-            .prepareRequest(HttpExecuteRequest.builder().request(request.build()).build())
-            .call()
-            .httpResponse()
-            .statusCode();
-    if (status == HTTP_TOO_MANY_REQUESTS
-        || (status >= HTTP_INTERNAL_ERROR && status != HTTP_NOT_IMPLEMENTED)) {
-      throw new IOException("%s answered with status=%d".formatted(endpoint, status));
+    PutResult first = sendPut(client, endpoint, Optional.of(sourceKey));
+    if (first.storedBytes().isPresent()) {
+      // A store that ignores the header creates an empty object.
+      return first.storedBytes().getAsLong() > 0;
     }
-    return status;
+    PutResult control = sendPut(client, endpoint, Optional.empty());
+    if (control.storedBytes().isEmpty()) {
+      throw new IOException(
+          "%s refused a signed PUT with status=%d".formatted(endpoint, control.status()));
+    }
+    if (!sendPut(client, endpoint, Optional.of(sourceKey)).equals(first)) {
+      throw new IOException(
+          "%s refused only one of two copies, with status=%d".formatted(endpoint, first.status()));
+    }
+    return false;
+  }
+
+  /** Throws for a status that says nothing about the header. */
+  private PutResult sendPut(SdkHttpClient client, URI endpoint, Optional<String> sourceKey)
+      throws IOException {
+    String targetKey = generateKey();
+    SdkHttpRequest.Builder request = createSignedPut(endpoint, targetKey);
+    sourceKey.ifPresent(key -> request.putHeader("x-amz-copy-source", toPath(key)));
+    try {
+      HttpExecuteResponse response =
+          client
+              .prepareRequest(HttpExecuteRequest.builder().request(request.build()).build())
+              .call();
+      response.responseBody().ifPresent(AbortableInputStream::abort);
+      int status = response.httpResponse().statusCode();
+      if (status == HTTP_TOO_MANY_REQUESTS
+          || (status >= HTTP_INTERNAL_ERROR && status != HTTP_NOT_IMPLEMENTED)) {
+        throw new IOException("%s answered with status=%d".formatted(endpoint, status));
+      }
+      return new PutResult(status, store.findSize(targetKey));
+    } finally {
+      var _ = store.deleteObjects(List.of(targetKey));
+    }
+  }
+
+  private SdkHttpRequest.Builder createSignedPut(URI endpoint, String key) {
+    URI uri = URI.create(CharMatcher.is('/').trimTrailingFrom(endpoint.toString()) + toPath(key));
+    Map<String, List<String>> headers = new HashMap<>(Map.of("if-none-match", List.of("*")));
+    String kmsKeyId = config.kmsKeyId();
+    if (kmsKeyId != null) {
+      headers.put("x-amz-server-side-encryption", List.of("aws:kms"));
+      headers.put("x-amz-server-side-encryption-aws-kms-key-id", List.of(kmsKeyId));
+    }
+    SdkHttpRequest.Builder request =
+        SdkHttpRequest.builder().method(SdkHttpMethod.PUT).uri(uri).headers(headers);
+    signer
+        .signRequest(new Request("PUT", uri, config.region(), headers))
+        .forEach(request::putHeader);
+    return request;
+  }
+
+  private static String generateKey() {
+    return ConditionalPutProbe.KEY_PREFIX + UUID.randomUUID();
   }
 
   private String toPath(String key) {

@@ -3,9 +3,11 @@ package dev.lockstep.storage.s3;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Strings;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.storage.ConditionalPutProbe;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
@@ -16,22 +18,33 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** See journal/bugs/store-enforces-its-own-rights.md. */
 class CopyCheckingSignerTest {
   private final ObjectStore store = new InMemoryObjectStore();
   private final AtomicInteger requestCount = new AtomicInteger();
+
+  /** The statuses of the next requests, which have no effect. */
+  private final Queue<Integer> faultStatuses = new ConcurrentLinkedQueue<>();
+
+  /** The status of every request with the header. */
   private volatile int status = 200;
+
   private volatile boolean obeysCopySource;
+  private volatile String requiredKmsKeyId = "";
+  private S3Config config;
   private HttpServer server;
   private URI endpoint;
   private RequestSigner signer;
@@ -42,7 +55,7 @@ class CopyCheckingSignerTest {
     server.createContext("/", this::handlePut);
     server.start();
     endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    S3Config config =
+    config =
         S3Config.forEndpoints(
             store.getLocation().toString(), List.of(endpoint), new S3Credentials("id", "secret"));
     signer = new CopyCheckingSigner(new S3RequestSigner(config, Optional::empty), config, store);
@@ -64,13 +77,47 @@ class CopyCheckingSignerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {200, 403, 412, 501})
-  void signsUploadsAfterOneCheckIfTheStoreCopiesNothing(int probeStatus) {
+  @CsvSource({"200, 1", "403, 3", "412, 3", "501, 3"})
+  void signsUploadsAfterOneCheckIfTheStoreCopiesNothing(int probeStatus, int checkRequestCount) {
     status = probeStatus;
 
     assertThat(signRequest("PUT")).containsKey("Authorization");
+    assertThat(requestCount).hasValue(checkRequestCount);
     assertThat(signRequest("PUT")).containsKey("Authorization");
-    assertThat(requestCount).hasValue(1);
+    assertThat(requestCount).hasValue(checkRequestCount);
+  }
+
+  /** A copy that fails late has status 200. */
+  @ParameterizedTest
+  @CsvSource({"200, 1", "400, 1", "400, 2", "403, 3", "408, 1", "409, 5"})
+  void signsNoUploadAfterFaultsThatTheHeaderHasNotCaused(int faultStatus, int faultCount) {
+    obeysCopySource = true;
+    faultStatuses.addAll(Collections.nCopies(faultCount, faultStatus));
+
+    while (!faultStatuses.isEmpty()) {
+      assertThatThrownBy(() -> signRequest("PUT")).isInstanceOf(LockstepException.class);
+    }
+
+    assertThatThrownBy(() -> signRequest("PUT"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void signsUploadsForABucketThatDemandsEncryptionHeaders() {
+    status = 403;
+    requiredKmsKeyId = "key";
+    S3Config kmsConfig =
+        new S3Config(
+            config.location(),
+            config.endpoints(),
+            config.region(),
+            config.credentials(),
+            null,
+            "key");
+    signer =
+        new CopyCheckingSigner(new S3RequestSigner(kmsConfig, Optional::empty), kmsConfig, store);
+
+    assertThat(signRequest("PUT")).containsKey("Authorization");
   }
 
   @Test
@@ -94,14 +141,25 @@ class CopyCheckingSignerTest {
   private void handlePut(HttpExchange exchange) throws IOException {
     try (exchange) {
       requestCount.incrementAndGet();
-      if (status == 200) {
-        String source = exchange.getRequestHeaders().getFirst("x-amz-copy-source");
-        store.putIfAbsent(
-            toKey(exchange.getRequestURI().getPath()),
-            obeysCopySource ? store.getObject(toKey(source)) : new byte[0]);
-      }
-      exchange.sendResponseHeaders(status, -1);
+      Integer faultStatus = faultStatuses.poll();
+      exchange.sendResponseHeaders(faultStatus == null ? applyPut(exchange) : faultStatus, -1);
     }
+  }
+
+  private int applyPut(HttpExchange exchange) {
+    String keyId =
+        exchange.getRequestHeaders().getFirst("x-amz-server-side-encryption-aws-kms-key-id");
+    if (!Strings.nullToEmpty(keyId).equals(requiredKmsKeyId)) {
+      return 403;
+    }
+    String source = exchange.getRequestHeaders().getFirst("x-amz-copy-source");
+    if (source != null && status != 200) {
+      return status;
+    }
+    store.putIfAbsent(
+        toKey(exchange.getRequestURI().getPath()),
+        source != null && obeysCopySource ? store.getObject(toKey(source)) : new byte[0]);
+    return 200;
   }
 
   private static String toKey(String path) {
