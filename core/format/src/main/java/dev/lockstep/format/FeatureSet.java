@@ -24,6 +24,10 @@ public record FeatureSet(long bits) {
     return new FeatureSet(bits & ~other.bits);
   }
 
+  public boolean contains(Feature feature) {
+    return (bits & feature.getMask()) != 0;
+  }
+
   public boolean isEmpty() {
     return bits == 0;
   }

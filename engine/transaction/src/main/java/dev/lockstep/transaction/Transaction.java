@@ -138,7 +138,10 @@ public final class Transaction implements AutoCloseable {
   }
 
   private Committer getCommitter() {
-    return dependencies.committer().withPrincipal(workspace.getRights().principal());
+    return dependencies
+        .committer()
+        .withPrincipal(workspace.getRights().principal())
+        .withHeldDatasets(workspace.getRights().readScope().datasets());
   }
 
   /** Returns the idempotency key, which resolves an {@code OUTCOME_UNKNOWN} commit. */
@@ -274,7 +277,7 @@ public final class Transaction implements AutoCloseable {
         return baseVersion;
       }
       RequestValidator.checkMessage(message);
-      dependencies.resolver().pinHistory(baseVersion);
+      dependencies.resolver().withScope(workspace.getRights().readScope()).pinHistory(baseVersion);
       revalidateCatalogReads();
       if (hasCallerKey) {
         attempt =

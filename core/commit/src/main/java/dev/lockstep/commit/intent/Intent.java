@@ -6,6 +6,7 @@ import dev.lockstep.commit.proto.CommitProtos.IntentRecord;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.data.StagingPrefix;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param isInteractive whether a node renews the attempt although it has no fingerprint
  * @param isDiscarded whether the attempt is resolved, and the record only keeps its files
  * @param startTimeNanos the {@code now()} of an interactive transaction, or zero if unknown
+ * @param heldDatasets whose files the retained versions keep; empty for all
  */
 public record Intent(
     String key,
@@ -34,7 +36,8 @@ public record Intent(
     @Nullable String refusal,
     boolean isInteractive,
     boolean isDiscarded,
-    long startTimeNanos) {
+    long startTimeNanos,
+    List<String> heldDatasets) {
 
   public static Intent fromBytes(ByteString bytes) {
     IntentRecord proto = Messages.parse(IntentRecord.parser(), bytes);
@@ -49,7 +52,8 @@ public record Intent(
         proto.hasRefusal() ? proto.getRefusal() : null,
         proto.getIsInteractive(),
         proto.getIsDiscarded(),
-        proto.getStartTimeNanos());
+        proto.getStartTimeNanos(),
+        List.copyOf(proto.getHeldDatasetsList()));
   }
 
   public ByteString toBytes() {
@@ -63,6 +67,7 @@ public record Intent(
             .setIsInteractive(isInteractive)
             .setIsDiscarded(isDiscarded)
             .setStartTimeNanos(startTimeNanos)
+            .addAllHeldDatasets(heldDatasets)
             .setCreatedAtMillis(createdAt.toEpochMilli());
     if (fingerprint != null) {
       proto.setFingerprint(fingerprint.value());
@@ -85,7 +90,8 @@ public record Intent(
         refusal,
         isInteractive,
         true,
-        startTimeNanos);
+        startTimeNanos,
+        heldDatasets);
   }
 
   public boolean isRenewedByNode() {

@@ -9,7 +9,6 @@ import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.commit.HeadTracker;
-import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.intent.Intents;
 import dev.lockstep.commit.runtime.ConcurrentRangeReader;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -17,22 +16,23 @@ import dev.lockstep.commit.warehouse.PackHistory;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.Feature;
 import dev.lockstep.format.pack.NodeFetcher;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -169,6 +169,29 @@ public final class Retention {
     return read().retained();
   }
 
+  /** Reads linearizably at which versions each dataset has its files. Those too never return. */
+  public DatasetVersions readReadableVersions() {
+    RetentionRecord record = read();
+    return record.readable().intersect(DatasetVersions.ofEveryDataset(record.retained()));
+  }
+
+  /** Returns whether a version is retained although nothing holds all of its datasets. */
+  public boolean hasLimitedHolds() {
+    RetentionRecord record = read();
+    return !record.getHolds().common().containsAll(record.retained());
+  }
+
+  /** Must precede the deletion of files that a retained version has outside {@code readable}. */
+  public void backUpReadable(DatasetVersions readable) {
+    checkNotSuperseded();
+    ReadableBackups.writeBackup(store, readable);
+  }
+
+  /** Returns the record that this node read last. Does no I/O. */
+  RetentionRecord getRecord() {
+    return requireNonNull(confirmed).record;
+  }
+
   /** Reads the retained versions, oldest first. */
   public List<RetainedRange> listRetainedRanges() {
     RetentionRecord record = read();
@@ -184,33 +207,52 @@ public final class Retention {
   /**
    * Keeps {@code versions} readable for the retention period, or throws {@code VERSION_EXPIRED}.
    */
-  void pin(VersionSet versions) {
-    if (!isConfirmed(record -> record.isPinned(versions) && record.uses().isRecorded(versions))) {
-      update(record -> record.pin(versions).recordUse(versions));
-    }
+  @CanIgnoreReturnValue
+  RetentionRecord pin(ReadScope scope, VersionSet versions) {
+    RetentionRecord cached = findConfirmed().orElse(null);
+    return cached != null && cached.isPinned(scope, versions) && cached.uses().isRecorded(versions)
+        ? cached
+        : update(record -> record.pin(scope, versions).recordUse(versions));
+  }
+
+  /** Like {@link #pin}, with one write for all {@code holds}. */
+  void pinAll(Map<ReadScope, VersionSet> holds) {
+    update(
+        record -> {
+          RetentionRecord pinned = record;
+          for (var hold : holds.entrySet()) {
+            pinned = pinned.pin(hold.getKey(), hold.getValue()).recordUse(hold.getValue());
+          }
+          return pinned;
+        });
   }
 
   /**
    * Like {@link #pin}, but does not count as a use. Pins nothing and returns false unless {@code
    * version} has a tag or one of the {@link RecentUses}.
    */
-  boolean pinIfRecentlyUsed(long version) {
+  boolean pinIfRecentlyUsed(ReadScope scope, long version) {
     VersionSet versions = VersionSet.of(version);
-    return isConfirmed(record -> record.isPinned(versions))
+    return findConfirmed().filter(record -> record.isPinned(scope, versions)).isPresent()
         || update(
                 record -> {
                   record.checkRetained(versions);
-                  return record.isRecentlyUsedOrTagged(version) ? record.pin(versions) : record;
+                  return record.isRecentlyUsedOrTagged(version) || record.isPinned(versions)
+                      ? record.pin(scope, versions)
+                      : record;
                 })
-            .isPinned(versions);
+            .isPinned(scope, versions);
   }
 
   /**
    * Like {@link #pin}, and stores the pin at once if the store accepts it. Otherwise {@link
-   * #rotateIfDue} stores it, like that of a read.
+   * #rotateIfDue} stores it, like that of a read. Throws {@code VERSION_EXPIRED} if a dataset of
+   * {@code scope} has expired there.
    */
-  void pinDurably(VersionSet versions) {
-    RetentionRecord record = update(current -> current.pin(versions));
+  void pinDurably(ReadScope scope, Snapshot snapshot) {
+    VersionSet versions = VersionSet.of(snapshot.getVersion());
+    RetentionRecord record = update(current -> current.pin(scope, versions));
+    record.checkReadable(scope, snapshot);
     try {
       PinBackups.writeBackups(store, record.rotationCount(), versions);
     } catch (LockstepException e) {
@@ -218,11 +260,13 @@ public final class Retention {
     }
   }
 
-  private boolean isConfirmed(Predicate<RetentionRecord> condition) {
-    Confirmed cached = confirmed;
-    return cached != null
-        && !scheduler.hasElapsed(cached.nanos, getPolicy(cached.record).getMaxConfirmationAge())
-        && condition.test(cached.record);
+  private Optional<RetentionRecord> findConfirmed() {
+    return Optional.ofNullable(confirmed)
+        .filter(
+            cached ->
+                !scheduler.hasElapsed(
+                    cached.nanos, getPolicy(cached.record).getMaxConfirmationAge()))
+        .map(Confirmed::record);
   }
 
   public SortedMap<String, Long> listTags() {
@@ -233,7 +277,19 @@ public final class Retention {
   public void createTag(String name, long version) {
     heads.readAtLeast(version);
     // A refusal reveals an existing tag, which must have a backup by then.
-    changeSettingsOnce(readSettings(), record -> record.addTag(name, version));
+    changeSettingsOnce(
+        readSettings(),
+        record -> {
+          RetentionRecord tagged = record.addTag(name, version);
+          if (!record.readable().common().contains(version)) {
+            Snapshot snapshot =
+                openIndex(heads.readFromCatalog())
+                    .findSnapshot(version)
+                    .orElseThrow(() -> record.createExpiredError(version));
+            record.checkReadable(ReadScope.ALL, snapshot);
+          }
+          return tagged;
+        });
   }
 
   /** Deletes a tag, or throws {@code VERSION_NOT_FOUND}. */
@@ -282,13 +338,13 @@ public final class Retention {
         || !record.settings().isBackedUp()) {
       return record;
     }
-    long latestVersion = heads.readFromCatalog().version();
+    RootPointer pointer = heads.readFromCatalog();
     RetentionRecord rotated =
-        record.rotate(
-            policy,
-            Intents.listIntents(catalog).stream()
-                .mapToLong(Intent::baseVersion)
-                .reduce(latestVersion, Math::min));
+        record.rotate(policy, pointer.version(), Intents.listIntents(catalog));
+    // An earlier release would serve a version that lacks files.
+    if (pointer.requiredFeatures().contains(Feature.RETENTION_BY_DATASET)) {
+      rotated = rotated.expireDatasets();
+    }
     backedUpPins = rotated;
     return rotated;
   }
@@ -312,6 +368,7 @@ public final class Retention {
    * nodes from starting after a catalog restore. Replaces a missing one.
    */
   public void verifyRetainedBackup() {
+    var _ = ReadableBackups.readIntersection(store);
     if (RetainedBackups.readLatest(store).isEmpty()) {
       backedUpRetained = VersionSet.from(0);
       backUpRetained(read().retained());
@@ -382,10 +439,10 @@ public final class Retention {
                 return record;
               }
               VersionSet lostPins = PinBackups.findLostPins(store, record);
-              if (record.isPinned(lostPins)) {
+              if (record.isPinned(ReadScope.ALL, lostPins)) {
                 pinsCheckedConnectionId = connectionId;
               }
-              return record.pin(lostPins);
+              return record.pin(ReadScope.ALL, lostPins);
             });
   }
 
@@ -441,20 +498,25 @@ public final class Retention {
           VersionSet.from(0),
           0,
           settings.policy() == null ? settings.withPolicy(initialPolicy) : settings,
-          0);
+          0,
+          DatasetVersions.ALL);
     }
-    NodeReader reader = new NodeFetcher(new ConcurrentRangeReader(store::getRange, scheduler));
-    VersionIndex index = new VersionIndex(reader, Head.read(reader, pointer));
-    List<VersionSet> needed = new ArrayList<>();
-    needed.add(RetainedBackups.readLatest(store).orElse(VersionSet.from(0)));
     // An old copy of the catalog can have retained more than the backup.
-    needed.add(VersionSet.from(pointer.version()));
-    settings.tags().values().forEach(version -> needed.add(VersionSet.of(version)));
+    VersionSet current =
+        VersionSet.union(List.of(VersionSet.from(pointer.version()), settings.getTaggedVersions()));
+    List<VersionSet> needed =
+        List.of(RetainedBackups.readLatest(store).orElse(VersionSet.from(0)), current);
     return RetentionRecord.createPinned(
-        VersionSet.fromIndex(index).intersect(VersionSet.union(needed)),
+        VersionSet.fromIndex(openIndex(pointer)).intersect(VersionSet.union(needed)),
         0,
         settings,
-        pointer.version());
+        pointer.version(),
+        ReadableBackups.readIntersection(store).union(DatasetVersions.ofEveryDataset(current)));
+  }
+
+  private VersionIndex openIndex(RootPointer pointer) {
+    NodeReader reader = new NodeFetcher(new ConcurrentRangeReader(store::getRange, scheduler));
+    return new VersionIndex(reader, Head.read(reader, pointer));
   }
 
   RetentionRecord read() {

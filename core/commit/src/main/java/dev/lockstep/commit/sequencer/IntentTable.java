@@ -228,6 +228,7 @@ final class IntentTable {
         null,
         request.getIsInteractive(),
         /* isDiscarded= */ false,
-        request.getStartTimeNanos());
+        request.getStartTimeNanos(),
+        List.copyOf(request.getHeldDatasetsList()));
   }
 }

@@ -6,6 +6,7 @@ import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.format.data.StagingPrefix;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class OpenIntentTest {
@@ -23,7 +24,8 @@ class OpenIntentTest {
             null,
             false,
             false,
-            0);
+            0,
+            List.of());
 
     OpenIntent open = new OpenIntent(intent, () -> Duration.ofHours(1).toNanos());
 

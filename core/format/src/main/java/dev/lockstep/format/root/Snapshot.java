@@ -36,6 +36,7 @@ public final class Snapshot {
   private final Function<String, @Nullable Dataset> hints;
   private final Consumer<Definition> observer;
   private final Runnable rootObserver;
+  private final Consumer<String> datasetCheck;
 
   /** Consecutive tables are nearly always in one dataset. */
   private volatile @Nullable DatasetLookup lastLookup;
@@ -48,7 +49,8 @@ public final class Snapshot {
       boolean provisional,
       Function<String, @Nullable Dataset> hints,
       Consumer<Definition> observer,
-      Runnable rootObserver) {
+      Runnable rootObserver,
+      Consumer<String> datasetCheck) {
     this.reader = reader;
     this.version = version;
     this.baseVersion = baseVersion;
@@ -57,10 +59,12 @@ public final class Snapshot {
     this.hints = hints;
     this.observer = observer;
     this.rootObserver = rootObserver;
+    this.datasetCheck = datasetCheck;
   }
 
   public static Snapshot open(NodeReader reader, long version, NodeRef root) {
-    return new Snapshot(reader, version, version, root, false, _ -> null, _ -> {}, () -> {});
+    return new Snapshot(
+        reader, version, version, root, false, _ -> null, _ -> {}, () -> {}, _ -> {});
   }
 
   public static Snapshot open(NodeReader reader, RootPointer pointer) {
@@ -70,13 +74,22 @@ public final class Snapshot {
 
   /** Opens a root that is not published, and may never be. */
   public static Snapshot openProvisional(NodeReader reader, long version, NodeRef root) {
-    return new Snapshot(reader, version, version, root, true, _ -> null, _ -> {}, () -> {});
+    return new Snapshot(
+        reader, version, version, root, true, _ -> null, _ -> {}, () -> {}, _ -> {});
   }
 
   /** Opens {@code layerRoot}, which is this snapshot with a transaction's own writes. */
   public Snapshot openLayer(NodeReader layerReader, NodeRef layerRoot) {
     return new Snapshot(
-        layerReader, getVersion() + 1, baseVersion, layerRoot, true, _ -> null, _ -> {}, () -> {});
+        layerReader,
+        getVersion() + 1,
+        baseVersion,
+        layerRoot,
+        true,
+        _ -> null,
+        _ -> {},
+        () -> {},
+        datasetCheck);
   }
 
   /**
@@ -86,7 +99,15 @@ public final class Snapshot {
    */
   public Snapshot withDatasetHints(Function<String, @Nullable Dataset> datasetHints) {
     return new Snapshot(
-        reader, version, baseVersion, root, provisional, datasetHints, observer, rootObserver);
+        reader,
+        version,
+        baseVersion,
+        root,
+        provisional,
+        datasetHints,
+        observer,
+        rootObserver,
+        datasetCheck);
   }
 
   /** Like {@link #withObserver}, but keeps the present observer too. */
@@ -97,7 +118,15 @@ public final class Snapshot {
   /** Returns this snapshot, reporting each definition that is looked up to {@code newObserver}. */
   public Snapshot withObserver(Consumer<Definition> newObserver) {
     return new Snapshot(
-        reader, version, baseVersion, root, provisional, hints, newObserver, rootObserver);
+        reader,
+        version,
+        baseVersion,
+        root,
+        provisional,
+        hints,
+        newObserver,
+        rootObserver,
+        datasetCheck);
   }
 
   /**
@@ -106,7 +135,21 @@ public final class Snapshot {
    */
   public Snapshot withRootObserver(Runnable newObserver) {
     return new Snapshot(
-        reader, version, baseVersion, root, provisional, hints, observer, newObserver);
+        reader,
+        version,
+        baseVersion,
+        root,
+        provisional,
+        hints,
+        observer,
+        newObserver,
+        datasetCheck);
+  }
+
+  /** Returns this snapshot, passing each table's dataset to {@code check}, which may throw. */
+  public Snapshot withDatasetCheck(Consumer<String> check) {
+    return new Snapshot(
+        reader, version, baseVersion, root, provisional, hints, observer, rootObserver, check);
   }
 
   public long getVersion() {
@@ -321,6 +364,7 @@ public final class Snapshot {
   }
 
   private Table openTable(Dataset dataset, Relation.TableLink link) {
+    datasetCheck.accept(dataset.name());
     return new Table(reader, new TableName(dataset.name(), link.name()), link.manifest());
   }
 }

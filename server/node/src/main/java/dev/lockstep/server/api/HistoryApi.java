@@ -73,7 +73,9 @@ final class HistoryApi {
       grants.checkRead(name);
     }
     try (var opened =
-        services.snapshots().openSnapshot(selectVersion(exchange, "version"), List.of(name))) {
+        services
+            .getSnapshots(exchange.getPrincipal())
+            .openSnapshot(selectVersion(exchange, "version"), List.of(name))) {
       Snapshot snapshot = opened.snapshot();
       Dataset dataset =
           snapshot
@@ -137,7 +139,7 @@ final class HistoryApi {
     if (exchange.findQueryParameter("from_version").isEmpty()) {
       throw new LockstepException(ErrorCode.INVALID_REQUEST, "from_version is required");
     }
-    SnapshotResolver resolver = services.resolver();
+    SnapshotResolver resolver = services.getResolver(exchange.getPrincipal());
     resolver.runRead(
         selectVersion(exchange, "from_version"),
         before ->
@@ -248,7 +250,10 @@ final class HistoryApi {
         new TableName(exchange.getPathParameter("dataset"), exchange.getPathParameter("table"));
     exchange.getPrincipal().grants().checkRead(name.dataset());
     VersionSelector selector = selectVersion(exchange, "version");
-    try (var opened = services.snapshots().openSnapshot(selector, List.of(name.dataset()))) {
+    try (var opened =
+        services
+            .getSnapshots(exchange.getPrincipal())
+            .openSnapshot(selector, List.of(name.dataset()))) {
       Table table = opened.snapshot().getTable(name);
       TableSchema schema = table.getSchema();
       ObjectNode body =

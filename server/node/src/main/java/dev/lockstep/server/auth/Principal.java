@@ -33,6 +33,7 @@ public record Principal(String tokenId, Grants grants, String tenantId) {
         grants::canWrite,
         grants::canImport,
         grants.principal(),
-        grants.admin());
+        grants.admin(),
+        grants.toReadScope());
   }
 }
