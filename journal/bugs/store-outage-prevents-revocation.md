@@ -1,6 +1,6 @@
 # A revocation needed the store
 
-- Status: fixed, except beside nodes of 0.3.0, which only a cluster of two releases can show
+- Status: fixed, except beside nodes of 0.3.0
 - Ids: K45
 - Rank: 2
 - Found by: an independent tester (a model), testing the known issues
@@ -46,6 +46,8 @@ Both have rank 2. Found by: an independent tester (a model), testing the core.
 
 A limit remains during a rolling upgrade: an access change on a node of 0.3.0 drops the pending revocations from the pointer, and its snapshots lack the creation's sequence number.
 If that happens in the seconds between the store's recovery and the next retry, and all newer nodes then restart before they store it, the revocation is lost. Its response said that it was not durable and must be repeated.
+A catalog entry of its own would survive that write, but cost every node a second watch and a read per refresh, and the node of 0.3.0 would still accept the token: that release reads revocations only from the store.
+Every acknowledged revocation holds on both releases.
 
 ## Cost
 
@@ -56,3 +58,4 @@ None while the store answers. A node of 0.3.0 ignores a pending revocation until
 `RevocationFaultTest.revokesATokenWhileTheStoreRefusesWrites` and `revokesManyTokensWhileTheStoreHangs`, and `JwtTest.deletesAnIssuerWhileTheStoreRefusesWritesButNotItsSuccessor`.
 For the bugs in the first fix: `JwtTest.deletesAnIssuerAfterAFailedReplacementThatWasStored`, `refusesToChangeAnIssuerWhoseDeletionIsPending` and `keepsTheCreationSequenceOfAnIssuerInASnapshot`,
 and `RevocationFaultTest.storesAPendingRevocationWithoutFurtherRequests`.
+`RevocationFaultTest.keepsAPendingRevocationAfterAnEarlierReleaseRewritesThePointer` is expected to fail.

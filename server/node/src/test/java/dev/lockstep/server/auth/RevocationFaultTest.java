@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.catalog.Catalog;
+import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.InMemoryCatalog;
+import dev.lockstep.catalog.Operation;
 import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
@@ -29,6 +31,7 @@ import java.time.InstantSource;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,6 +39,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revocation ends a token's access although the store or the catalog fails. */
 class RevocationFaultTest {
@@ -207,6 +211,27 @@ class RevocationFaultTest {
                 .getPendingRevocationsList()
                 .isEmpty());
     assertRefused(startNode(new InMemoryCatalog()), token);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/store-outage-prevents-revocation.md",
+      withExceptions = AssertionError.class)
+  void keepsAPendingRevocationAfterAnEarlierReleaseRewritesThePointer() {
+    TokenStore node = startNode(catalog);
+    TokenStore.IssuedToken token = createToken(node);
+    failsPuts = true;
+    var _ = catchThrowable(() -> node.revokeToken(ADMIN, token.info().id()));
+    Entry pointer = catalog.read(AccessPointer.PATH).orElseThrow();
+    var rewritten =
+        AccessPointer.parseEntry(Optional.of(pointer)).toBuilder().clearPendingRevocations();
+
+    var _ =
+        catalog.transact(
+            new Operation.Update(
+                AccessPointer.PATH, pointer.revision(), rewritten.build().toByteString()));
+
+    assertRefused(startNode(catalog), token);
   }
 
   private static boolean isRefused(TokenStore node, TokenStore.IssuedToken token) {
