@@ -25,9 +25,18 @@ None. Rejected on paper: larger probes on the sequencer, which compete with a pa
 ## Cost
 
 The comparison waits until the store client gives up. With real processes, whose PUTs above 32 KiB hung, the commit succeeded after 35 s (one run). The standby's object stays until the next orphan scan.
-An error that is not retryable, such as a proxy's 413, ends the term at once, and is not compared.
+
+## A gap in the first fix
+
+history-3, rank 2. Found by: an independent tester (a model), testing the core.
+
+An error that is not retryable, such as a proxy's 413, ended the term before any comparison, and the node took the next epoch at once. All writers resent together, which formed the next large pack: 20 of 480 commits succeeded, beside two healthy standbys.
+After such a term the node now resigns, within the [limits of `ResignationPolicy`](external-firewall-goes-unnoticed.md#a-bug-in-the-first-fix). Without a healthy standby it takes the next epoch at once, as before.
+
+If all nodes get the error, each resigns once per backoff, which can pause commits for 3 s, and the large packs keep failing. Smaller batches after such a term were rejected on paper: the same limit also refuses large commits and compaction.
+Retrying the PUT until a standby has compared it was rejected too, because every such error would then stall commits for seconds.
 
 ## Tests
 
 `UnreachableSequencerTest.replacesSequencerWhoseLargePutsAloneFail` was an expected failure. It now keeps the fault until the commit has succeeded. `keepsSequencerWhileLargePutsOfAllNodesFail` is its control.
-`PutComparisonTest` covers the 3 s of confirmation.
+`PutComparisonTest` covers the 3 s of confirmation, and `UnreachableSequencerTest.resignsAfterAPutErrorThatIsNotRetryable` the gap.

@@ -47,6 +47,9 @@ class UnreachableSequencerTest {
   private final Multiset<String> requestCountsByTarget = ConcurrentHashMultiset.create();
   private final Set<String> namesWithPutLimit = ConcurrentHashMap.newKeySet();
   private final Multiset<String> failedPutCountsByName = ConcurrentHashMultiset.create();
+  private final Multiset<String> reachabilityChecksByName = ConcurrentHashMultiset.create();
+  private final Set<String> namesWithoutStore = ConcurrentHashMap.newKeySet();
+  private volatile ErrorCode putErrorCode = ErrorCode.UNAVAILABLE;
   private volatile boolean isFirstSelfUnreachable;
   private volatile boolean isFirstUnreachableForPeers;
   private volatile boolean isStandbyCutOff;
@@ -107,6 +110,37 @@ class UnreachableSequencerTest {
   }
 
   @Test
+  void doesNotResignToStandbyWithoutStore() {
+    startNodes(Set.of(STANDBY));
+    namesWithoutStore.add(STANDBY);
+    long epoch = Lease.readLatest(catalog).epoch();
+
+    isFirstUnreachableForPeers = true;
+
+    waitUntil(() -> failedPutCountsByName.count(STANDBY) >= 5);
+    assertThat(Lease.readLatest(catalog).epoch()).isEqualTo(epoch);
+    namesWithoutStore.clear();
+    waitUntil(getNode(STANDBY)::isSequencer);
+  }
+
+  @Test
+  void doesNotResignAgainAfterItsSuccessorHasFailed() {
+    startNodes(Set.of(STANDBY));
+    isFirstUnreachableForPeers = true;
+    waitUntil(getNode(STANDBY)::isSequencer);
+    namesWithPutLimit.add(STANDBY);
+
+    // Only the first node can store this commit, and it needs a term that lasts.
+    assertThat(startLargeCommit(FIRST)).succeedsWithin(Duration.ofSeconds(60));
+
+    Lease lease = Lease.readLatest(catalog);
+    int checkCount = reachabilityChecksByName.count(FIRST);
+    waitUntil(() -> reachabilityChecksByName.count(FIRST) >= checkCount + 5);
+    assertThat(lease.holder().name()).isEqualTo(FIRST);
+    assertThat(Lease.readLatest(catalog)).isEqualTo(lease);
+  }
+
+  @Test
   void membersDoNotVoteForUnreachableStandby() {
     isStandbyCutOff = true;
     startNodes(Set.of(STANDBY, "a"), "a");
@@ -131,6 +165,19 @@ class UnreachableSequencerTest {
     CompletableFuture<?> commit = startLargeCommit();
 
     assertThat(commit).succeedsWithin(Duration.ofSeconds(60));
+    assertThat(Lease.readLatest(catalog).holder().name()).isEqualTo(STANDBY);
+  }
+
+  @Test
+  void resignsAfterAPutErrorThatIsNotRetryable() {
+    startNodes(Set.of());
+    putErrorCode = ErrorCode.INTERNAL;
+    namesWithPutLimit.add(FIRST);
+
+    // The end of a term can discard the attempt, which a client then resends.
+    waitUntil(() -> startLargeCommit().handle((_, failure) -> failure == null).join());
+
+    assertThat(failedPutCountsByName.count(FIRST)).isPositive();
     assertThat(Lease.readLatest(catalog).holder().name()).isEqualTo(STANDBY);
   }
 
@@ -162,10 +209,14 @@ class UnreachableSequencerTest {
   }
 
   private CompletableFuture<?> startLargeCommit() {
+    return startLargeCommit(STANDBY);
+  }
+
+  private CompletableFuture<?> startLargeCommit(String nodeName) {
     return CompletableFuture.supplyAsync(
         () ->
             new TestCommits(store)
-                .commitChanges(getNode(STANDBY), "key", TestCommits.createTables(2_000)),
+                .commitChanges(getNode(nodeName), "key", TestCommits.createTables(2_000)),
         Futures.VIRTUAL_THREADS);
   }
 
@@ -194,6 +245,7 @@ class UnreachableSequencerTest {
 
           @Override
           public boolean isUnreachableForPeers() {
+            reachabilityChecksByName.add(name);
             return isSelfUnreachable() || (name.equals(FIRST) && isFirstUnreachableForPeers);
           }
         };
@@ -215,9 +267,10 @@ class UnreachableSequencerTest {
         new ForwardingObjectStore(store) {
           @Override
           public void putIfAbsent(String key, byte[] content) {
-            if (namesWithPutLimit.contains(name) && content.length > MAX_PUT_BYTES) {
+            if (namesWithoutStore.contains(name)
+                || (namesWithPutLimit.contains(name) && content.length > MAX_PUT_BYTES)) {
               failedPutCountsByName.add(name);
-              throw new LockstepException(ErrorCode.UNAVAILABLE, "the PUT timed out");
+              throw new LockstepException(putErrorCode, "the PUT failed");
             }
             super.putIfAbsent(key, content);
           }

@@ -38,7 +38,6 @@ public final class Sequencer implements SequencerService, AutoCloseable {
   /** Longer than the heartbeat timeout, so that a node that reaches the store takes over. */
   private static final Duration DELAY_AFTER_FAILED_START = Duration.ofSeconds(3);
 
-  private final NodeIdentity identity;
   private final ClusterPeers peers;
   private final SequencerContext context;
   private final Scheduler scheduler;
@@ -47,6 +46,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
   private final StoreProbe storeProbe;
   private final SequencerMonitor monitor;
   private final SequencerObserver observer;
+  private final ResignationPolicy resignationPolicy;
   private final SequencerTransport transport;
   private final StandbyWarmer warmer;
   private final Signal dutyChanged;
@@ -64,7 +64,6 @@ public final class Sequencer implements SequencerService, AutoCloseable {
       LeaseLocator locator,
       SequencerTransport transport,
       ClusterPeers peers) {
-    this.identity = identity;
     this.peers = peers;
     this.context = context;
     this.scheduler = context.scheduler();
@@ -84,6 +83,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     this.storeProbe = new StoreProbe(context.store(), scheduler);
     this.monitor = new SequencerMonitor(identity, candidate, locator, transport, storeProbe, peers);
     this.observer = new SequencerObserver(identity, locator, transport, scheduler);
+    this.resignationPolicy = new ResignationPolicy(identity, candidate, transport, scheduler);
   }
 
   /** Starts to compete for the epoch. Until then, every request is answered with "retry". */
@@ -135,7 +135,9 @@ public final class Sequencer implements SequencerService, AutoCloseable {
           isFailing ? 0 : getFailingPutBytes(request.getVoteOnEpoch()));
     }
     if (request.hasExchangeClocks()) {
-      return SequencerResponse.getDefaultInstance();
+      return SequencerResponse.newBuilder()
+          .setIsStoreUnresponsive(request.getProbesStore() && !storeProbe.isStoreResponsive())
+          .build();
     }
     // A caller that is turned away would sleep through the start.
     dutyChanged.waitUntil(() -> term != null || termStore == null, MAX_START_WAIT);
@@ -268,7 +270,8 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     }
     boolean hasResigned = false;
     do {
-      hasResigned |= shouldResign();
+      // A standby without a third node has no majority against this one, however faulty it is.
+      hasResigned |= peers.isUnreachableForPeers() && resignationPolicy.tryResign();
       if (stopRequest.isDone() || hasResigned) {
         Optional.ofNullable(term).ifPresent(started -> prepareHandover(started, fence));
         fence.endTerm(hasResigned ? "no node can reach this one" : "the node is shutting down");
@@ -278,28 +281,17 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     term = null;
     termStore = null;
     standbyFeed = null;
+    // Such a term ends before a PutComparison could, and the next one would fail alike.
+    if (!hasResigned && hasStarted && store.hasRefusedPut() && resignationPolicy.tryResign()) {
+      LOG.warn("resigning after epoch={}: the store has refused a write", lease.epoch());
+      heartbeat.releaseLease();
+      hasResigned = true;
+    }
     if (!hasResigned && (hasStarted || fence.hasFailedTransaction())) {
       return true;
     }
     scheduler.waitFor(stopRequest, DELAY_AFTER_FAILED_START);
     return false;
-  }
-
-  /**
-   * A standby without a third node has no majority against this one, however faulty it is. One that
-   * is unreachable too would only hand the epoch back.
-   */
-  private boolean shouldResign() {
-    try {
-      return peers.isUnreachableForPeers()
-          && observer.isAnyReachable(
-              candidate.listStandbys().stream()
-                  .filter(standby -> !standby.equals(identity))
-                  .toList());
-    } catch (RuntimeException e) {
-      LOG.debug("cannot list the standbys", e);
-      return false;
-    }
   }
 
   private void prepareHandover(Term current, TermFence fence) {

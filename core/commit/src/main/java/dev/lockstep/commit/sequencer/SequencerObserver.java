@@ -8,8 +8,6 @@ import dev.lockstep.commit.request.SequencerTransport;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,8 +21,6 @@ final class SequencerObserver {
 
   /** A standby asks once per probe of its own, which can take 4 s. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(8);
-
-  private static final Duration CANDIDATE_TIMEOUT = Duration.ofSeconds(1);
 
   private static final byte[] PROBE =
       SequencerRequest.newBuilder().setExchangeClocks(true).build().toByteArray();
@@ -79,17 +75,6 @@ final class SequencerObserver {
       suspectedEpoch = 0;
       isProbing.set(false);
     }
-  }
-
-  /** Returns whether one of {@code nodes} answers a probe within {@link #CANDIDATE_TIMEOUT}. */
-  boolean isAnyReachable(List<NodeIdentity> nodes) {
-    List<CompletableFuture<Boolean>> probes =
-        nodes.stream().map(node -> scheduler.startTask(() -> isReachable(node.address()))).toList();
-    Deadline deadline = Deadline.createAfter(scheduler, CANDIDATE_TIMEOUT);
-    return probes.stream()
-        .anyMatch(
-            probe ->
-                scheduler.waitFor(probe, deadline.getRemaining()) && scheduler.getResult(probe));
   }
 
   boolean isReachable(String address) {

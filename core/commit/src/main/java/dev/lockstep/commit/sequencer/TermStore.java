@@ -5,6 +5,7 @@ import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.storage.ForwardingObjectStore;
+import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectPage;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
@@ -34,6 +35,7 @@ final class TermStore extends ForwardingObjectStore {
   private final Scheduler scheduler;
   private final Map<Object, Long> startNanosByCall = new ConcurrentHashMap<>();
   private final Map<String, Integer> failingPutBytesByKey = new ConcurrentHashMap<>();
+  private volatile boolean hasRefusedPut;
 
   TermStore(ObjectStore store, TermFence fence, Scheduler scheduler) {
     super(store);
@@ -50,6 +52,9 @@ final class TermStore extends ForwardingObjectStore {
               super.putIfAbsent(key, content);
             } catch (LockstepException e) {
               failingPutBytesByKey.put(key, content.length);
+              if (!e.getCode().isRetryable() && !(e instanceof ObjectAlreadyExistsException)) {
+                hasRefusedPut = true;
+              }
               throw e;
             }
           });
@@ -61,6 +66,11 @@ final class TermStore extends ForwardingObjectStore {
   /** Returns the size of the largest PUT that has failed and is being retried, or 0. */
   int getFailingPutBytes() {
     return failingPutBytesByKey.values().stream().reduce(0, Math::max);
+  }
+
+  /** Returns whether a PUT has failed with an error that is not retried, such as a proxy's 413. */
+  boolean hasRefusedPut() {
+    return hasRefusedPut;
   }
 
   @Override

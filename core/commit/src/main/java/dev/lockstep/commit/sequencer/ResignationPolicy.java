@@ -1,0 +1,95 @@
+package dev.lockstep.commit.sequencer;
+
+import dev.lockstep.commit.election.Candidate;
+import dev.lockstep.commit.election.NodeIdentity;
+import dev.lockstep.commit.proto.CommitProtos.SequencerRequest;
+import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
+import dev.lockstep.commit.request.SequencerTransport;
+import dev.lockstep.commit.runtime.Deadline;
+import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.common.Backoff;
+import dev.lockstep.format.Messages;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether a sequencer that suspects a fault of its own may hand its role to a standby. The
+ * fault may be the standby's, or common to all nodes, so resignations are rare. Not thread-safe.
+ */
+final class ResignationPolicy {
+  private static final Logger LOG = LoggerFactory.getLogger(ResignationPolicy.class);
+  private static final Backoff BACKOFF = new Backoff(Duration.ofMinutes(2), Duration.ofMinutes(30));
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final byte[] PROBE =
+      SequencerRequest.newBuilder()
+          .setExchangeClocks(true)
+          .setProbesStore(true)
+          .build()
+          .toByteArray();
+
+  private final NodeIdentity identity;
+  private final Candidate candidate;
+  private final SequencerTransport transport;
+  private final Scheduler scheduler;
+
+  private @Nullable Deadline backoffEnd;
+  private int resignationCount;
+
+  ResignationPolicy(
+      NodeIdentity identity,
+      Candidate candidate,
+      SequencerTransport transport,
+      Scheduler scheduler) {
+    this.identity = identity;
+    this.candidate = candidate;
+    this.transport = transport;
+    this.scheduler = scheduler;
+  }
+
+  /** Returns whether this node should resign now, and if so records that it does. */
+  boolean tryResign() {
+    if ((backoffEnd != null && !backoffEnd.hasPassed()) || !hasHealthyStandby()) {
+      return false;
+    }
+    if (backoffEnd != null && scheduler.hasElapsed(backoffEnd.nanos(), BACKOFF.maxDelay())) {
+      resignationCount = 0;
+    }
+    backoffEnd =
+        Deadline.createAfter(
+            scheduler, BACKOFF.getDelay(resignationCount++, scheduler.getRandom()));
+    return true;
+  }
+
+  private boolean hasHealthyStandby() {
+    try {
+      List<CompletableFuture<Boolean>> probes =
+          candidate.listStandbys().stream()
+              .filter(standby -> !standby.equals(identity))
+              .map(standby -> scheduler.startTask(() -> isHealthy(standby)))
+              .toList();
+      Deadline deadline = Deadline.createAfter(scheduler, PROBE_TIMEOUT);
+      return probes.stream()
+          .anyMatch(
+              probe ->
+                  scheduler.waitFor(probe, deadline.getRemaining()) && scheduler.getResult(probe));
+    } catch (RuntimeException e) {
+      LOG.debug("cannot list the standbys", e);
+      return false;
+    }
+  }
+
+  private boolean isHealthy(NodeIdentity standby) {
+    try {
+      return !Messages.parse(
+              SequencerResponse.parser(), transport.sendProbe(standby.address(), PROBE))
+          .getIsStoreUnresponsive();
+    } catch (RuntimeException e) {
+      LOG.debug("node={} did not answer a probe: {}", standby.name(), e.getMessage());
+      return false;
+    }
+  }
+}
