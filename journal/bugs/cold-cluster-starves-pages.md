@@ -59,4 +59,4 @@ A session on the PostgreSQL port reads its socket on a virtual thread. While it 
 
 `SlotSchedulerTest.grantsTheSlotAgainWhileItsThreadWaitsForCarrier` and `chargesNoStatementForItsWaitForCarrier`; `RequestQueueTest`.
 `CarrierBacklogTest.refusesACommitWhoseConnectionWaitsForACarrier` and `refusesAKeyLookupWhoseConnectionWaitsForACarrier` were expected failures. They also check that a refusal releases the request's permit.
-No small test shows the cold capacity, which depends on the compiler and the cores. The wait of a PostgreSQL session has no test.
+No small test shows the cold capacity, which depends on the compiler and the cores. `SessionBacklogTest` is expected to fail for the wait of a PostgreSQL session.

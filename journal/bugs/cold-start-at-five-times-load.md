@@ -30,4 +30,4 @@ None.
 
 ## Tests
 
-No small test can show the collapse, because it needs 32 idle cores. [The wait for a carrier without a timeout](cold-cluster-starves-pages.md), which turns refusals into timeouts, has an expected failure in `CarrierBacklogTest`. The command in [heap growth](../heap-growth.md) exits with 3 when it occurs.
+No small test can show the collapse, because it needs 32 idle cores. [The wait for a carrier without a timeout](cold-cluster-starves-pages.md), which turns refusals into timeouts, has passing tests for HTTP in `CarrierBacklogTest`, and an expected failure for the PostgreSQL port in `SessionBacklogTest`. The command in [heap growth](../heap-growth.md) exits with 3 when it occurs.

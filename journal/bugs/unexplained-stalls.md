@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-Without a trigger, no small test can show these runs. The first mechanism has an expected failure in `CarrierBacklogTest`.
+Without a trigger, no small test can show these runs. The first mechanism has passing tests for HTTP in `CarrierBacklogTest`, and an expected failure for the PostgreSQL port in `SessionBacklogTest`.
