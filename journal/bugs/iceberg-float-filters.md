@@ -1,14 +1,13 @@
-# Iceberg readers filter negative zero and NaN by other rules than SQL
+# Iceberg readers filter negative zero, NaN and `NOT IN` by other rules than SQL
 
 - Ids: N11, K13
 - Rank: 3
 - Status: open; the cause is in the readers
 - Finder: an independent tester (a model), testing the clients and connectors
-- Known issue: Iceberg readers apply their own rules to floating-point filters: in PyIceberg no range includes NaN, and in Spark the literal `-0.0D` can miss `0.0`.
 
 ## Symptom
 
-In PyIceberg, `x > 1` omits NaN, which Lockstep orders above every number. In Spark, `x = -0.0D` can miss 0.0.
+In PyIceberg, `x > 1` omits NaN, which Lockstep orders above every number, and `x NOT IN (1, 2)` returns NULL, also on an in-memory table without Lockstep. In Spark, `x = -0.0D` can miss 0.0.
 
 ## Cause
 
@@ -42,4 +41,4 @@ For the literal `-0.0D` that is possible but was not done: it would copy every f
 
 ## Tests
 
-`test_range_includes_nan` in `test_pyiceberg.py` and `SparkReadTest.negativeZeroLiteralFindsZero` are expected to fail.
+`test_range_includes_nan` and `test_not_in_omits_null` in `test_pyiceberg.py` and `SparkReadTest.negativeZeroLiteralFindsZero` are expected to fail.

@@ -10,8 +10,8 @@
 
 **Fix.** The stored time holds after a move to the start. Every compacted topic stores it, and the tables' keys only decide whether a gap fails the task.
 
-**Failed attempts.** None.
+**Failed attempt.** The keys were first read at the task's start. An independent tester (a model) added one between the start and the first record. They are now read at a gap after the deadline, at most once for each idle check.
 
 **Cost.** An idle compacted topic also commits about 20 times in each retention period if its tables have no key.
 
-**Tests.** `CompactedTopicTest.failsAtAGapAfterTheRetentionIfThePositionIsMovedToTheStart` and `failsAtAGapIfTheTableGotItsKeyDuringAStop`.
+**Tests.** `CompactedTopicTest.failsAtAGapAfterTheRetentionIfThePositionIsMovedToTheStart`, `failsAtAGapIfTheTableGotItsKeyDuringAStop` and `failsAtAGapIfTheTableGotItsKeyAfterTheStart`.

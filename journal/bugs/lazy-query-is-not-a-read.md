@@ -8,10 +8,10 @@
 
 **Cause.** The client copied `snapshot.reads` before it iterated the operations and their streams.
 
-**Fix.** The reads are encoded last. A forked process would record its reads in a copy, so there a transaction's snapshot raises `RuntimeError`. The Java client stages rows inside the function, and has no such window.
+**Fix.** The reads are encoded last. A transaction's snapshot raises `RuntimeError` where it would record its reads in a copy: in a forked process, and after pickling or a deep copy. The Java client stages rows inside the function, and has no such window.
 
-**Failed attempts.** None.
+**Failed attempt.** A check of the process id alone. An independent tester (a model) lost reads through a deep copy, and through a worker with the same id in another container.
 
-**Cost.** A function that queries in forked processes must use `client.query` and `declare_read`.
+**Cost.** A function that queries in other processes must use `client.query` and `declare_read`.
 
-**Tests.** `test_transaction_runs_again_if_its_lazy_query_is_outdated` and `test_transaction_refuses_reads_in_a_forked_process`.
+**Tests.** `test_transaction_runs_again_if_its_lazy_query_is_outdated`, `test_transaction_refuses_reads_in_a_forked_process` and `test_transaction_refuses_reads_of_a_copied_snapshot`.

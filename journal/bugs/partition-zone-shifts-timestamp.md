@@ -8,10 +8,10 @@
 
 **Cause.** [The option](timestamp-partition-has-no-offset.md) applied to both types.
 
-**Fix.** A TIMESTAMP keeps the time as written, as without the option.
+**Fix.** A TIMESTAMP keeps the time as written, and a time of day that the option would shift is refused: the path does not say whether it is a local time or an instant.
 
-**Failed attempts.** None.
+**Failed attempt.** Ignoring the option for TIMESTAMP only changed the guess. An independent tester (a model) loaded Spark's instants an hour off.
 
-**Cost.** To store a partition of instants in UTC, the column must be a TIMESTAMPTZ.
+**Cost.** A directory with both kinds of partition, written in another zone than UTC, needs TIMESTAMPTZ or VARCHAR for both.
 
 **Test.** `InputFilesTest.readsPartitionValueOfKnownTimeZone`.

@@ -14,4 +14,4 @@
 
 **Cost.** After `ADD COLUMN`, each exported version rewrites the older files until compaction has replaced them, also for Spark. For a large table that takes as long as after `DROP COLUMN`. It was not measured.
 
-**Test.** `ExportPlanTest.rewritesFileThatLacksAColumn`. `TableExportTest` no longer expects such a file to be referenced.
+**Tests.** `ExportPlanTest.rewritesFileThatLacksAColumn`, and `test_filters_column_that_a_large_file_lacks` with PyIceberg. `TableExportTest` no longer expects such a file to be referenced.

@@ -1,8 +1,10 @@
 """Tests against a real cluster."""
 
+import copy
 import datetime
 import json
 import os
+import pickle
 import subprocess
 import uuid
 from collections.abc import Iterator
@@ -238,6 +240,23 @@ def test_transaction_refuses_reads_in_a_forked_process(client: lockstep.Client) 
         client.run_transaction("forked", read_in_child)
 
     assert read_rows(client, table) == []
+
+
+def test_transaction_refuses_reads_of_a_copied_snapshot(client: lockstep.Client) -> None:
+    table = create_table(client, "id BIGINT")
+
+    def read_copies(snapshot: lockstep.Snapshot) -> list[lockstep.Operation]:
+        for duplicate in (copy.deepcopy(snapshot), pickle.loads(pickle.dumps(snapshot))):
+            assert duplicate.version == snapshot.version
+            with pytest.raises(RuntimeError, match="declare_read"):
+                duplicate.query(f"FROM {table}")
+        rows = copy.copy(snapshot).query("SELECT 1 AS id")
+        assert len(snapshot.reads) == 1
+        return [Append(table, rows)]
+
+    client.run_transaction("copied", read_copies)
+
+    assert read_rows(client, table) == [(1,)]
 
 
 def test_transaction_commits_rows_of_reader_after_conflict(client: lockstep.Client) -> None:

@@ -62,6 +62,17 @@ class _QueryRead:
     failed: bool = True
 
 
+@dataclass(frozen=True)
+class _ReadOwner:
+    """The process whose transaction commits the reads of a snapshot."""
+
+    process_id: int | None
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        # A pickled or deeply copied snapshot has its own reads, which no transaction commits.
+        return _ReadOwner, (None,)
+
+
 @dataclass
 class Snapshot:
     """One version, for several queries that must agree."""
@@ -69,12 +80,11 @@ class Snapshot:
     client: "Client"
     version: int
     reads: list[Read | _QueryRead] = field(default_factory=list)
-    transaction_process_id: int | None = None
-    """The process that commits ``reads``, in ``run_transaction``."""
+    _owner: _ReadOwner | None = field(default=None, init=False, repr=False)
 
     def query(self, sql: str, parameters: Sequence[object] = ()) -> pa.Table:
         """In ``run_transaction``, a concurrent change to what it reads is a conflict."""
-        self._check_process()
+        self._check_owner()
         read = _QueryRead(sql, list(map(_encode_parameter, parameters)))
         try:
             table = self.client.query(sql, parameters, version=self.version).table
@@ -90,14 +100,14 @@ class Snapshot:
 
     def declare_read(self, table: str, where: str = "true") -> None:
         """In ``run_transaction``, makes a concurrent change to the matching rows a conflict."""
-        self._check_process()
+        self._check_owner()
         self.reads.append(Read(table, where))
 
-    def _check_process(self) -> None:
-        if self.transaction_process_id not in (None, os.getpid()):
+    def _check_owner(self) -> None:
+        if self._owner not in (None, _ReadOwner(os.getpid())):
             raise RuntimeError(
-                "the transaction cannot record the reads of a forked process; call "
-                f"client.query(sql, version={self.version}) there, and declare_read in the parent"
+                "a transaction cannot record the reads of a copied snapshot or a forked process; "
+                f"call client.query(sql, version={self.version}), and declare_read on the original"
             )
 
 
@@ -238,7 +248,7 @@ class Client:
                         + _RERUN_ADVICE
                     )
             snapshot = self._open_snapshot_before(outcome.version)
-            snapshot.transaction_process_id = os.getpid()
+            snapshot._owner = _ReadOwner(os.getpid())
             try:
                 operations = build_operations(snapshot)
                 fields = {"base_version": snapshot.version, "compare": "operations"}

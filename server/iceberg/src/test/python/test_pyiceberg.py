@@ -201,6 +201,30 @@ def test_range_includes_nan():
     assert_same_rows(version, table, "x > 1")
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/iceberg-float-filters.md"
+)
+def test_not_in_omits_null():
+    table = create_dataset() + ".readings"
+    version = commit_sql(
+        f"CREATE TABLE {table} (id BIGINT, x BIGINT)",
+        f"INSERT INTO {table} VALUES (1, 3), (2, NULL)",
+    )
+
+    assert_same_rows(version, table, "x NOT IN (1, 2)")
+
+
+def test_filters_column_that_a_large_file_lacks():
+    table = create_dataset() + ".orders"
+    commit_sql(
+        f"CREATE TABLE {table} AS SELECT i AS id, md5(i::TEXT) AS note FROM range(100000) r(i)"
+    )
+    commit_sql(f"ALTER TABLE {table} ADD COLUMN status VARCHAR")
+    version = commit_sql(f"INSERT INTO {table} VALUES (-1, '', 'late')")
+
+    assert_same_rows(version, table, "status != 'ok'")
+
+
 def test_token_reads_only_its_dataset():
     readable, other = create_dataset(), create_dataset()
     commit_sql(*(f"CREATE TABLE {dataset}.t (id BIGINT)" for dataset in (readable, other)))

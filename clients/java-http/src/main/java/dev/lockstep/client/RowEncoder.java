@@ -18,6 +18,7 @@ import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.StableMaps;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -65,6 +66,7 @@ final class RowEncoder {
           .registerModule(
               new SimpleModule("rows")
                   .addSerializer(Temporal.class, new TemporalSerializer())
+                  .addSerializer(StableMaps.RANDOMIZED_CLASS, new RandomizedMapSerializer())
                   .addSerializer(Date.class, new LegacyDateSerializer())
                   .addSerializer(Calendar.class, new LegacyDateSerializer()));
   private static final ObjectWriter SORTING_WRITER =
@@ -199,6 +201,13 @@ final class RowEncoder {
       checkType(table, column, value.asText(), List.of("FLOAT", "DOUBLE"));
     } else if (value.isFloat() && needsWidening(table, column, value.floatValue())) {
       fieldsToWiden.add(field);
+      if (typeError == null
+          && Math.abs(value.floatValue()) >= MAX_EXACT_FLOAT
+          && findType(table, column).filter(type -> type.startsWith("DECIMAL")).isPresent()) {
+        typeError =
+            "column '%s' of %s is a DECIMAL, and the float %s may be rounded, as all from 2^24; pass a BigDecimal"
+                .formatted(column, table, value.asText());
+      }
     }
   }
 
@@ -278,6 +287,14 @@ final class RowEncoder {
     public void serialize(Temporal value, JsonGenerator output, SerializerProvider provider)
         throws IOException {
       output.writeString(INFINITIES.getOrDefault(value, value.toString()));
+    }
+  }
+
+  private static final class RandomizedMapSerializer extends JsonSerializer<Object> {
+    @Override
+    public void serialize(Object value, JsonGenerator output, SerializerProvider provider)
+        throws IOException {
+      provider.defaultSerializeValue(StableMaps.stabilizeOrder((Map<?, ?>) value), output);
     }
   }
 

@@ -55,7 +55,9 @@ public final class StagedRows implements Serializable {
 
   /** Returns the operation {@code name} that writes all of {@code parts}, in order. */
   static ObjectNode createOperation(String name, String attemptId, List<StagedRows> parts) {
-    checkArgument(!parts.isEmpty(), "parts is empty");
+    checkArgument(
+        !parts.isEmpty(),
+        "parts is empty, so it names no table; stage one part, even without rows");
     StagedRows first = parts.getFirst();
     ObjectNode operation =
         Json.createObject()

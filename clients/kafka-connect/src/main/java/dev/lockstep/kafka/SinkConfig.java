@@ -114,7 +114,8 @@ final class SinkConfig extends AbstractConfig {
       throw new ConfigException(
           "set consumer.override.isolation.level=read_committed, so that aborted records are not loaded");
     }
-    if ("consumer".equalsIgnoreCase(originalsStrings().get(CONSUMER_PREFIX + "group.protocol"))) {
+    String groupProtocol = originalsStrings().getOrDefault(CONSUMER_PREFIX + "group.protocol", "");
+    if (groupProtocol.strip().equalsIgnoreCase("consumer")) {
       throw new ConfigException(
           "set consumer.override.group.protocol=classic; with the protocol consumer, Kafka Connect 4.1 fails idle tasks in a rebalance");
     }

@@ -25,8 +25,8 @@ final class StreamPositions {
   private final Map<TopicPartition, PartitionPosition> positions = new HashMap<>();
   private final Map<String, Long> tombstoneRetentions;
 
-  /** These topics pass every gap. They store their read times, since a table can get a key. */
-  private final Set<String> keylessTopics;
+  /** The definitions that were read since the last idle check, for gaps after the deadline. */
+  private TableCache tables;
 
   /**
    * Reads the positions.
@@ -38,10 +38,7 @@ final class StreamPositions {
     // Positions first: another task may move one beyond an end offset that was read earlier.
     NavigableMap<String, Long> stored = new TreeMap<>(fetchPositions());
     tombstoneRetentions = fetchTombstoneRetentions(partitions);
-    TableCache tables = new TableCache(services.client());
-    keylessTopics =
-        Set.copyOf(
-            Maps.filterKeys(tombstoneRetentions, topic -> !mayDeleteRows(topic, tables)).keySet());
+    tables = new TableCache(services.client());
     services
         .logs()
         .fetchRanges(partitions)
@@ -60,7 +57,7 @@ final class StreamPositions {
   }
 
   /** A tombstone deletes only from a table with a primary key, which a missing table may get. */
-  private boolean mayDeleteRows(String topic, TableCache tables) {
+  private boolean mayDeleteRows(String topic) {
     try {
       return services
           .config()
@@ -92,6 +89,7 @@ final class StreamPositions {
     if (!fetchTombstoneRetentions(positions.keySet()).equals(tombstoneRetentions)) {
       throw new RetriableException("cleanup.policy or delete.retention.ms of a topic has changed");
     }
+    tables = new TableCache(services.client());
     recordEndOffsets();
   }
 
@@ -115,9 +113,10 @@ final class StreamPositions {
 
   /** Returns an error if {@code gap}, which was just fetched, may have held a tombstone. */
   Optional<DataException> checkGap(TopicPartition partition, Range<Long> gap) {
-    return keylessTopics.contains(partition.topic())
-        ? Optional.empty()
-        : getPosition(partition).getTombstoneDeadline().checkGap(partition, gap);
+    return getPosition(partition)
+        .getTombstoneDeadline()
+        .checkGap(partition, gap)
+        .filter(error -> mayDeleteRows(partition.topic()));
   }
 
   private Map<String, Long> fetchPositions() {

@@ -142,14 +142,31 @@ class CompactedTopicTest extends SinkTestBase {
   @Test
   void failsAtAGapIfTheTableGotItsKeyDuringAStop() throws Exception {
     stopKeylessLoadForRetention();
+    addPrimaryKey();
+
+    assertThatThrownBy(startWorker()::loadAllRecords).hasMessageContaining("unread tombstones");
+  }
+
+  @Test
+  void failsAtAGapIfTheTableGotItsKeyAfterTheStart() throws Exception {
+    dataset = cluster.createDataset("vehicles (id BIGINT)");
+    startWorker().loadAllRecords();
+    FakeWorker restarted = startWorker();
+    restarted.loadAllRecords();
+    addPrimaryKey();
+    addVehicleAfterGap(2);
+    topics.now = topics.now.plus(RETENTION);
+
+    assertThatThrownBy(restarted::loadAllRecords).hasMessageContaining("unread tombstones");
+  }
+
+  private void addPrimaryKey() {
     cluster.client.commitChanges(
         "add key " + dataset.name,
         new Changes()
             .executeSql(
                 "CREATE OR REPLACE TABLE %1$s.vehicles PRIMARY KEY (id) AS FROM %1$s.vehicles"
                     .formatted(dataset.name)));
-
-    assertThatThrownBy(startWorker()::loadAllRecords).hasMessageContaining("unread tombstones");
   }
 
   private void loadGapAndStoreLaterReadTime() throws Exception {

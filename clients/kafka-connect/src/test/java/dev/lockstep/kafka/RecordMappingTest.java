@@ -450,6 +450,7 @@ class RecordMappingTest extends SinkTestBase {
       value = {
         "consumer.override.isolation.level=read_uncommitted | read_committed",
         "consumer.override.group.protocol=CONSUMER | group.protocol=classic",
+        "'consumer.override.group.protocol=consumer ' | group.protocol=classic",
         "lockstep.route-field=kind | needs lockstep.tables",
         "lockstep.tables=a=b.c.d | expected [route=][dataset.]table",
         "lockstep.tables=a,a=A | occurs twice",

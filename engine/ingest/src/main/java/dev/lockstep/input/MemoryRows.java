@@ -2,6 +2,7 @@ package dev.lockstep.input;
 
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hasher;
+import dev.lockstep.common.StableMaps;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.reader.NamedRow;
 import dev.lockstep.input.reader.NamedRowReader;
@@ -59,9 +60,11 @@ public final class MemoryRows implements RowSource {
       throw NestedValue.createDepthError(name);
     }
     return switch (value) {
-      case Map<?, ?> map ->
-          new NestedValue.Entries(
-              toElements(map.keySet(), name, depth), toElements(map.values(), name, depth));
+      case Map<?, ?> map -> {
+        Map<?, ?> ordered = StableMaps.stabilizeOrder(map);
+        yield new NestedValue.Entries(
+            toElements(ordered.keySet(), name, depth), toElements(ordered.values(), name, depth));
+      }
       case List<?> list -> new NestedValue.Array(toElements(list, name, depth));
       case null, default -> value;
     };

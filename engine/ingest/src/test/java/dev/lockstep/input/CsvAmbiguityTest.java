@@ -71,6 +71,8 @@ class CsvAmbiguityTest {
         "sender,recipient\nann,bob\nphone,recipient\n555,bob\n",
         "sender,recipient,folder\nann,bob,inbox\nsender,phone,fax\nann,555,556\n",
         "sender\nann\nsender\nbob\n",
+        "\uFEFF\"sender\"\nann\n\uFEFF\"sender\"\nbob\n",
+        "sender,recipient\nann,bob\n\uFEFF\"recipient\",\"sender\"\nbob,ann\n",
         "sender\nann\nrecipient\nbob\n"
       })
   void refusesSecondHeaderWithOtherColumns(String text) {

@@ -95,8 +95,14 @@ class InputFilesTest {
         .isEqualTo(noon);
     assertThat(readPartitionValue("2027-01-07 12%3A00%3A00", "TIMESTAMP", Map.of()))
         .isEqualTo(LocalDateTime.of(2027, 1, 7, 12, 0));
-    assertThat(readPartitionValue("2027-01-07 12%3A00%3A00", "TIMESTAMP", berlin))
+    assertThat(readPartitionValue("2027-01-07", "TIMESTAMP", berlin))
+        .isEqualTo(LocalDateTime.of(2027, 1, 7, 0, 0));
+    assertThat(
+            readPartitionValue(
+                "2027-01-07 12%3A00%3A00", "TIMESTAMP", Map.of("partition_time_zone", "UTC")))
         .isEqualTo(LocalDateTime.of(2027, 1, 7, 12, 0));
+    assertThatThrownBy(() -> readPartitionValue("2027-01-07 12%3A00%3A00", "TIMESTAMP", berlin))
+        .hasMessageContainingAll("partition_time_zone", "TIMESTAMPTZ");
   }
 
   private static Object readPartitionValue(String text, String type, Map<String, String> options) {

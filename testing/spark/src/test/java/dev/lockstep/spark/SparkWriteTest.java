@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.Test;
@@ -119,12 +120,28 @@ final class SparkWriteTest extends SparkTestBase {
         .containsExactly(List.of(100L, 5050L));
   }
 
+  @Test
+  void overwritesWithAFrameWithoutPartitions() {
+    String table = createDataset() + ".events";
+    commitSql("CREATE TABLE %s AS SELECT 1::BIGINT AS id".formatted(table));
+    Dataset<Row> frame = spark.range(0).where("false").toDF();
+    assertThat(frame.javaRDD().getNumPartitions()).isZero();
+
+    client.runTransaction(
+        table,
+        transaction ->
+            transaction.overwrite(
+                "true", stageFrame(frame, transaction.createStagingHandle(table))));
+
+    assertThat(client.query(Query.of("FROM " + table)).getRows()).isEmpty();
+  }
+
   private static List<StagedRows> stageFrame(Dataset<Row> frame, StagingHandle handle) {
     List<String> names = List.of(frame.columns());
     List<URI> urls = config.urls();
     String token = config.token();
-    return frame
-        .javaRDD()
+    JavaRDD<Row> rdd = frame.javaRDD();
+    return (rdd.getNumPartitions() == 0 ? rdd.repartition(1) : rdd)
         .mapPartitions(
             rows -> {
               Iterable<Object[]> values = () -> Iterators.transform(rows, SparkTestBase::getValues);

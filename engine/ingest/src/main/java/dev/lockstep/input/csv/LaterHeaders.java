@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * that was taken for it. See journal/bugs/csv-header-is-guessed.md.
  */
 final class LaterHeaders {
-  private static final CharMatcher BYTE_ORDER_MARK = CharMatcher.is('\uFEFF');
+  private static final CharMatcher MARK_AND_QUOTE = CharMatcher.anyOf("\uFEFF\"");
 
   /** An email address, or a number that does not start like the year in a pivot table's header. */
   private static final Pattern DATA_VALUE =
@@ -128,6 +128,8 @@ final class LaterHeaders {
   }
 
   private static String trimField(@Nullable String field) {
-    return field == null ? "" : BYTE_ORDER_MARK.trimLeadingFrom(field).strip();
+    String text = field == null ? "" : field;
+    // After a byte order mark, the parser keeps the quotes of a field.
+    return (text.startsWith("\uFEFF") ? MARK_AND_QUOTE.trimFrom(text) : text).strip();
   }
 }

@@ -71,9 +71,20 @@ public final class TextValues {
 
   /** Like {@link #parseText}, but a TIMESTAMPTZ without an offset is in the writer's time zone. */
   Object parsePartitionText(String text, ColumnType type) {
-    return type.kind() == TypeKind.TIMESTAMPTZ
-        ? temporals.parseInZone(trim(text), type.kind(), partitionTimeZone)
-        : parseText(text, type);
+    TypeKind kind = type.kind();
+    if (kind == TypeKind.TIMESTAMPTZ) {
+      return temporals.parseInZone(trim(text), kind, partitionTimeZone);
+    }
+    Object value = parseText(text, type);
+    if (kind == TypeKind.TIMESTAMP
+        && partitionTimeZone != null
+        && text.contains(":")
+        && !value.equals(temporals.parseInZone(trim(text), kind, partitionTimeZone))) {
+      throw new InvalidInputException(
+          "it can be a local time, or an instant in partition_time_zone=%s; omit that option to keep it as written, or use a TIMESTAMPTZ column"
+              .formatted(partitionTimeZone));
+    }
+    return value;
   }
 
   private static String trim(String text) {

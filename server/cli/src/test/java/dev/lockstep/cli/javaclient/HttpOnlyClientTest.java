@@ -10,6 +10,7 @@ import dev.lockstep.client.Query;
 import dev.lockstep.client.TableDescription;
 import dev.lockstep.client.TableDescription.Column;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.input.MemoryRows;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.sql.Timestamp;
@@ -19,6 +20,7 @@ import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,37 @@ class HttpOnlyClientTest extends JavaClientTestBase {
     assertThat(table.primaryKey()).containsExactly("a");
     assertThat(table.columns())
         .startsWith(new Column("a", "VARCHAR", false), new Column("b", "DECIMAL(30,2)", true));
+  }
+
+  @Test
+  void refusesLargeFloatForDecimal() {
+    String table = createTable("amount DECIMAL(18,2)");
+    Changes changes = new Changes().appendRows(table, List.of(Map.of("amount", 0x1p24f)));
+
+    assertThatThrownBy(() -> http.commitChanges(table, changes))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("amount", "2^24");
+    assertThat(readRows(table)).isEmpty();
+  }
+
+  @Test
+  void storesNestedMapsInAnOrderThatARestartRepeats() {
+    String table = createTable("a JSON, b JSON");
+    Map<String, Integer> ordered = new LinkedHashMap<>();
+    "zyxwvutsrqponmlkjihgfedcba".chars().forEach(key -> ordered.put("key" + (char) key + key, 1));
+    List<Map<String, Object>> rows = List.of(Map.of("a", Map.copyOf(ordered), "b", ordered));
+
+    http.commitChanges(table, new Changes().appendRows(table, rows));
+    client.runTransaction(
+        "staged " + table, transaction -> transaction.append(table, MemoryRows.of(rows)));
+
+    String keys = "array_to_string(json_keys(a), ','), array_to_string(json_keys(b), ',')";
+    assertThat(http.query(Query.of("SELECT " + keys + " FROM " + table)).getRows())
+        .hasSize(2)
+        .containsOnly(
+            List.of(
+                String.join(",", new TreeSet<>(ordered.keySet())),
+                String.join(",", ordered.keySet())));
   }
 
   @Test
