@@ -14,6 +14,7 @@ import dev.lockstep.server.auth.Quota;
 import dev.lockstep.server.auth.TokenStore;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +105,30 @@ class SessionResourceTest extends EndpointTestBase {
       assertThat(client.readUntil('Z')).noneMatch(response -> response.startsWith("E"));
       waitUntil(() -> budget.getUsedBytes() <= startBytes);
     }
+  }
+
+  @Test
+  void endsTransactionsAndDeallocatesWhileSessionMemoryIsFull() throws SQLException {
+    execute("CREATE TABLE t (id BIGINT)");
+    try (Connection session = connect("prepareThreshold=1");
+        PreparedStatement large = session.prepareStatement("SELECT 1 -- " + "x".repeat(100_000));
+        MemoryBudget.Lease others =
+            getServices().admission().getMemoryBudget().openSessionLease()) {
+      large.execute();
+      execute(session, "BEGIN; INSERT INTO t VALUES (1)");
+      // The replaced unnamed statement and portal free fewer bytes than the commands need.
+      String padding = " /* %s */".formatted("x".repeat(100));
+      for (long byteCount = 1 << 30; byteCount > 0; byteCount /= 2) {
+        var _ = others.tryRetainBytes(byteCount);
+      }
+
+      execute(session, "COMMIT" + padding);
+      assertSqlState("53000", () -> execute(session, "SELECT 1" + padding));
+      execute(session, "ROLLBACK" + padding);
+      execute(session, "DEALLOCATE ALL" + padding);
+      execute(session, "SELECT 1" + padding);
+    }
+    assertThat(query("SELECT * FROM t")).hasSize(1);
   }
 
   private NodeServices getServices() {

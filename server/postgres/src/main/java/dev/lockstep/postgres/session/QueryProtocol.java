@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Handles the messages of the simple and the extended query protocol. */
 final class QueryProtocol {
+  private static final int MAX_UNCHARGED_BYTES = 256;
   private static final char STATEMENT_TARGET = 'S';
   private static final char PORTAL_TARGET = 'P';
 
@@ -134,16 +135,23 @@ final class QueryProtocol {
       statement.releaseTokens();
     }
     block.checkAllowed(statement.getCommand());
-    objects.addStatement(
-        name, statement, message.getLength() + statement.getParameterCount() * Integer.BYTES);
+    int sizeBytes = message.getLength() + statement.getParameterCount() * Integer.BYTES;
+    objects.addStatement(name, statement, countChargedBytes(statement.getCommand(), sizeBytes));
     writer.sendEmptyMessage(MessageWriter.PARSE_COMPLETE);
   }
 
   void handleBind(Message message) {
     String portalName = message.readString();
+    Portal portal = readPortal(message, /* infersTypes= */ true);
     objects.addPortal(
-        portalName, readPortal(message, /* infersTypes= */ true), message.getLength());
+        portalName, portal, countChargedBytes(portal.getCommand(), message.getLength()));
     writer.sendEmptyMessage(MessageWriter.BIND_COMPLETE);
+  }
+
+  /** A session without memory must be able to end its transaction, and to free some. */
+  private static int countChargedBytes(Command command, int sizeBytes) {
+    boolean freesMemory = command.isCleanup() || command instanceof Command.Commit;
+    return freesMemory && sizeBytes <= MAX_UNCHARGED_BYTES ? 0 : sizeBytes;
   }
 
   /** Reads a Bind message after the name of its portal. */
