@@ -223,6 +223,77 @@ class ViewSignatureTest extends EndpointTestBase {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT sum(a.n) FROM (FROM r UNION ALL BY NAME FROM s) a JOIN range(2) b(k) USING (k) | loaded_at",
+        "SELECT sum(n) FROM (FROM r UNION ALL BY NAME FROM s) | name",
+        "SELECT max(b.name) FROM (FROM r UNION ALL BY NAME FROM s), (SELECT 5 AS name) b | other",
+        "WITH pairs AS (SELECT * FROM r JOIN s USING (k)) SELECT count(*) + 4 FROM pairs | note",
+        "SELECT max(g) FROM generate_series((SELECT min(n) FROM r), 5::BIGINT) t(g), r | bigint"
+      })
+  void followsAColumnThatItsSourcesGainInAnyOrder(String query, String column) {
+    executeInEngine("CREATE TABLE r AS SELECT 1 AS k, 2 AS n");
+    executeInEngine("CREATE TABLE s AS SELECT 1 AS k, 3 AS n");
+    executeInEngine("CREATE VIEW before_both AS " + query);
+    executeInEngine("ALTER TABLE s ADD COLUMN \"%s\" INTEGER".formatted(column));
+    executeInEngine("CREATE VIEW between_both AS " + query);
+    executeInEngine("ALTER TABLE r ADD COLUMN \"%s\" INTEGER".formatted(column));
+
+    assertThat(queryInEngine("FROM before_both")).containsExactly("5");
+    assertThat(queryInEngine("FROM between_both")).containsExactly("5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT y FROM (FROM r, s)",
+        "SELECT COLUMNS('^y$') FROM (FROM r, s)",
+        "SELECT * LIKE 'y' FROM (FROM r, s)",
+        "SELECT to_json(pairs) FROM (FROM r, s) pairs"
+      })
+  void failsIfANewColumnTakesANameInsideASubquery(String query) {
+    executeInEngine("CREATE TABLE r AS SELECT 1 AS k");
+    executeInEngine("CREATE TABLE s AS SELECT 2 AS y");
+    executeInEngine("CREATE VIEW v AS " + query);
+    executeInEngine("ALTER TABLE r ADD COLUMN y INTEGER");
+
+    assertThatThrownBy(() -> queryInEngine("FROM v")).hasMessageContaining(LOST_MEANING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT to_json(u) FROM u",
+        "SELECT json_agg(u) FROM t LEFT JOIN u ON k = x",
+      })
+  void failsIfItsJsonOfAWholeRowLacksANewColumn(String query) throws SQLException {
+    createTables();
+    execute("CREATE VIEW v AS " + query);
+    execute("ALTER TABLE t ADD COLUMN z integer");
+    assertThat(query("TABLE v")).isNotEmpty();
+    execute("ALTER TABLE u ADD COLUMN y integer");
+
+    assertThatThrownBy(() -> query("TABLE v")).hasMessageContaining(LOST_MEANING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT to_json(s) FROM (SELECT * FROM u) s",
+        "SELECT json_build_object('x', x, 'n', n), count(u) FROM u GROUP BY x, n",
+        "SELECT count(u), max((u).x), min((u).n) FROM u"
+      })
+  void keepsATranslationThatANewColumnDoesNotAffect(String query) throws SQLException {
+    createTables();
+    execute("CREATE VIEW v AS " + query);
+    List<String> expected = query("TABLE v");
+    execute("ALTER TABLE u ADD COLUMN y integer");
+
+    assertThat(query("TABLE v")).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "SELECT count(*) FROM t WHERE (k, n) IN (SELECT * FROM u)",

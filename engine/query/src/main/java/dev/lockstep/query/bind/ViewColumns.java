@@ -24,37 +24,52 @@ import dev.lockstep.query.sql.StarPositions;
 import dev.lockstep.query.sql.StatementParser;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.SqlLiterals;
+import dev.lockstep.sql.json.JsonFunction;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Records the columns of a view's sources in its signature, and compares them with it later. */
 final class ViewColumns {
   /** With its source's index, makes a column's name one that no text or other source has. */
   private static final String MASK = ErrorTranslator.INTERNAL_PREFIX + "masked";
 
-  private static final Pattern SPELLING =
-      Pattern.compile(MASK + "\\d+|\"query_location(_length)?\":\\d+,?");
-
   private static final String JSON_STRING = "\"(?:[^\"\\\\]++|\\\\.)*+\"";
+
+  /** A table function names an input after the text of its subquery, which has the stubs. */
+  private static final Pattern SPELLING =
+      Pattern.compile(
+          "%s\\d+|\"query_location(_length)?\":\\d+,?|\"input_table_names\":\\[(?:%s,?)*+]"
+              .formatted(MASK, JSON_STRING));
+
+  /** DuckDB appends this to each later column of one name. */
+  private static final Pattern DUPLICATE_SUFFIX = Pattern.compile("(_\\d+)++$");
+
   private static final Pattern COLUMN_NAMES =
       Pattern.compile("\"alias\":%1$s|\"bound_columns\":\\[(?:%1$s,?)*+]".formatted(JSON_STRING));
+
+  /** The PostgreSQL translator spells each field in the JSON of a row this way. */
+  private static final Pattern ROW_KEY =
+      Pattern.compile(JsonFunction.QUOTE.getSqlName() + "\\('((?:[^']++|'')*+)'\\) \\|\\| ':'");
 
   /** A source, and the columns that it has gained or lost and that the view may notice. */
   private record Difference(Source source, List<Field> current, Set<Field> changed) {
     /** Returns an empty relation with the columns of both times, but names only for one time. */
-    String renderStub(boolean isOriginal, String mask) {
+    String renderStub(boolean isOriginal, Function<Field, String> masker) {
       Set<Field> all = new LinkedHashSet<>(current);
       all.addAll(changed);
       return renderRelation(
@@ -63,8 +78,12 @@ final class ViewColumns {
                   field ->
                       !changed.contains(field) || current.contains(field) != isOriginal
                           ? field
-                          : new Field(field.name() + mask, field.type()))
+                          : new Field(field.name() + masker.apply(field), field.type()))
               .toList());
+    }
+
+    boolean isRetyped(Field field) {
+      return changed.stream().filter(other -> other.name().equals(field.name())).count() > 1;
     }
   }
 
@@ -73,6 +92,7 @@ final class ViewColumns {
   private final StatementParser.Parsed parsed;
   private final Function<TableName, Optional<List<ResultColumn>>> sourceDescriber;
   private final RelationResolver resolver;
+  private final List<Token> tokens;
   private final Set<String> identifiers;
   private final Supplier<Boolean> hasJoin;
 
@@ -89,8 +109,9 @@ final class ViewColumns {
     this.resolver = resolver;
     this.sourceDescriber = sourceDescriber;
     this.hasJoin = Suppliers.memoize(() -> StarPositions.hasJoin(execution, parsed.sql()));
+    this.tokens = Lexer.tokenize(parsed.sql());
     this.identifiers =
-        Lexer.tokenize(parsed.sql()).stream()
+        tokens.stream()
             .filter(Token::isIdentifier)
             .map(token -> Identifiers.normalize(token.getUnquotedText()))
             .collect(toSet());
@@ -190,11 +211,11 @@ final class ViewColumns {
       return;
     }
     // A name in the text can belong to another table, so only DuckDB's binder can tell its effect.
-    Optional<String> originalPlan =
-        createPlan(renderer, renderStubs(restoredSources, differences, true));
-    if (originalPlan.isEmpty()
-        || !originalPlan.equals(
-            createPlan(renderer, renderStubs(restoredSources, differences, false)))
+    Function<Boolean, Map<TableName, String>> separateStubs =
+        isOriginal ->
+            renderStubs(restoredSources, differences, isOriginal, (index, _) -> MASK + index);
+    if (!(hasEqualPlans(renderer, separateStubs)
+            || ignoresSharedNames(renderer, restoredSources, differences))
         || differences.stream().anyMatch(difference -> changesKeyword(difference.changed()))
         || differences.stream().anyMatch(this::mayJoinItselfNaturally)) {
       throw createError(
@@ -205,6 +226,60 @@ final class ViewColumns {
                           .formatted(difference.source().name(), listNames(difference.changed())))
               .collect(joining(", and ")));
     }
+  }
+
+  private boolean hasEqualPlans(
+      Function<Map<TableName, String>, String> renderer,
+      Function<Boolean, Map<TableName, String>> stubs) {
+    Optional<String> originalPlan = createPlan(renderer, stubs.apply(true));
+    return originalPlan.isPresent()
+        && originalPlan.equals(createPlan(renderer, stubs.apply(false)));
+  }
+
+  /**
+   * Columns of one name merge in {@code UNION BY NAME}, and get a suffix above a join. Returns
+   * whether the plans differ only in that, and neither the text nor the result has such a suffix.
+   */
+  private boolean ignoresSharedNames(
+      Function<Map<TableName, String>, String> renderer,
+      Map<TableName, List<Field>> restoredSources,
+      List<Difference> differences) {
+    if (StarPositions.mayReadUnwrittenNames(execution, parsed.sql())) {
+      return false;
+    }
+    Set<String> writtenNames =
+        IntStream.range(0, tokens.size())
+            .filter(index -> tokens.get(index).isIdentifier() && !isByNameKeyword(index))
+            .mapToObj(index -> removeSuffix(tokens.get(index).getUnquotedText()))
+            .collect(toSet());
+    BiFunction<Integer, Field, String> masker =
+        (index, field) ->
+            writtenNames.contains(removeSuffix(field.name()))
+                    || differences.get(index).isRetyped(field)
+                ? MASK + 0
+                : "";
+    Function<Boolean, Map<TableName, String>> stubs =
+        isOriginal -> renderStubs(restoredSources, differences, isOriginal, masker);
+    if (!hasEqualPlans(renderer, stubs)) {
+      return false;
+    }
+    List<String> resultNames =
+        execution.describeColumns("FROM (" + renderer.apply(stubs.apply(false)) + ")").stream()
+            .map(column -> removeSuffix(SPELLING.matcher(column.name()).replaceAll("")))
+            .toList();
+    return differences.stream()
+        .flatMap(difference -> difference.changed().stream())
+        .allMatch(field -> Collections.frequency(resultNames, removeSuffix(field.name())) <= 1);
+  }
+
+  private boolean isByNameKeyword(int index) {
+    return index >= 2
+        && tokens.get(index - 1).matches("BY")
+        && Stream.of("UNION", "ALL", "DISTINCT").anyMatch(tokens.get(index - 2)::matches);
+  }
+
+  private static String removeSuffix(String name) {
+    return DUPLICATE_SUFFIX.matcher(Identifiers.normalize(name)).replaceFirst("");
   }
 
   /** Returns {@code current} with the original name of each column that has kept its position. */
@@ -273,6 +348,14 @@ final class ViewColumns {
           "it reads the columns of %s by position, and those have changed"
               .formatted(source.name()));
     }
+    if (signature.hasFixedTypes()
+        && source.usage() != Usage.NAMES
+        && !oldNames.equals(newNames)
+        && Collections.indexOfSubList(listRowKeys(), oldNames) >= 0) {
+      throw createError(
+          "it converts the whole row of %s to JSON, and its columns have changed"
+              .formatted(source.name()));
+    }
     Set<String> replacedNames =
         Sets.symmetricDifference(Set.copyOf(oldNames), Set.copyOf(newNames));
     Set<Field> changed = new LinkedHashSet<>();
@@ -286,6 +369,14 @@ final class ViewColumns {
       }
     }
     return new Difference(source, current, changed);
+  }
+
+  private List<String> listRowKeys() {
+    return ROW_KEY
+        .matcher(parsed.sql())
+        .results()
+        .map(key -> Identifiers.normalize(requireNonNull(key.group(1)).replace("''", "'")))
+        .toList();
   }
 
   /**
@@ -318,10 +409,14 @@ final class ViewColumns {
   private static Map<TableName, String> renderStubs(
       Map<TableName, List<Field>> restoredSources,
       List<Difference> differences,
-      boolean isOriginal) {
+      boolean isOriginal,
+      BiFunction<Integer, Field, String> masker) {
     Map<TableName, String> stubs = new LinkedHashMap<>();
-    differences.forEach(
-        each -> stubs.put(each.source().name(), each.renderStub(isOriginal, MASK + stubs.size())));
+    for (Difference each : differences) {
+      int index = stubs.size();
+      stubs.put(
+          each.source().name(), each.renderStub(isOriginal, field -> masker.apply(index, field)));
+    }
     restoredSources.forEach((name, columns) -> stubs.putIfAbsent(name, renderRelation(columns)));
     return stubs;
   }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Sets;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.ViewSignature.Usage;
@@ -40,6 +41,29 @@ public final class StarPositions {
   public static boolean hasJoin(Execution execution, String sql) {
     return Ast.listNodes(Ast.parse(execution, sql)).stream()
         .anyMatch(node -> Ast.hasType(node, "JOIN"));
+  }
+
+  /**
+   * Returns whether the query can depend on a column's name that it does not spell: through
+   * NATURAL, PIVOT, a pattern or a whole row.
+   */
+  public static boolean mayReadUnwrittenNames(Execution execution, String sql) {
+    List<ObjectNode> nodes = Ast.listNodes(Ast.parse(execution, sql));
+    Set<JsonNode> selectedStars = Sets.newIdentityHashSet();
+    nodes.stream()
+        .flatMap(node -> node.path("select_list").valueStream())
+        .filter(item -> Ast.hasClass(item, "STAR") && !item.path("columns").asBoolean())
+        .forEach(selectedStars::add);
+    Set<String> relationNames = listRelationNames(nodes);
+    return nodes.stream()
+        .anyMatch(
+            node ->
+                Ast.getText(node, "ref_type").equals("NATURAL")
+                    || Ast.hasType(node, "PIVOT")
+                    || (Ast.hasClass(node, "STAR")
+                        && !selectedStars.contains(node)
+                        && !ColumnUsage.isOrderByAll(node))
+                    || mayBeWholeRow(node, relationNames));
   }
 
   /**
@@ -138,19 +162,23 @@ public final class StarPositions {
   }
 
   private static boolean sortsByWholeRow(List<ObjectNode> nodes) {
-    Set<String> relationNames =
-        nodes.stream()
-            .filter(Ast::isRelation)
-            .flatMap(node -> Stream.of(Ast.getText(node, "alias"), Ast.getText(node, "table_name")))
-            .map(Identifiers::normalize)
-            .collect(toSet());
+    Set<String> relationNames = listRelationNames(nodes);
     return nodes.stream()
         .flatMap(node -> node.path("orders").valueStream())
-        .map(order -> Ast.getTexts(order.at("/expression/column_names")))
-        .anyMatch(
-            names ->
-                names.size() == 1
-                    && relationNames.contains(Identifiers.normalize(names.getFirst())));
+        .anyMatch(order -> mayBeWholeRow(order.path("expression"), relationNames));
+  }
+
+  private static Set<String> listRelationNames(List<ObjectNode> nodes) {
+    return nodes.stream()
+        .filter(Ast::isRelation)
+        .flatMap(node -> Stream.of(Ast.getText(node, "alias"), Ast.getText(node, "table_name")))
+        .map(Identifiers::normalize)
+        .collect(toSet());
+  }
+
+  private static boolean mayBeWholeRow(JsonNode expression, Set<String> relationNames) {
+    List<String> names = Ast.getTexts(expression.path("column_names"));
+    return names.size() == 1 && relationNames.contains(Identifiers.normalize(names.getFirst()));
   }
 
   static boolean selectsStar(JsonNode query) {
