@@ -151,6 +151,24 @@ class TextValueTest extends WarehouseTestBase {
     assertThat(readTable("fleet.t")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"America/New_York", "EST", "Etc/GMT+2", "UTC+02"})
+  void refusesToCompareATextWithAZoneNameToATimestamp(String zone) {
+    warehouse.execute("CREATE TABLE fleet.t AS SELECT TIMESTAMP '2027-01-01 10:00:00' AS v");
+    String text = "2027-01-01 10:00:00 " + zone;
+    assertThat(countRows("v = %s", "2027-01-01 10:00:00")).isEqualTo(1);
+    assertThat(countRows("v = %s", "2027-01-01 10:00:00 UTC")).isEqualTo(1);
+
+    warehouse
+        .assertRefused(ErrorCode.INVALID_SQL, () -> countRows("v = %s", text))
+        .contains("time zone");
+    warehouse.assertRefused(
+        ErrorCode.INVALID_SQL,
+        () -> warehouse.execute("DELETE FROM fleet.t WHERE v = '%s'".formatted(text)));
+    assertThat(countRows("v = %s::TIMESTAMP", text)).isEqualTo(1);
+    assertThat(countRows("v::TEXT <> %s", text)).isEqualTo(1);
+  }
+
   @Test
   void refusesToDeleteByTheDateOfAnInstantAndATextWithAnOffset() {
     warehouse.execute("CREATE TABLE fleet.t (v TIMESTAMPTZ)");

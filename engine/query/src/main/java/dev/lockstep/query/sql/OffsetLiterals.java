@@ -12,12 +12,16 @@ import java.util.stream.Stream;
 
 /**
  * Refuses a string such as {@code '2027-01-07T10:00+02:00'} where its context makes it a TIMESTAMP
- * or DATE. DuckDB would ignore the offset, although a load converts the same text to UTC.
+ * or DATE. DuckDB would ignore the offset, although a load converts the same text to UTC. It also
+ * ignores the name of a zone.
  */
 public final class OffsetLiterals {
+  private static final String OFFSET = " *[-+][0:]*[1-9][\\d:]*";
+  private static final String ZONE_NAME = " (?!(?i:Z|(Etc/)?(UTC|GMT)) *')[A-Za-z][-+:/\\w]*";
   private static final Pattern LITERAL =
       Pattern.compile(
-          "' *\\d{4}[-/]\\d\\d?[-/]\\d\\d?[ T]+\\d\\d?:[\\d:.]+ *[-+][0:]*[1-9][\\d:]* *'");
+          "' *\\d{4}[-/]\\d\\d?[-/]\\d\\d?[ T]+\\d\\d?:[\\d:.]+(%s|%s) *'"
+              .formatted(OFFSET, ZONE_NAME));
 
   private static final Set<String> LOCAL_TYPES =
       Set.of("DATE", "TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS");
@@ -60,7 +64,7 @@ public final class OffsetLiterals {
       }
       if (LOCAL_TYPES.contains(type)) {
         throw Ast.createError(
-            "%s has a UTC offset, but is used as a %s; cast it to TIMESTAMPTZ for the time in UTC, or to %2$s to ignore the offset"
+            "%s has a UTC offset or a time zone, but is used as a %s; cast it to TIMESTAMPTZ for the time in UTC, or to %2$s to ignore that"
                 .formatted(use.text(), type));
       }
     }
