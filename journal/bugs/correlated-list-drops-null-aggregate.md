@@ -11,10 +11,10 @@ The fixer found that `list` was only one case. The row was also missing from a j
 
 **Cause.** DuckDB's binder restores the row of a correlated aggregate without input only if it sees an expression that can turn NULL into a value. It assumes that other operators pass NULL on. The Java executor reads the same plan.
 
-**Fix.** `EmptyAggregates` gives such aggregates a `FILTER` that changes no row and counts as such an expression. It skips a query with a count, which DuckDB gets right, and the outermost query of a subquery unless that has a window or `IN`. The Java executor drops a filter that is always true.
+**Fix.** `EmptyAggregates` gives such aggregates a `FILTER` that changes no row and counts as such an expression. It skips a query with a count, which DuckDB gets right, and the outermost query of a subquery unless that has a window or `IN`. The Java executor drops a filter that is always true. A macro takes no `FILTER`, so `geomean`, `geometric_mean` and `variant_group_array` get `coalesce(x, NULL)` as their argument; the other aggregate macros expand to a `CASE`, which has that effect.
 
 **Failed attempts.** `coalesce(max(x))` has no effect. `HAVING count(*) >= 0` would turn a query whose aggregates all belong to the outer query into an aggregation.
 
-**Cost.** One more left join, with the distinct outer values, in those correlated subqueries. A macro takes no `FILTER`, so a query whose only aggregate is `geomean` is not rewritten.
+**Cost.** One more left join, with the distinct outer values, in those correlated subqueries.
 
-**Tests.** `CorrelatedSubqueryTest.listsTheNullOfAnAggregateWithoutInput` failed without the fix. Plain DuckDB gave wrong rows for the forms of `keepsTheRowOfAnAggregateWithoutInput` and `joinsTheRowOfAnAggregateWithoutInput` that were tried on it. `FunctionsTest` compares the names of the aggregates with DuckDB's catalog.
+**Tests.** `CorrelatedSubqueryTest.listsTheNullOfAnAggregateWithoutInput` and `listsTheNullOfAnAggregateMacroWithoutInput` failed without the fix. Plain DuckDB gave wrong rows for the forms of `keepsTheRowOfAnAggregateWithoutInput` and `joinsTheRowOfAnAggregateWithoutInput` that were tried on it. `FunctionsTest` compares the names of the aggregates with DuckDB's catalog.

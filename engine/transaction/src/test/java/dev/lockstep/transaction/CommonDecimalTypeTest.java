@@ -77,6 +77,49 @@ class CommonDecimalTypeTest extends WarehouseTestBase {
   }
 
   @Test
+  void keepsTheLargestScaleInAPlainUnionBesideARecursion() {
+    assertResults(
+        """
+        %1$s u AS (SELECT id FROM d.t UNION ALL SELECT fine FROM d.t) SELECT sum(id) FROM u => [4.252]
+        %1$s u AS (SELECT wide FROM d.t UNION ALL SELECT fine FROM d.t) SELECT sum(wide) FROM u => [2.502]
+        %1$s u(x) AS (SELECT 1 UNION SELECT 2 UNION SELECT 1.25) SELECT sum(x) FROM u => [4.25]
+        %1$s u(x) AS (SELECT 1 UNION SELECT 1 UNION ALL SELECT 1.25) SELECT sum(x) FROM u => [2.25]
+        %1$s u(x) AS (WITH z AS (FROM r) FROM z UNION ALL SELECT 0.5) SELECT sum(x) FROM u => [3.5]
+        %1$s u(x) AS ((FROM r UNION ALL FROM r ORDER BY 1 LIMIT 1) UNION ALL SELECT 0.5) SELECT sum(x) FROM u => [1.5]
+        %1$s t(x) AS (SELECT id FROM d.t UNION ALL SELECT t.fine FROM d.t) SELECT sum(x) FROM t => [4.252]
+        """
+            .formatted(
+                "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 2),"));
+  }
+
+  @Test
+  void keepsTheLargestScaleBesideARecursionWithAKey() {
+    String recursion =
+        "WITH RECURSIVE r(k, n) USING KEY (%s) AS (SELECT 1, 1 UNION ALL SELECT k, n + 1 FROM r WHERE n < (SELECT least(3, max(n) + 1) FROM recurring.r))";
+    String query = " SELECT coalesce(wide, fine), n FROM d.t, r WHERE id = 2";
+
+    assertResults(recursion.formatted("k") + query + " => [0.001|3]");
+    assertResults(recursion.formatted("k, max(n)") + query + " => [0.001|3]");
+    assertResults(recursion.formatted("k") + " SELECT '[7]'::JSON ->> 0, n FROM r => [7|3]");
+    assertResults(recursion.formatted("k, sum(n)") + " SELECT n FROM r => [6]");
+    assertThatThrownBy(() -> warehouse.query(recursion.formatted("k, sum(n)") + query))
+        .hasMessageContaining("USING KEY");
+  }
+
+  @Test
+  void describesTheLargestScale() {
+    warehouse.execute("CREATE VIEW d.v AS SELECT coalesce(wide, fine) AS x FROM d.t");
+
+    assertResults(
+        """
+        SELECT column_type FROM (DESCRIBE d.v) => [DECIMAL(38,3)]
+        SELECT data_type FROM information_schema.columns WHERE table_name = 'v' => [DECIMAL(38,3)]
+        SELECT column_type FROM (DESCRIBE SELECT * FROM d.v) => [DECIMAL(38,3)]
+        DESCRIBE SELECT coalesce(wide, fine) FROM d.t => [COALESCE(wide, fine)|DECIMAL(38,3)|YES|null|null|null]
+        """);
+  }
+
+  @Test
   void keepsTheTypeIfNoDigitIsLost() {
     assertResults(
         """

@@ -158,6 +158,11 @@ final class DecimalScales {
         || SerializedPlans.hasParameter(tokens)) {
       return MissingNode.getInstance();
     }
+    if (RecursionKeys.removeKeys(tokens).mayChangeTypes()) {
+      throw new LockstepException(
+          ErrorCode.INVALID_SQL,
+          "beside a DECIMAL, USING KEY supports only aggregates that return their argument, such as min and max; aggregate in the recursive term instead");
+    }
     return serializePlans(tokens);
   }
 

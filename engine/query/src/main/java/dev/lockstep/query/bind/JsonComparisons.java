@@ -81,7 +81,8 @@ final class JsonComparisons extends ColumnTracer {
       return;
     }
     JsonNode plans = SerializedPlans.readPlans(execution, tokens);
-    if (plans.isEmpty() && isValid(execution, sql)) {
+    if ((plans.isEmpty() || !RecursionKeys.removeKeys(tokens).functionNames().isEmpty())
+        && isValid(execution, sql)) {
       throw new LockstepException(
           ErrorCode.INVALID_SQL, "the statement uses syntax that is not supported beside JSON");
     }

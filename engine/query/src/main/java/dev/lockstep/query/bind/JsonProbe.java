@@ -5,11 +5,13 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.CharMatcher;
 import dev.lockstep.query.sql.CommonTypeOperands;
 import dev.lockstep.query.sql.NumericStrings;
+import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Renders a statement for {@link SerializedPlans}, which needs only its types. Every written cast
@@ -18,6 +20,12 @@ import java.util.Set;
 final class JsonProbe {
   /** Later elements of a list are omitted unless they have a new shape, to keep the plan small. */
   private static final int MIN_ELEMENT_COUNT = 1_000;
+
+  /** Has the columns of DESCRIBE, whose own plan lacks the query that it describes. */
+  private static final String DESCRIPTION =
+      Stream.of("column_name", "column_type", "null", "key", "default", "extra")
+          .map(name -> ExposedRelations.renderNull(new ResultColumn(name, "VARCHAR")))
+          .collect(joining(", ", "SELECT ", " FROM"));
 
   private final List<Token> tokens;
   private final StringBuilder sql = new StringBuilder();
@@ -88,7 +96,12 @@ final class JsonProbe {
 
   private void appendToken() {
     Token token = tokens.get(index++);
-    sql.append(token.separator()).append(token.matches("CAST") ? "TRY_CAST" : token.text());
+    sql.append(token.separator());
+    if (token.matches("DESCRIBE") && index < tokens.size() && isAt(index, "(")) {
+      sql.append(DESCRIPTION);
+    } else {
+      sql.append(token.matches("CAST") ? "TRY_CAST" : token.text());
+    }
   }
 
   private boolean isAtListEnd() {

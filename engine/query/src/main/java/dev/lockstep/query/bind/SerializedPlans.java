@@ -32,7 +32,8 @@ final class SerializedPlans {
   private SerializedPlans() {}
 
   /** Returns the unoptimized plans of {@link JsonProbe}, or none if DuckDB reports an error. */
-  static JsonNode readPlans(Execution execution, List<Token> tokens) {
+  static JsonNode readPlans(Execution execution, List<Token> statement) {
+    List<Token> tokens = RecursionKeys.removeKeys(statement).remainingTokens();
     JsonNode plans = serializeProbe(execution, tokens);
     if (!plans.isEmpty()) {
       return plans;

@@ -166,9 +166,7 @@ public final class StatementBinder {
   }
 
   public List<ResultColumn> describeView(TableName name) {
-    BoundStatement query = bind(parse("SELECT * FROM " + name.toSql()), List.of());
-    return compiler.describeView(
-        execution, "(" + query.renderer().render(BoundScan::renderEmpty) + ")");
+    return describeQuery(bind(parse("SELECT * FROM " + name.toSql()), List.of()).renderer());
   }
 
   private BoundStatement.Renderer bindTemplate(
@@ -381,7 +379,7 @@ public final class StatementBinder {
           new InformationSchema(
               resolver,
               () -> queryLog.get().iterator(),
-              view -> describeRelation(view, resolver.getRelation(view), findings));
+              view -> describeWidenedView(view, findings));
       String sql =
           (scan.describe() ? schema.describe(name) : schema.read(name, restriction))
               .render(execution);
@@ -526,10 +524,26 @@ public final class StatementBinder {
     };
   }
 
+  /** Returns the types that a query of the view has. Signatures record those of DuckDB. */
+  private List<ResultColumn> describeWidenedView(TableName name, Findings outer) {
+    if (!(resolver.getRelation(name) instanceof AuthorizedRelation.View view)) {
+      return describeRelation(name, resolver.getRelation(name), outer);
+    }
+    BoundStatement.Renderer query =
+        selectAll(bindView(name, view, FilterBinder.Restriction.NONE, outer.createProbe()));
+    return describeQuery(
+        DecimalScales.widenOperands(execution, exposedRelations, query).orElse(query));
+  }
+
   private List<ResultColumn> describeSubquery(BoundStatement.Renderer subquery) {
-    String query =
-        HoistedViews.toStatement(subqueries -> "FROM " + subquery.render(subqueries))
-            .render(BoundScan::renderEmpty);
-    return compiler.describeView(execution, "(" + query + ")");
+    return describeQuery(selectAll(subquery));
+  }
+
+  private static BoundStatement.Renderer selectAll(BoundStatement.Renderer subquery) {
+    return HoistedViews.toStatement(subqueries -> "FROM " + subquery.render(subqueries));
+  }
+
+  private List<ResultColumn> describeQuery(BoundStatement.Renderer query) {
+    return compiler.describeView(execution, "(" + query.render(BoundScan::renderEmpty) + ")");
   }
 }

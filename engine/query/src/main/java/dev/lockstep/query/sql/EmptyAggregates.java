@@ -13,6 +13,10 @@ import java.util.Set;
  * a join or a union. A filter with IS NOT NULL or coalesce is such an expression.
  */
 final class EmptyAggregates {
+  /** A macro takes no filter. The other aggregate macros expand to a CASE, which suffices. */
+  private static final Set<String> MACROS =
+      Set.of("geomean", "geometric_mean", "variant_group_array");
+
   private final JsonNode query;
   private final Set<JsonNode> calls = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -38,10 +42,18 @@ final class EmptyAggregates {
         // The missing row of the outermost query reads as NULL, and a count always keeps its row.
         if ((index > 0 || nodes.stream().anyMatch(EmptyAggregates::ignoresNull))
             && nodes.stream().noneMatch(CorrelatedCounts::isCount)) {
-          nodes.stream().filter(Functions::isAggregate).forEach(calls::add);
+          nodes.stream()
+              .filter(node -> Functions.isAggregate(node) || isMacro(node))
+              .forEach(calls::add);
         }
       }
     }
+  }
+
+  private static boolean isMacro(JsonNode node) {
+    return Ast.hasClass(node, "FUNCTION")
+        && MACROS.contains(Ast.getFunctionName(node))
+        && !node.path("arguments").isEmpty();
   }
 
   private static boolean hasEmptyGroupingSet(JsonNode select) {
@@ -66,6 +78,13 @@ final class EmptyAggregates {
         .filter(node -> node.has("setop_type") && Ast.containsNode(node, calls::contains))
         .forEach(SetOperationKeys::replaceWithOrdinals);
     for (JsonNode call : calls) {
+      if (isMacro(call)) {
+        ObjectNode argument = (ObjectNode) call.at("/arguments/0");
+        List<JsonNode> operands =
+            List.of(argument.path("expression"), Ast.createLiteral("NULL_LITERAL", ""));
+        argument.set("expression", Ast.createOperator("OPERATOR_COALESCE", operands));
+        continue;
+      }
       JsonNode test = Ast.createOperator("OPERATOR_IS_NOT_NULL", List.of(Ast.createBoolean(true)));
       JsonNode filter = call.path("filter");
       ((ObjectNode) call)

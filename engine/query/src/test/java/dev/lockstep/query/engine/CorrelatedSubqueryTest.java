@@ -96,6 +96,33 @@ final class CorrelatedSubqueryTest extends EngineTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "geomean(product)",
+        "geometric_mean(product)",
+        "wavg(product, owner)",
+        "json_group_array(product)",
+        "variant_group_array(product)"
+      })
+  void listsTheNullOfAnAggregateMacroWithoutInput(String call) {
+    assertBothExecutorsReturn(
+        "SELECT len((SELECT list(top) FROM (SELECT %s AS top FROM f.allowed WHERE owner = customer))) FROM f.orders WHERE id = 4"
+            .formatted(call),
+        "1");
+  }
+
+  @Test
+  void rewritesASubqueryBesideARecursionWithAKey() {
+    assertThat(
+            query(
+                """
+                WITH RECURSIVE r(k, n) USING KEY (k) AS (SELECT 1, 1 UNION ALL FROM r WHERE false)
+                SELECT id, item NOT IN (SELECT product FROM f.allowed WHERE owner = customer AND random() < 2)
+                FROM f.orders, r WHERE id < 5 ORDER BY id"""))
+        .isEqualTo("1,false;2,true;3,null;4,true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         ", LATERAL (SELECT (SELECT sum(k) FROM (SELECT max(product) %s), (VALUES (3), (4)) v(k)) AS n)",
         ", LATERAL (SELECT (SELECT sum(7) FROM (SELECT min(product) FILTER (product > 0) %s)) AS n)",
         "LEFT JOIN LATERAL (SELECT sum(k) AS n FROM (SELECT max(product) %s), (VALUES (7)) v(k)) ON true"
