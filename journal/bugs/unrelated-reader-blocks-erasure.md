@@ -1,54 +1,64 @@
 # A reader that never stops blocks the erasure of all datasets
 
-- Status: open for small commits and for holds of many versions; fixed for data files
+- Status: open
 - Ids: N22a, K40
 - Rank: 2
 - Found by: an independent tester (a model), testing the known issues
 
 ## Symptom
 
-While a token kept reading an old version, or kept a transaction or an intent open, the files of dropped tables stayed in the store, also those that it could not read.
+While a token keeps reading an old version, the files of dropped tables stay in the store, also those that it cannot read.
 
 ## Cause
 
-Every use retained a version of the whole warehouse.
+A read retains a version of the whole warehouse.
 
-## Fix
+## Why no fix keeps the promises
 
-Retention by dataset, in two layers. The retained versions mean what they did, and keep all metadata. A second set, of each dataset's readable versions, decides about data files. It too only shrinks, by the same compare-and-swap.
-
-| Concern | Design |
-|---|---|
-| Holds | Reads, pins, leases and intents carry the token's datasets. Code that names none holds all, so a forgotten path keeps too much. |
-| Clones, restores and shared packs | The ledger knows no dataset. Cleanup walks the held datasets at their partial versions, and deletes a dropped data object that none references and no complete version spans. Its commit fails if a restore has revived the object. |
-| Reads | A table of an expired dataset gives `VERSION_EXPIRED` when it is opened, so queries, diffs, restores and Iceberg agree. Any token can read the datasets that remain. An exact conflict check needs the whole history of the datasets that it reads. |
-| Pins, tags and backups | A pin needs all of its token's datasets, and a tag all. A backup has only the latest and the tagged versions. |
-| Exports and `verify` | The exports of expired datasets are deleted. A missing object is a problem only if a complete version or a remaining dataset needs it. |
-| Older nodes | No dataset expires before the root pointer has `RETENTION_BY_DATASET`. Until then, an older node that rewrites the record drops the datasets of the holds, which then keep everything. |
-| Catalog restore | The readable versions are stored under `readable/` before a deletion. |
-| Old catalog disks | A stored pin names no dataset, so it returns as a pin of all, for one period. That also happens after each new catalog connection of a node. |
-
-## What remains
-
-- **Small commits.** A commit of up to 768 KiB lies in a metadata pack, and bounds hold values too. A partial version needs nodes of those packs, and a transaction needs the root in every later one.
-  On real processes, a one-row table gave `VERSION_EXPIRED`, but its value stayed in two packs and two checkpoints. Erasing them needs a rewrite of a retained version's metadata, which running reads reference by offset.
-- **Holds of many versions.** The walk visits 100,000 versions of a dataset, and whatever is dropped after them stays. Without a bound, one open transaction could exhaust the collector's memory. Closing this needs the datasets in each ledger record.
-- **Bounds of the catalog.** Above 64 datasets in a generation or an intent, a hold keeps all. Above 4,096 partial ranges, datasets expire only with their versions.
-- A tenant's token without `--read` may read any dataset that gains a policy, at every version, so it holds all.
-- Copies of imported files, made for Iceberg, stay as long as their version.
+[Pins without reads are limited](unrelated-token-blocks-erasure.md). But take a token of dataset `a` that reads and pins version V once in each period, for good.
+P8 says that V stays readable, with every dataset, for a period after each such use, and that a use of a readable version succeeds. So an admin can read dataset `b` at V at any time, and its data cannot be erased.
+A fix must either refuse that token at some point, or let `b` expire under its pin. Both were built, and both were reverted because they narrow P8. Today an admin ends the hold by revoking the token.
 
 ## Failed attempts
 
-- **One set of retained versions with a list of limited uses**, for pins and HTTP queries only. A node of 989b95bc dropped the list, and the reader's objects were deleted. Another served a partial version as whole. A PostgreSQL transaction still kept everything.
-  The fix therefore keeps every hold in the old fields too, and waits for a required feature.
-- **A bound on a limited token's reads** (`3465313c`). It refused a version five to six periods after it was superseded, and ended long transactions, which weakens P8.
+Retention by dataset was built for pins and HTTP queries, run on real processes with a period of 6 s, and reverted. The retention record listed each
+use of a limited token with its datasets. A version that only such uses kept stayed retained but became partial, and gave `VERSION_EXPIRED` to any token
+with other datasets. Cleanup walked the tables of those datasets, and deleted the version's other data objects.
+
+The reproduction held: the dropped table's file left the store after 11 s. The reader still read its own dropped table, and an admin got `VERSION_EXPIRED`.
+Each of these cases ran once, and failed:
+
+| Case | Result |
+|---|---|
+| A node of 989b95bc writes the retention record, for any pin | It drops the unknown fields. The reader's version expired and its objects were deleted, although it renewed its pin every second. |
+| A node of 989b95bc joins after a version became partial | It accepted an admin's pin, and gave `DATA_CORRUPTED` for the query. New nodes then took the version for whole: it could be tagged, and `verify` reported a missing object. |
+| The dropped table has one row | The row stayed in the store, in a metadata pack that the partial version needs. |
+| The reader keeps a PostgreSQL transaction open instead of a pin | The file stayed. The transaction holds a range of versions, which the attempt did not cover. |
+
+A separate catalog entry would survive the old node's writes. But that node reads only the one set of retained versions: it expires and deletes a partial version
+outside that set, and serves one inside it as whole. Waiting until all nodes are new covers the first case and not the second.
+
+**A bound on a limited token's reads** was built in `3465313c`, and reverted. A token that may not read every dataset got `PERMISSION_DENIED` for a version that had been superseded five to six periods ago,
+and its transactions and attempts ended after 24 periods. The reproduction held, and so did a simulation with faults and with the writes of 0.3.0. Chained, the bounds still allowed about 80 hours.
+But it weakens P8 and the manual's retention rules: a version no longer stays readable for a period after its last read, and an open transaction no longer keeps its version. A tenant's job of several hours, which works in 0.3.0, would fail.
+The commit remains in the history, in case that trade is ever preferred.
+
+**Retention by dataset behind a required feature** was built in `4c10de84`, and reverted. Reads, pins, leases and intents carried their token's datasets, and a second set of versions decided about each dataset's data files.
+The reproduction held, and so did 120 seeds of a simulation with faults. An independent tester (a model) saw no file deleted that a holder needed, but found:
+
+| Case | Result |
+|---|---|
+| A limited token has just pinned a version | Other datasets give `VERSION_EXPIRED` there, even unchanged ones. An admin cannot pin, tag or `diff` it, or list `pg_class`. |
+| A paused node of 0.3.0 resumes with a pin in flight | It drops the second set, in 6 of 7 runs. Queries give `DATA_CORRUPTED`, the version can be tagged, and `backup create` succeeds without the file. |
+| A tag is deleted, without any limited token | Cleanup sets the feature, so 0.3.0 no longer starts. |
+| `catalog restore` | An expired dataset is readable again if none of its files was deleted. |
+
+The last three look repairable; the first is the design. Commits of up to 768 KiB also stayed in the metadata packs of a held version, so it erased only larger files.
 
 ## Cost
 
-A new required feature, which cleanup sets by itself; a node of 0.3.0 cannot start after that. An admin can no longer read, pin or tag a dataset at a version that only other datasets' tokens have used for a period.
-While a partial version has dropped data objects, each rotation walks the metadata of the held datasets once per 100,000 such objects, in the cleanup loop. That time was not measured at scale. An intent stores its token's datasets.
+None.
 
 ## Tests
 
-`DatasetExpiryTest`, the simulation's `DatasetRetentionTest`, and `SharedNamesTest.expiresATableWhileOnlyAnUnrelatedTokenReadsItsVersion`.
-`SharedNamesTest.erasesASmallCommitWhileAnUnrelatedTokenReadsItsVersion` is expected to fail.
+`SharedNamesTest.expiresATableWhileOnlyAnUnrelatedTokenReadsItsVersion` is expected to fail.

@@ -15,7 +15,7 @@ A pin retains a version of the whole warehouse. It needed no right, and had no m
 
 ## Fix
 
-Such a token can [pin only a recently read version](../pins-of-limited-tokens.md). [Continued reads](unrelated-reader-blocks-erasure.md) still keep its metadata.
+Such a token can [pin only a recently read version](../pins-of-limited-tokens.md). [Continued reads](unrelated-reader-blocks-erasure.md) still keep one.
 
 ## Cost
 

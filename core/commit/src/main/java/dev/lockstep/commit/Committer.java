@@ -32,7 +32,6 @@ import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,9 +49,6 @@ public final class Committer {
   /** Longer than an intent's lease, so that a retry outlasts the attempt of a dead writer. */
   private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(15);
 
-  /** Bounds the size of an intent. */
-  private static final int MAX_HELD_DATASET_COUNT = 64;
-
   private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(5);
 
@@ -65,7 +61,6 @@ public final class Committer {
   private final NodeReader nodeReader;
   private final Scheduler scheduler;
   private final String principal;
-  private final Set<String> heldDatasets;
 
   Committer(
       String nodeName,
@@ -84,10 +79,9 @@ public final class Committer {
     this.nodeReader = nodeReader;
     this.scheduler = scheduler;
     this.principal = ScopedKey.SHARED_PRINCIPAL;
-    this.heldDatasets = Set.of();
   }
 
-  private Committer(Committer shared, String principal, Set<String> heldDatasets) {
+  private Committer(Committer shared, String principal) {
     this.nodeName = shared.nodeName;
     this.client = shared.client;
     this.locator = shared.locator;
@@ -97,20 +91,11 @@ public final class Committer {
     this.nodeReader = shared.nodeReader;
     this.scheduler = shared.scheduler;
     this.principal = principal;
-    this.heldDatasets = heldDatasets;
   }
 
   /** Returns a committer whose idempotency keys are those of {@code newPrincipal}. */
   public Committer withPrincipal(String newPrincipal) {
-    return new Committer(this, newPrincipal, heldDatasets);
-  }
-
-  /**
-   * Returns a committer whose attempts keep only the files of {@code datasets}, or all if empty.
-   */
-  public Committer withHeldDatasets(Set<String> datasets) {
-    return new Committer(
-        this, principal, datasets.size() > MAX_HELD_DATASET_COUNT ? Set.of() : datasets);
+    return new Committer(this, newPrincipal);
   }
 
   /**
@@ -462,7 +447,6 @@ public final class Committer {
     return OpenRequest.newBuilder()
         .setKey(key.encode())
         .setOwnerName(nodeName)
-        .addAllHeldDatasets(heldDatasets)
         .setOwnerToken(scheduler.getRandom().nextLong());
   }
 

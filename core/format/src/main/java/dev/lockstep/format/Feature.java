@@ -24,10 +24,7 @@ public enum Feature {
   /** Relation trees hold stream positions. */
   STREAM_POSITIONS(5),
   /** Views have signatures. */
-  VIEW_SIGNATURES(6),
-
-  /** A retained version can lack the files of some datasets. */
-  RETENTION_BY_DATASET(7);
+  VIEW_SIGNATURES(6);
 
   private final int bitIndex;
 

@@ -24,10 +24,6 @@ public record FeatureSet(long bits) {
     return new FeatureSet(bits & ~other.bits);
   }
 
-  public boolean contains(Feature feature) {
-    return (bits & feature.getMask()) != 0;
-  }
-
   public boolean isEmpty() {
     return bits == 0;
   }

@@ -11,7 +11,6 @@ import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.request.ConflictRecording;
 import dev.lockstep.commit.retention.SnapshotLease;
-import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -136,7 +135,7 @@ final class CommitExecution {
                 dependencies.engine().getMemoryBudget().openBufferLease();
             var _ =
                 baseVersion.isPresent()
-                    ? getResolver().holdHistory(baseVersion.getAsLong())
+                    ? dependencies.resolver().holdHistory(baseVersion.getAsLong())
                     : null) {
           yield executeAndSubmit(attempt, packMemory);
         } catch (LockstepException e) {
@@ -148,16 +147,12 @@ final class CommitExecution {
     };
   }
 
-  private SnapshotResolver getResolver() {
-    return dependencies.resolver().withScope(request.rights().readScope());
-  }
-
   private RuntimeException translateFailure(LockstepException failure) {
     OptionalLong version =
         lease == null ? baseVersion : OptionalLong.of(lease.getSnapshot().getVersion());
     return version.isEmpty()
         ? failure
-        : getResolver().translateFailure(version.getAsLong(), failure);
+        : dependencies.resolver().translateFailure(version.getAsLong(), failure);
   }
 
   private OpenResult openAttempt() {
@@ -167,13 +162,11 @@ final class CommitExecution {
           ? dependencies
               .committer()
               .withPrincipal(request.rights().principal())
-              .withHeldDatasets(request.rights().readScope().datasets())
               .openAttempt(
                   request.key(), fingerprint, request.findMainDataset().orElse(""), connection)
           : dependencies
               .committer()
               .withPrincipal(request.rights().principal())
-              .withHeldDatasets(request.rights().readScope().datasets())
               .resumeAttempt(request.key(), clientAttemptId, fingerprint, connection);
     } catch (KeyReusedException e) {
       if (ReplayMatcher.matchesOutcome(request, e, dependencies.config().scheduler())) {
@@ -186,7 +179,7 @@ final class CommitExecution {
   private Optional<CommitResult> executeAndSubmit(Attempt attempt, MemoryBudget.Lease packMemory) {
     // Validation follows the opening of the attempt, so that a retry replays instead of failing.
     RequestValidator.checkRequest(request);
-    baseVersion.ifPresent(getResolver()::pinHistory);
+    baseVersion.ifPresent(dependencies.resolver()::pinHistory);
     Scheduler scheduler = dependencies.config().scheduler();
     long startNanos = scheduler.getNanos();
     Workspace workspace;
@@ -351,7 +344,8 @@ final class CommitExecution {
   private Snapshot getSnapshot() {
     if (lease == null) {
       lease =
-          getResolver()
+          dependencies
+              .resolver()
               .openSnapshot(
                   baseVersion.isPresent()
                       ? new VersionSelector.Exact(baseVersion.getAsLong())

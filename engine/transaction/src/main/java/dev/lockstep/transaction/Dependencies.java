@@ -4,7 +4,6 @@ import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.request.ConflictRecording;
-import dev.lockstep.commit.retention.ReadScope;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -81,8 +80,7 @@ record Dependencies(
 
   /** Returns normalized names, or none if {@code version} has expired. */
   private List<String> listChangedDatasets(long version) {
-    try (SnapshotLease lease =
-        resolver.withScope(ReadScope.NONE).openSnapshot(new VersionSelector.Exact(version))) {
+    try (SnapshotLease lease = resolver.openSnapshot(new VersionSelector.Exact(version))) {
       return lease.getSnapshot().getRootManifest().commit().changedTables().stream()
           .map(table -> Identifiers.normalize(table.dataset()))
           .toList();

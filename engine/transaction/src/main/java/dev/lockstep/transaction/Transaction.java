@@ -138,10 +138,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   private Committer getCommitter() {
-    return dependencies
-        .committer()
-        .withPrincipal(workspace.getRights().principal())
-        .withHeldDatasets(workspace.getRights().readScope().datasets());
+    return dependencies.committer().withPrincipal(workspace.getRights().principal());
   }
 
   /** Returns the idempotency key, which resolves an {@code OUTCOME_UNKNOWN} commit. */
@@ -277,7 +274,7 @@ public final class Transaction implements AutoCloseable {
         return baseVersion;
       }
       RequestValidator.checkMessage(message);
-      dependencies.resolver().withScope(workspace.getRights().readScope()).pinHistory(baseVersion);
+      dependencies.resolver().pinHistory(baseVersion);
       revalidateCatalogReads();
       if (hasCallerKey) {
         attempt =

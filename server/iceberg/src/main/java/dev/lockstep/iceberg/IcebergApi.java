@@ -88,7 +88,7 @@ public final class IcebergApi {
         exchange -> {
           try {
             services
-                .getResolver(exchange.getPrincipal())
+                .resolver()
                 .runRead(
                     Warehouses.parsePrefix(exchange.getPathParameter("prefix")),
                     snapshot -> handler.handleRequest(exchange, snapshot));
@@ -136,11 +136,7 @@ public final class IcebergApi {
 
   private void sendConfig(Exchange exchange) throws IOException {
     String warehouse = exchange.findQueryParameter("warehouse").orElse(Warehouses.LATEST);
-    long version =
-        services
-            .getResolver(exchange.getPrincipal())
-            .createPin(Warehouses.parseWarehouse(warehouse))
-            .version();
+    long version = services.resolver().createPin(Warehouses.parseWarehouse(warehouse)).version();
 
     ObjectNode config = Json.createObject();
     config.putObject("overrides").put("prefix", Long.toString(version));

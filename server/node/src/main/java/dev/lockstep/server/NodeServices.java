@@ -58,19 +58,6 @@ public record NodeServices(
     Path uploadDirectory) {
   /** Returns the committer for the idempotency keys of {@code caller}. */
   public Committer getCommitter(Principal caller) {
-    return commits
-        .getCommitter()
-        .withPrincipal(caller.grants().principal())
-        .withHeldDatasets(caller.grants().toReadScope().datasets());
-  }
-
-  /** Returns the resolver whose holds keep only the datasets that {@code caller} may read. */
-  public SnapshotResolver getResolver(Principal caller) {
-    return resolver.withScope(caller.grants().toReadScope());
-  }
-
-  /** Like {@link #getResolver}, for the snapshots of queries. */
-  public SnapshotSource getSnapshots(Principal caller) {
-    return snapshots.withCaller(caller);
+    return commits.getCommitter().withPrincipal(caller.grants().principal());
   }
 }

@@ -1,16 +1,13 @@
 package dev.lockstep.server;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.common.ErrorCode;
-import dev.lockstep.storage.ObjectNotFoundException;
-import dev.lockstep.storage.ObjectStore;
-import dev.lockstep.storage.ObjectSummary;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,7 +16,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Keys and versions belong to the whole warehouse, while tokens have rights on datasets. */
 class SharedNamesTest extends SingleNodeTest {
   private static final String ROWS = "[{\"id\": 1}]";
-  private static final String SECRET = "secret-5f3a";
 
   private final String other = createDataset();
   private final TestClient writer = createClient(client, "write", dataset);
@@ -84,65 +80,26 @@ class SharedNamesTest extends SingleNodeTest {
   }
 
   @Test
-  void expiresATableWhileOnlyAnUnrelatedTokenReadsItsVersion(@TempDir Path directory) {
-    try (TestCluster maintained = new TestCluster(directory)) {
-      TestClient admin = maintained.startNode(Duty.values());
-      String selector = readUntilPrivateFileIsDeleted(maintained, admin);
-
-      admin.query(selector + "FROM private.t").expectError(ErrorCode.VERSION_EXPIRED);
-      admin.query(selector + "FROM other.t").expectOk();
-    }
-  }
-
-  @Test
   @ExpectedToFail(
       value = "journal/bugs/unrelated-reader-blocks-erasure.md",
       withExceptions = AssertionError.class)
-  void erasesASmallCommitWhileAnUnrelatedTokenReadsItsVersion(@TempDir Path directory) {
+  void expiresATableWhileOnlyAnUnrelatedTokenReadsItsVersion(@TempDir Path directory) {
     try (TestCluster maintained = new TestCluster(directory)) {
-      var _ = readUntilPrivateFileIsDeleted(maintained, maintained.startNode(Duty.values()));
+      TestClient admin = maintained.startNode(Duty.values());
+      TestClient reader = createClient(admin, "read", "other");
+      String selector = "/* lockstep pin='%s' */".formatted(pinAndDropPrivateTable(admin, reader));
 
-      ObjectStore store = maintained.getStoreCounter(0);
-      assertThat(store.streamObjects("metadata/").map(ObjectSummary::key))
-          .noneMatch(key -> containsSecret(store, key));
+      for (int index = 0; index < 60; index++) {
+        var _ = reader.query(selector + "SELECT 1");
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250));
+      }
+
+      admin.query(selector + "FROM private.t").expectError(ErrorCode.VERSION_EXPIRED);
     }
-  }
-
-  private static boolean containsSecret(ObjectStore store, String key) {
-    try {
-      return new String(store.getObject(key), ISO_8859_1).contains(SECRET);
-    } catch (ObjectNotFoundException _) {
-      return false;
-    }
-  }
-
-  /** Drops all tables, and returns the selector of the version that a reader of one keeps. */
-  private static String readUntilPrivateFileIsDeleted(TestCluster maintained, TestClient admin) {
-    ObjectStore store = maintained.getStoreCounter(0);
-    admin
-        .commitSql(
-            "CREATE SCHEMA big",
-            "CREATE TABLE big.t AS SELECT md5(range::TEXT) AS v FROM range(200000)")
-        .expectOk();
-    List<String> keys = store.streamObjects("data/").map(ObjectSummary::key).toList();
-    assertThat(keys).isNotEmpty();
-    admin.commitSql("CREATE SCHEMA other", "CREATE TABLE other.t AS SELECT 1 AS id").expectOk();
-    TestClient reader = createClient(admin, "read", "other");
-    String selector = "/* lockstep pin='%s' */".formatted(pinAndDropPrivateTable(admin, reader));
-    admin.commitSql("DROP TABLE big.t", "DROP TABLE other.t").expectOk();
-    TestCluster.waitUntil(
-        () -> {
-          reader.query(selector + "FROM other.t").expectOk();
-          return keys.stream().allMatch(key -> store.findSize(key).isEmpty());
-        });
-    return selector;
   }
 
   private static String pinAndDropPrivateTable(TestClient admin, TestClient reader) {
-    admin
-        .commitSql(
-            "CREATE SCHEMA private", "CREATE TABLE private.t AS SELECT '%s' AS v".formatted(SECRET))
-        .expectOk();
+    admin.commitSql("CREATE SCHEMA private", "CREATE TABLE private.t AS SELECT 1 AS id").expectOk();
     String pin = reader.send("POST", "/v1/pins", "").expectOk().path("pin").asText();
     admin.commitSql("DROP TABLE private.t").expectOk();
     admin.send("PUT", "/v1/retention", "{\"period_ms\": 2000}").expectOk();

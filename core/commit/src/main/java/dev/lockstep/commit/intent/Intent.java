@@ -6,7 +6,6 @@ import dev.lockstep.commit.proto.CommitProtos.IntentRecord;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.data.StagingPrefix;
 import java.time.Instant;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * @param isInteractive whether a node renews the attempt although it has no fingerprint
  * @param isDiscarded whether the attempt is resolved, and the record only keeps its files
  * @param startTimeNanos the {@code now()} of an interactive transaction, or zero if unknown
- * @param heldDatasets whose files the retained versions keep; empty for all
  */
 public record Intent(
     String key,
@@ -36,8 +34,7 @@ public record Intent(
     @Nullable String refusal,
     boolean isInteractive,
     boolean isDiscarded,
-    long startTimeNanos,
-    List<String> heldDatasets) {
+    long startTimeNanos) {
 
   public static Intent fromBytes(ByteString bytes) {
     IntentRecord proto = Messages.parse(IntentRecord.parser(), bytes);
@@ -52,8 +49,7 @@ public record Intent(
         proto.hasRefusal() ? proto.getRefusal() : null,
         proto.getIsInteractive(),
         proto.getIsDiscarded(),
-        proto.getStartTimeNanos(),
-        List.copyOf(proto.getHeldDatasetsList()));
+        proto.getStartTimeNanos());
   }
 
   public ByteString toBytes() {
@@ -67,7 +63,6 @@ public record Intent(
             .setIsInteractive(isInteractive)
             .setIsDiscarded(isDiscarded)
             .setStartTimeNanos(startTimeNanos)
-            .addAllHeldDatasets(heldDatasets)
             .setCreatedAtMillis(createdAt.toEpochMilli());
     if (fingerprint != null) {
       proto.setFingerprint(fingerprint.value());
@@ -90,8 +85,7 @@ public record Intent(
         refusal,
         isInteractive,
         true,
-        startTimeNanos,
-        heldDatasets);
+        startTimeNanos);
   }
 
   public boolean isRenewedByNode() {

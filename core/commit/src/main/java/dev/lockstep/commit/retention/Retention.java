@@ -9,6 +9,7 @@ import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.commit.HeadTracker;
+import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.intent.Intents;
 import dev.lockstep.commit.runtime.ConcurrentRangeReader;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -16,23 +17,22 @@ import dev.lockstep.commit.warehouse.PackHistory;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.format.Feature;
 import dev.lockstep.format.pack.NodeFetcher;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
-import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -169,29 +169,6 @@ public final class Retention {
     return read().retained();
   }
 
-  /** Reads linearizably at which versions each dataset has its files. Those too never return. */
-  public DatasetVersions readReadableVersions() {
-    RetentionRecord record = read();
-    return record.readable().intersect(DatasetVersions.ofEveryDataset(record.retained()));
-  }
-
-  /** Returns whether a version is retained although nothing holds all of its datasets. */
-  public boolean hasLimitedHolds() {
-    RetentionRecord record = read();
-    return !record.getHolds().common().containsAll(record.retained());
-  }
-
-  /** Must precede the deletion of files that a retained version has outside {@code readable}. */
-  public void backUpReadable(DatasetVersions readable) {
-    checkNotSuperseded();
-    ReadableBackups.writeBackup(store, readable);
-  }
-
-  /** Returns the record that this node read last. Does no I/O. */
-  RetentionRecord getRecord() {
-    return requireNonNull(confirmed).record;
-  }
-
   /** Reads the retained versions, oldest first. */
   public List<RetainedRange> listRetainedRanges() {
     RetentionRecord record = read();
@@ -207,52 +184,33 @@ public final class Retention {
   /**
    * Keeps {@code versions} readable for the retention period, or throws {@code VERSION_EXPIRED}.
    */
-  @CanIgnoreReturnValue
-  RetentionRecord pin(ReadScope scope, VersionSet versions) {
-    RetentionRecord cached = findConfirmed().orElse(null);
-    return cached != null && cached.isPinned(scope, versions) && cached.uses().isRecorded(versions)
-        ? cached
-        : update(record -> record.pin(scope, versions).recordUse(versions));
-  }
-
-  /** Like {@link #pin}, with one write for all {@code holds}. */
-  void pinAll(Map<ReadScope, VersionSet> holds) {
-    update(
-        record -> {
-          RetentionRecord pinned = record;
-          for (var hold : holds.entrySet()) {
-            pinned = pinned.pin(hold.getKey(), hold.getValue()).recordUse(hold.getValue());
-          }
-          return pinned;
-        });
+  void pin(VersionSet versions) {
+    if (!isConfirmed(record -> record.isPinned(versions) && record.uses().isRecorded(versions))) {
+      update(record -> record.pin(versions).recordUse(versions));
+    }
   }
 
   /**
    * Like {@link #pin}, but does not count as a use. Pins nothing and returns false unless {@code
    * version} has a tag or one of the {@link RecentUses}.
    */
-  boolean pinIfRecentlyUsed(ReadScope scope, long version) {
+  boolean pinIfRecentlyUsed(long version) {
     VersionSet versions = VersionSet.of(version);
-    return findConfirmed().filter(record -> record.isPinned(scope, versions)).isPresent()
+    return isConfirmed(record -> record.isPinned(versions))
         || update(
                 record -> {
                   record.checkRetained(versions);
-                  return record.isRecentlyUsedOrTagged(version) || record.isPinned(versions)
-                      ? record.pin(scope, versions)
-                      : record;
+                  return record.isRecentlyUsedOrTagged(version) ? record.pin(versions) : record;
                 })
-            .isPinned(scope, versions);
+            .isPinned(versions);
   }
 
   /**
    * Like {@link #pin}, and stores the pin at once if the store accepts it. Otherwise {@link
-   * #rotateIfDue} stores it, like that of a read. Throws {@code VERSION_EXPIRED} if a dataset of
-   * {@code scope} has expired there.
+   * #rotateIfDue} stores it, like that of a read.
    */
-  void pinDurably(ReadScope scope, Snapshot snapshot) {
-    VersionSet versions = VersionSet.of(snapshot.getVersion());
-    RetentionRecord record = update(current -> current.pin(scope, versions));
-    record.checkReadable(scope, snapshot);
+  void pinDurably(VersionSet versions) {
+    RetentionRecord record = update(current -> current.pin(versions));
     try {
       PinBackups.writeBackups(store, record.rotationCount(), versions);
     } catch (LockstepException e) {
@@ -260,13 +218,11 @@ public final class Retention {
     }
   }
 
-  private Optional<RetentionRecord> findConfirmed() {
-    return Optional.ofNullable(confirmed)
-        .filter(
-            cached ->
-                !scheduler.hasElapsed(
-                    cached.nanos, getPolicy(cached.record).getMaxConfirmationAge()))
-        .map(Confirmed::record);
+  private boolean isConfirmed(Predicate<RetentionRecord> condition) {
+    Confirmed cached = confirmed;
+    return cached != null
+        && !scheduler.hasElapsed(cached.nanos, getPolicy(cached.record).getMaxConfirmationAge())
+        && condition.test(cached.record);
   }
 
   public SortedMap<String, Long> listTags() {
@@ -277,19 +233,7 @@ public final class Retention {
   public void createTag(String name, long version) {
     heads.readAtLeast(version);
     // A refusal reveals an existing tag, which must have a backup by then.
-    changeSettingsOnce(
-        readSettings(),
-        record -> {
-          RetentionRecord tagged = record.addTag(name, version);
-          if (!record.readable().common().contains(version)) {
-            Snapshot snapshot =
-                openIndex(heads.readFromCatalog())
-                    .findSnapshot(version)
-                    .orElseThrow(() -> record.createExpiredError(version));
-            record.checkReadable(ReadScope.ALL, snapshot);
-          }
-          return tagged;
-        });
+    changeSettingsOnce(readSettings(), record -> record.addTag(name, version));
   }
 
   /** Deletes a tag, or throws {@code VERSION_NOT_FOUND}. */
@@ -338,13 +282,13 @@ public final class Retention {
         || !record.settings().isBackedUp()) {
       return record;
     }
-    RootPointer pointer = heads.readFromCatalog();
+    long latestVersion = heads.readFromCatalog().version();
     RetentionRecord rotated =
-        record.rotate(policy, pointer.version(), Intents.listIntents(catalog));
-    // An earlier release would serve a version that lacks files.
-    if (pointer.requiredFeatures().contains(Feature.RETENTION_BY_DATASET)) {
-      rotated = rotated.expireDatasets();
-    }
+        record.rotate(
+            policy,
+            Intents.listIntents(catalog).stream()
+                .mapToLong(Intent::baseVersion)
+                .reduce(latestVersion, Math::min));
     backedUpPins = rotated;
     return rotated;
   }
@@ -368,7 +312,6 @@ public final class Retention {
    * nodes from starting after a catalog restore. Replaces a missing one.
    */
   public void verifyRetainedBackup() {
-    var _ = ReadableBackups.readIntersection(store);
     if (RetainedBackups.readLatest(store).isEmpty()) {
       backedUpRetained = VersionSet.from(0);
       backUpRetained(read().retained());
@@ -439,10 +382,10 @@ public final class Retention {
                 return record;
               }
               VersionSet lostPins = PinBackups.findLostPins(store, record);
-              if (record.isPinned(ReadScope.ALL, lostPins)) {
+              if (record.isPinned(lostPins)) {
                 pinsCheckedConnectionId = connectionId;
               }
-              return record.pin(ReadScope.ALL, lostPins);
+              return record.pin(lostPins);
             });
   }
 
@@ -498,25 +441,20 @@ public final class Retention {
           VersionSet.from(0),
           0,
           settings.policy() == null ? settings.withPolicy(initialPolicy) : settings,
-          0,
-          DatasetVersions.ALL);
+          0);
     }
+    NodeReader reader = new NodeFetcher(new ConcurrentRangeReader(store::getRange, scheduler));
+    VersionIndex index = new VersionIndex(reader, Head.read(reader, pointer));
+    List<VersionSet> needed = new ArrayList<>();
+    needed.add(RetainedBackups.readLatest(store).orElse(VersionSet.from(0)));
     // An old copy of the catalog can have retained more than the backup.
-    VersionSet current =
-        VersionSet.union(List.of(VersionSet.from(pointer.version()), settings.getTaggedVersions()));
-    List<VersionSet> needed =
-        List.of(RetainedBackups.readLatest(store).orElse(VersionSet.from(0)), current);
+    needed.add(VersionSet.from(pointer.version()));
+    settings.tags().values().forEach(version -> needed.add(VersionSet.of(version)));
     return RetentionRecord.createPinned(
-        VersionSet.fromIndex(openIndex(pointer)).intersect(VersionSet.union(needed)),
+        VersionSet.fromIndex(index).intersect(VersionSet.union(needed)),
         0,
         settings,
-        pointer.version(),
-        ReadableBackups.readIntersection(store).union(DatasetVersions.ofEveryDataset(current)));
-  }
-
-  private VersionIndex openIndex(RootPointer pointer) {
-    NodeReader reader = new NodeFetcher(new ConcurrentRangeReader(store::getRange, scheduler));
-    return new VersionIndex(reader, Head.read(reader, pointer));
+        pointer.version());
   }
 
   RetentionRecord read() {

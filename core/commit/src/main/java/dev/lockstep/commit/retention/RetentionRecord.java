@@ -3,12 +3,10 @@ package dev.lockstep.commit.retention;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.proto.RetentionProtos;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.Messages;
-import dev.lockstep.format.root.Snapshot;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * @param generations oldest first; the last one is open
  * @param rotationCount identifies the open generation
  * @param restoredVersion no catalog restore has discarded this version or a later one
- * @param readable only ever shrinks. A retained version keeps all metadata, but the files of a
- *     dataset only if it is also among these.
  */
 record RetentionRecord(
     VersionSet retained,
@@ -39,25 +35,12 @@ record RetentionRecord(
     long rotationCount,
     RetentionSettings settings,
     long restoredVersion,
-    RecentUses uses,
-    DatasetVersions readable) {
-  /** Bounds the record. Above it, datasets expire only with their versions. */
-  private static final int MAX_READABLE_RANGE_COUNT = 4_096;
-
+    RecentUses uses) {
   /** Covers a node's poll of the period, and the renewal of its leases, on a slow catalog. */
   private static final Duration POLICY_PROPAGATION_TIME = Duration.ofSeconds(10);
 
-  /**
-   * What was used during one rotation interval.
-   *
-   * @param duration at most the time for which the generation was, or has been, open
-   * @param holds the datasets for which {@code versions} were used
-   */
-  record Generation(Duration duration, VersionSet versions, DatasetVersions holds) {
-    Generation withDuration(Duration newDuration) {
-      return new Generation(newDuration, versions, holds);
-    }
-  }
+  /** {@code duration} is at most the time for which the generation was, or has been, open. */
+  record Generation(Duration duration, VersionSet versions) {}
 
   RetentionRecord {
     generations = List.copyOf(generations);
@@ -65,27 +48,21 @@ record RetentionRecord(
 
   /** Returns a record that keeps all of {@code retained} for one period from now. */
   static RetentionRecord createPinned(
-      VersionSet retained,
-      long rotationCount,
-      RetentionSettings settings,
-      long restoredVersion,
-      DatasetVersions readable) {
+      VersionSet retained, long rotationCount, RetentionSettings settings, long restoredVersion) {
     return new RetentionRecord(
         retained,
-        List.of(new Generation(Duration.ZERO, retained, DatasetVersions.ofEveryDataset(retained))),
+        List.of(new Generation(Duration.ZERO, retained)),
         rotationCount,
         settings,
         restoredVersion,
-        RecentUses.of(retained),
-        readable);
+        RecentUses.of(retained));
   }
 
   /** Restarts the period of every version, which gives other nodes time to notice the change. */
   RetentionRecord withPolicy(RetentionPolicy policy) {
     return policy.equals(settings.policy())
         ? this
-        : createPinned(
-            retained, rotationCount + 1, settings.withPolicy(policy), restoredVersion, readable);
+        : createPinned(retained, rotationCount + 1, settings.withPolicy(policy), restoredVersion);
   }
 
   /**
@@ -101,7 +78,7 @@ record RetentionRecord(
         adopted = adopted.removeTag(tag.getKey());
       }
     }
-    return createPinned(remaining, rotationCount + 1, adopted, restoredVersion, readable);
+    return createPinned(remaining, rotationCount + 1, adopted, restoredVersion);
   }
 
   /**
@@ -139,11 +116,6 @@ record RetentionRecord(
     return retained.containsAll(versions) && generations.getLast().versions.containsAll(versions);
   }
 
-  /** Like {@link #isPinned(VersionSet)}, with the files that {@code scope} still has there. */
-  boolean isPinned(ReadScope scope, VersionSet versions) {
-    return isPinned(versions) && generations.getLast().holds.containsAll(scope, versions);
-  }
-
   /** Returns the generation that opened with {@code rotation}, unless it is dropped or future. */
   Optional<Generation> findGeneration(long rotation) {
     long age = rotationCount - rotation;
@@ -152,25 +124,16 @@ record RetentionRecord(
         : Optional.empty();
   }
 
-  /**
-   * Returns whether this record may miss a pin of {@code versions} from the given generation. The
-   * pin's scope is not known.
-   */
+  /** Returns whether this record misses a pin of {@code versions} from the given generation. */
   boolean lacksPin(long rotation, VersionSet versions) {
     return findGeneration(rotation)
-        .map(generation -> !generation.holds.containsAll(ReadScope.ALL, versions))
+        .map(generation -> !generation.versions.containsAll(versions))
         .orElse(rotation > rotationCount);
   }
 
   RetentionRecord recordUse(VersionSet versions) {
     return new RetentionRecord(
-        retained,
-        generations,
-        rotationCount,
-        settings,
-        restoredVersion,
-        uses.recordUse(versions),
-        readable);
+        retained, generations, rotationCount, settings, restoredVersion, uses.recordUse(versions));
   }
 
   boolean isRecentlyUsedOrTagged(long version) {
@@ -180,21 +143,17 @@ record RetentionRecord(
   /** Pins again what the open generation of {@code earlier} had, if this record lacks it. */
   RetentionRecord regainPins(RetentionRecord earlier) {
     VersionSet versions = earlier.generations.getLast().versions.intersect(retained);
-    return lacksPin(earlier.rotationCount, versions) ? pin(ReadScope.ALL, versions) : this;
+    return lacksPin(earlier.rotationCount, versions) ? pin(versions) : this;
   }
 
-  RetentionRecord pin(ReadScope scope, VersionSet versions) {
+  RetentionRecord pin(VersionSet versions) {
     checkRetained(versions);
-    if (isPinned(scope, versions)) {
+    if (isPinned(versions)) {
       return this;
     }
 
-    Generation open = generations.getLast();
     return withOpenGeneration(
-        new Generation(
-            open.duration,
-            open.versions.addCoarsely(versions),
-            open.holds.addCoarsely(scope, versions)));
+        new Generation(getOpenDuration(), generations.getLast().versions.addCoarsely(versions)));
   }
 
   Duration getOpenDuration() {
@@ -205,14 +164,13 @@ record RetentionRecord(
   RetentionRecord recordOpenDuration(long openRotationCount, Duration duration) {
     return openRotationCount != rotationCount || duration.compareTo(getOpenDuration()) <= 0
         ? this
-        : withOpenGeneration(generations.getLast().withDuration(duration));
+        : withOpenGeneration(new Generation(duration, generations.getLast().versions));
   }
 
   private RetentionRecord withOpenGeneration(Generation open) {
     List<Generation> changed = new ArrayList<>(generations);
     changed.set(changed.size() - 1, open);
-    return new RetentionRecord(
-        retained, changed, rotationCount, settings, restoredVersion, uses, readable);
+    return new RetentionRecord(retained, changed, rotationCount, settings, restoredVersion, uses);
   }
 
   RetentionRecord addTag(String name, long version) {
@@ -230,49 +188,13 @@ record RetentionRecord(
 
   RetentionRecord withSettings(RetentionSettings newSettings) {
     return new RetentionRecord(
-        retained, generations, rotationCount, newSettings, restoredVersion, uses, readable);
+        retained, generations, rotationCount, newSettings, restoredVersion, uses);
   }
 
   void checkRetained(VersionSet versions) {
     if (!retained.containsAll(versions)) {
       throw createExpiredError(versions.getFirst());
     }
-  }
-
-  /** Throws {@code VERSION_EXPIRED} unless {@code versions} have the files of {@code scope}. */
-  void checkReadable(ReadScope scope, VersionSet versions) {
-    if (!readable.containsAll(scope, versions)) {
-      throw new LockstepException(
-          ErrorCode.VERSION_EXPIRED,
-          "version %d is retained only for the datasets of the tokens that still use it, and the history of all is complete from version %d; use a newer version, or pin or tag it in time"
-              .formatted(versions.getFirst(), readable.common().getLastRangeStart()));
-    }
-  }
-
-  /** Likewise, for the datasets of {@code scope} that exist in {@code snapshot}. */
-  void checkReadable(ReadScope scope, Snapshot snapshot) {
-    VersionSet versions = VersionSet.of(snapshot.getVersion());
-    if (!readable.containsAll(scope, versions)) {
-      checkReadable(scope.restrictTo(snapshot), versions);
-    }
-  }
-
-  /** Returns what the generations and the tags keep. */
-  DatasetVersions getHolds() {
-    return generations.stream()
-        .map(Generation::holds)
-        .reduce(
-            DatasetVersions.ofEveryDataset(settings.getTaggedVersions()), DatasetVersions::union);
-  }
-
-  /** Expires each dataset at the versions that nothing holds for it. */
-  RetentionRecord expireDatasets() {
-    DatasetVersions remaining =
-        readable.intersect(getHolds()).intersect(DatasetVersions.ofEveryDataset(retained));
-    return remaining.countDatasetRanges() > MAX_READABLE_RANGE_COUNT
-        ? this
-        : new RetentionRecord(
-            retained, generations, rotationCount, settings, restoredVersion, uses, remaining);
   }
 
   LockstepException createExpiredError(long version) {
@@ -284,32 +206,22 @@ record RetentionRecord(
 
   /**
    * Closes the open generation, which has lasted for the rotation interval, and drops expired ones.
-   * The next one holds {@code latestVersion}, the bases of {@code intents}, and all later versions.
+   * The next one holds {@code firstVersion} and all later versions.
    */
-  RetentionRecord rotate(RetentionPolicy policy, long latestVersion, List<Intent> intents) {
-    long firstVersion = latestVersion;
-    DatasetVersions holds = DatasetVersions.ofEveryDataset(VersionSet.from(latestVersion));
-    for (Intent intent : intents) {
-      firstVersion = Math.min(firstVersion, intent.baseVersion());
-      List<String> datasets = intent.heldDatasets();
-      holds =
-          holds.addCoarsely(
-              datasets.isEmpty() ? ReadScope.ALL : ReadScope.of(datasets),
-              VersionSet.from(intent.baseVersion()));
-    }
+  RetentionRecord rotate(RetentionPolicy policy, long firstVersion) {
     Deque<Generation> kept = new ArrayDeque<>();
-    kept.add(new Generation(Duration.ZERO, VersionSet.from(firstVersion), holds));
+    kept.add(new Generation(Duration.ZERO, VersionSet.from(firstVersion)));
     Duration age = Duration.ZERO;
     for (Generation generation : generations.reversed()) {
       if (age.compareTo(policy.period().plus(policy.getSlack())) >= 0) {
         break;
       }
       Duration duration = age.isZero() ? policy.getRotationInterval() : generation.duration;
-      kept.addFirst(generation.withDuration(duration));
+      kept.addFirst(new Generation(duration, generation.versions));
       age = age.plus(duration);
     }
     List<VersionSet> needed = new ArrayList<>(kept.stream().map(Generation::versions).toList());
-    needed.add(settings.getTaggedVersions());
+    settings.tags().values().forEach(version -> needed.add(VersionSet.of(version)));
     return new RetentionRecord(
         retained.intersect(VersionSet.union(needed)),
         List.copyOf(kept),
@@ -318,8 +230,7 @@ record RetentionRecord(
         restoredVersion,
         (rotationCount + 1) % RetentionPolicy.ROTATIONS_PER_PERIOD == 0
             ? uses.openPeriod(VersionSet.from(firstVersion))
-            : uses,
-        readable);
+            : uses);
   }
 
   ByteString toBytes() {
@@ -328,13 +239,11 @@ record RetentionRecord(
             .addAllRetainedVersions(retained.toEndpoints())
             .setRotationCount(rotationCount)
             .setRestoredVersion(restoredVersion)
-            .setReadableVersions(readable.toProto())
             .setSettings(settings.toProto());
     for (Generation generation : generations) {
       proto
           .addGenerationsBuilder()
           .setDurationMillis(generation.duration.toMillis())
-          .setHolds(generation.holds.toProto())
           .addAllVersions(generation.versions.toEndpoints());
     }
     uses.periods()
@@ -347,7 +256,12 @@ record RetentionRecord(
     VersionSet retained = VersionSet.fromEndpoints(proto.getRetainedVersionsList());
     return new RetentionRecord(
         retained,
-        Lists.transform(proto.getGenerationsList(), RetentionRecord::parseGeneration),
+        Lists.transform(
+            proto.getGenerationsList(),
+            generation ->
+                new Generation(
+                    Duration.ofMillis(generation.getDurationMillis()),
+                    VersionSet.fromEndpoints(generation.getVersionsList()))),
         proto.getRotationCount(),
         RetentionSettings.fromProto(proto.getSettings()),
         proto.getRestoredVersion(),
@@ -356,19 +270,6 @@ record RetentionRecord(
             : new RecentUses(
                 Lists.transform(
                     proto.getUsedVersionsList(),
-                    used -> VersionSet.fromEndpoints(used.getVersionsList()))),
-        proto.hasReadableVersions()
-            ? DatasetVersions.fromProto(proto.getReadableVersions())
-            : DatasetVersions.ALL);
-  }
-
-  private static Generation parseGeneration(RetentionProtos.RetentionRecord.Generation proto) {
-    VersionSet versions = VersionSet.fromEndpoints(proto.getVersionsList());
-    return new Generation(
-        Duration.ofMillis(proto.getDurationMillis()),
-        versions,
-        proto.hasHolds()
-            ? DatasetVersions.fromProto(proto.getHolds())
-            : DatasetVersions.ofEveryDataset(versions));
+                    used -> VersionSet.fromEndpoints(used.getVersionsList()))));
   }
 }

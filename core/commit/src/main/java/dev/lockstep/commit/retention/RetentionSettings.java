@@ -73,10 +73,6 @@ record RetentionSettings(
   }
 
   /** Adds a tag. Repeating the call changes nothing, but a tag is never moved. */
-  VersionSet getTaggedVersions() {
-    return VersionSet.union(tags.values().stream().map(VersionSet::of).toList());
-  }
-
   RetentionSettings addTag(String name, long version) {
     if (!NAME.matcher(name).matches()) {
       throw new LockstepException(

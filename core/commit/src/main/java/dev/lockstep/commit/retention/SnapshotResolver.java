@@ -21,14 +21,12 @@ import dev.lockstep.format.table.TableChange;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,9 +45,8 @@ public final class SnapshotResolver implements AutoCloseable {
   private final CandidateLoader candidateLoader;
   private final NodeReader reader;
   private final Scheduler scheduler;
-  private final Set<VersionLease> leases;
-  private final CompletableFuture<Boolean> closed;
-  private final ReadScope scope;
+  private final Set<VersionLease> leases = ConcurrentHashMap.newKeySet();
+  private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   private SnapshotResolver(
       Retention retention, CommitService commits, NodeReader reader, Scheduler scheduler) {
@@ -59,29 +56,6 @@ public final class SnapshotResolver implements AutoCloseable {
     this.candidateLoader = commits.getCandidateLoader();
     this.reader = reader;
     this.scheduler = scheduler;
-    this.leases = ConcurrentHashMap.newKeySet();
-    this.closed = new CompletableFuture<>();
-    this.scope = ReadScope.ALL;
-  }
-
-  private SnapshotResolver(SnapshotResolver shared, ReadScope scope) {
-    this.retention = shared.retention;
-    this.heads = shared.heads;
-    this.timestamps = shared.timestamps;
-    this.candidateLoader = shared.candidateLoader;
-    this.reader = shared.reader;
-    this.scheduler = shared.scheduler;
-    this.leases = shared.leases;
-    this.closed = shared.closed;
-    this.scope = scope;
-  }
-
-  /**
-   * Returns a resolver whose reads, pins and leases keep only the files of {@code newScope}. Do not
-   * close it.
-   */
-  public SnapshotResolver withScope(ReadScope newScope) {
-    return newScope.equals(scope) ? this : new SnapshotResolver(this, newScope);
   }
 
   /** Creates a resolver and starts the task that renews its leases. */
@@ -143,17 +117,10 @@ public final class SnapshotResolver implements AutoCloseable {
    */
   public void pinHistory(long baseVersion) {
     RootPointer pointer = getRecentPointer(baseVersion);
-    retention.pin(scope, VersionSet.from(baseVersion));
+    retention.pin(VersionSet.from(baseVersion));
     if (retention.mayBeDiscarded(baseVersion)) {
       var _ = openIndexed(pointer, baseVersion);
     }
-  }
-
-  /** Like {@link #pinHistory}, and those versions must still have the files of the whole scope. */
-  public void pinReadableHistory(long baseVersion) {
-    pinHistory(baseVersion);
-    VersionSet versions = VersionSet.from(baseVersion);
-    retention.pin(scope, versions).checkReadable(scope, versions);
   }
 
   /** Like {@link CandidateLoader#loadCandidates}, up to the version of {@code table}. */
@@ -189,20 +156,19 @@ public final class SnapshotResolver implements AutoCloseable {
   /** Keeps the selected version readable for the retention period from now. */
   public Pin createPin(VersionSelector selector) {
     try (SnapshotLease lease = openSnapshot(selector)) {
-      retention.pin(scope, lease.getVersions());
-      return storePin(selector, lease.getSnapshot());
+      retention.pin(lease.getVersions());
+      return storePin(selector, lease.getSnapshot().getVersion());
     }
   }
 
   /**
-   * Like {@link #createPin}, for a caller that may read only some datasets. A pin keeps the
-   * metadata of all, so a version with another dataset gives {@code PERMISSION_DENIED} without a
-   * recent use.
+   * Like {@link #createPin}, for a caller that may read only some datasets. A pin keeps them all,
+   * so a version with another dataset gives {@code PERMISSION_DENIED} without a recent use.
    */
   public Pin createLimitedPin(VersionSelector selector, Predicate<String> isReadable) {
     long version = findVersion(selector);
     RootPointer pointer = getRecentPointer(version);
-    boolean isPinned = retention.pinIfRecentlyUsed(scope, version);
+    boolean isPinned = retention.pinIfRecentlyUsed(version);
     Snapshot snapshot = openAt(pointer, version);
     if (!isPinned) {
       if (!snapshot.listDatasets().stream().map(Dataset::name).allMatch(isReadable)) {
@@ -211,17 +177,17 @@ public final class SnapshotResolver implements AutoCloseable {
             "version=%d has not been read for %d retention periods, and a pin would keep datasets that the token may not read; the last pin holds for its period"
                 .formatted(version, RecentUses.PERIOD_COUNT));
       }
-      retention.pin(scope, VersionSet.of(version));
+      retention.pin(VersionSet.of(version));
     }
-    return storePin(selector, snapshot);
+    return storePin(selector, version);
   }
 
-  private Pin storePin(VersionSelector selector, Snapshot snapshot) {
+  private Pin storePin(VersionSelector selector, long version) {
     // Any earlier state of the catalog keeps the latest version for a period from its restart.
     if (!(selector instanceof VersionSelector.Latest)) {
-      retention.pinDurably(scope, snapshot);
+      retention.pinDurably(VersionSet.of(version));
     }
-    return new Pin(snapshot.getVersion());
+    return new Pin(version);
   }
 
   /**
@@ -243,8 +209,7 @@ public final class SnapshotResolver implements AutoCloseable {
   public RuntimeException translateFailure(long version, RuntimeException failure) {
     if (failure instanceof LockstepException error && error.getCode() == ErrorCode.DATA_CORRUPTED) {
       try {
-        VersionSet versions = VersionSet.of(version);
-        retention.pin(scope, versions).checkReadable(scope, versions);
+        retention.pin(VersionSet.of(version));
       } catch (LockstepException e) {
         e.addSuppressed(failure);
         return e;
@@ -273,30 +238,8 @@ public final class SnapshotResolver implements AutoCloseable {
   private SnapshotLease openVersion(long version) {
     RootPointer pointer = getRecentPointer(version);
     VersionSet versions = VersionSet.of(version);
-    RetentionRecord record = retention.pin(scope, versions);
-    return new SnapshotLease(
-        hideExpiredDatasets(openAt(pointer, version), record), createLease(versions));
-  }
-
-  /**
-   * Returns {@code snapshot}, giving {@code VERSION_EXPIRED} for the tables of the scope's datasets
-   * that this node knows to have expired there. Does no I/O.
-   */
-  public Snapshot hideExpiredDatasets(Snapshot snapshot) {
-    return hideExpiredDatasets(snapshot, retention.getRecord());
-  }
-
-  private Snapshot hideExpiredDatasets(Snapshot snapshot, RetentionRecord record) {
-    VersionSet versions = VersionSet.of(snapshot.getVersion());
-    if (record.readable().containsAll(scope, versions)) {
-      return snapshot;
-    }
-    return snapshot.withDatasetCheck(
-        dataset -> {
-          if (scope.containsDataset(dataset)) {
-            record.checkReadable(ReadScope.of(List.of(dataset)), versions);
-          }
-        });
+    retention.pin(versions);
+    return new SnapshotLease(openAt(pointer, version), createLease(versions));
   }
 
   private Snapshot openAt(RootPointer pointer, long version) {
@@ -343,7 +286,7 @@ public final class SnapshotResolver implements AutoCloseable {
    */
   public VersionLease holdVersions(VersionSet versions, Duration age) {
     VersionLease lease =
-        new VersionLease(versions, scope, scheduler.getNanos() - age.toNanos(), leases::remove);
+        new VersionLease(versions, scheduler.getNanos() - age.toNanos(), leases::remove);
     leases.add(lease);
     return lease;
   }
@@ -357,18 +300,14 @@ public final class SnapshotResolver implements AutoCloseable {
         heads.readLatest();
         VersionSet retained = retention.readRetainedVersions();
         Duration interval = getRenewalInterval(retention.getPolicy());
-        Map<ReadScope, VersionSet> inUse =
+        List<VersionSet> inUse =
             leases.stream()
                 .filter(lease -> scheduler.hasElapsed(lease.getConfirmedAtNanos(), interval))
-                .filter(lease -> retained.containsAll(lease.getVersions()))
-                .collect(
-                    Collectors.groupingBy(
-                        VersionLease::getScope,
-                        Collectors.mapping(
-                            VersionLease::getVersions,
-                            Collectors.collectingAndThen(Collectors.toList(), VersionSet::union))));
+                .map(VersionLease::getVersions)
+                .filter(retained::containsAll)
+                .toList();
         if (!inUse.isEmpty()) {
-          retention.pinAll(inUse);
+          retention.pin(VersionSet.union(inUse));
         }
       } catch (RuntimeException e) {
         LOG.warn("cannot renew snapshot leases: {}", e.toString());

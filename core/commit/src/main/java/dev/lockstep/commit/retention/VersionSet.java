@@ -66,13 +66,6 @@ public record VersionSet(ImmutableRangeSet<Long> ranges) {
     return new VersionSet(ranges.difference(other.ranges));
   }
 
-  /** Removes the ranges that lie wholly in {@code other}. Unlike a difference, it splits none. */
-  VersionSet removeRangesIn(VersionSet other) {
-    return new VersionSet(
-        ImmutableRangeSet.copyOf(
-            ranges.asRanges().stream().filter(range -> !other.ranges.encloses(range)).toList()));
-  }
-
   public boolean contains(long version) {
     return ranges.contains(version);
   }

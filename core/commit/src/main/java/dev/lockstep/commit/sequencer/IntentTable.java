@@ -228,7 +228,6 @@ final class IntentTable {
         null,
         request.getIsInteractive(),
         /* isDiscarded= */ false,
-        request.getStartTimeNanos(),
-        List.copyOf(request.getHeldDatasetsList()));
+        request.getStartTimeNanos());
   }
 }

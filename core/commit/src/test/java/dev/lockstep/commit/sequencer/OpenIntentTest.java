@@ -6,7 +6,6 @@ import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.format.data.StagingPrefix;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class OpenIntentTest {
@@ -24,8 +23,7 @@ class OpenIntentTest {
             null,
             false,
             false,
-            0,
-            List.of());
+            0);
 
     OpenIntent open = new OpenIntent(intent, () -> Duration.ofHours(1).toNanos());
 

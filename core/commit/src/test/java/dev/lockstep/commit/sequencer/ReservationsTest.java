@@ -9,7 +9,6 @@ import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.data.StagingPrefix;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReservationsTest {
@@ -86,8 +85,7 @@ class ReservationsTest {
 
   private void recordRounds(String key, int tableIndex, int roundCount) {
     Intent intent =
-        new Intent(
-            key, PREFIX, "node", 0, null, Instant.EPOCH, 0, null, false, false, 0, List.of());
+        new Intent(key, PREFIX, "node", 0, null, Instant.EPOCH, 0, null, false, false, 0);
     ChangeSet changeSet = TestCommits.appendAfterRead(tableIndex, 1).apply(createDataPack());
     for (int round = 0; round < roundCount; round++) {
       reservations.recordRound(intent, changeSet, ++version);

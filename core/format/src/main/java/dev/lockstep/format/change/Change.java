@@ -200,23 +200,11 @@ public sealed interface Change {
   /**
    * Removes expired versions (closed-open ranges) from the index, and releases objects for
    * deletion.
-   *
-   * @param isByDataset whether versions may expire for single datasets from now on
    */
-  record Expire(List<Range<Long>> versions, List<ObjectRecord> objects, boolean isByDataset)
-      implements Maintenance {
+  record Expire(List<Range<Long>> versions, List<ObjectRecord> objects) implements Maintenance {
     public Expire {
       versions = List.copyOf(versions);
       objects = List.copyOf(objects);
-    }
-
-    public Expire(List<Range<Long>> versions, List<ObjectRecord> objects) {
-      this(versions, objects, /* isByDataset= */ false);
-    }
-
-    @Override
-    public FeatureSet getRequiredFeatures() {
-      return isByDataset ? FeatureSet.of(Feature.RETENTION_BY_DATASET) : FeatureSet.NONE;
     }
   }
 

@@ -102,7 +102,6 @@ final class ChangeCodec {
   private static ChangeProtos.Change.Expire encodeExpire(Change.Expire expire) {
     var proto =
         ChangeProtos.Change.Expire.newBuilder()
-            .setIsByDataset(expire.isByDataset())
             .addAllObjects(Lists.transform(expire.objects(), ObjectRecord::toProto));
     for (Range<Long> range : expire.versions()) {
       proto.addVersionRanges(range.lowerEndpoint()).addVersionRanges(range.upperEndpoint());
@@ -186,8 +185,7 @@ final class ChangeCodec {
               Lists.transform(
                   Lists.partition(proto.getExpire().getVersionRangesList(), 2),
                   ends -> Range.closedOpen(ends.get(0), ends.get(1))),
-              Lists.transform(proto.getExpire().getObjectsList(), ObjectRecord::fromProto),
-              proto.getExpire().getIsByDataset());
+              Lists.transform(proto.getExpire().getObjectsList(), ObjectRecord::fromProto));
       case RELEASE_DROPPED_TABLES -> new Change.ReleaseDroppedTables();
       case KIND_NOT_SET -> throw Messages.createUnknownKindError("Change");
     };

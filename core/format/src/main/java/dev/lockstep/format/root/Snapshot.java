@@ -36,7 +36,6 @@ public final class Snapshot {
   private final Function<String, @Nullable Dataset> hints;
   private final Consumer<Definition> observer;
   private final Runnable rootObserver;
-  private final Consumer<String> datasetCheck;
 
   /** Consecutive tables are nearly always in one dataset. */
   private volatile @Nullable DatasetLookup lastLookup;
@@ -49,8 +48,7 @@ public final class Snapshot {
       boolean provisional,
       Function<String, @Nullable Dataset> hints,
       Consumer<Definition> observer,
-      Runnable rootObserver,
-      Consumer<String> datasetCheck) {
+      Runnable rootObserver) {
     this.reader = reader;
     this.version = version;
     this.baseVersion = baseVersion;
@@ -59,12 +57,10 @@ public final class Snapshot {
     this.hints = hints;
     this.observer = observer;
     this.rootObserver = rootObserver;
-    this.datasetCheck = datasetCheck;
   }
 
   public static Snapshot open(NodeReader reader, long version, NodeRef root) {
-    return new Snapshot(
-        reader, version, version, root, false, _ -> null, _ -> {}, () -> {}, _ -> {});
+    return new Snapshot(reader, version, version, root, false, _ -> null, _ -> {}, () -> {});
   }
 
   public static Snapshot open(NodeReader reader, RootPointer pointer) {
@@ -74,22 +70,13 @@ public final class Snapshot {
 
   /** Opens a root that is not published, and may never be. */
   public static Snapshot openProvisional(NodeReader reader, long version, NodeRef root) {
-    return new Snapshot(
-        reader, version, version, root, true, _ -> null, _ -> {}, () -> {}, _ -> {});
+    return new Snapshot(reader, version, version, root, true, _ -> null, _ -> {}, () -> {});
   }
 
   /** Opens {@code layerRoot}, which is this snapshot with a transaction's own writes. */
   public Snapshot openLayer(NodeReader layerReader, NodeRef layerRoot) {
     return new Snapshot(
-        layerReader,
-        getVersion() + 1,
-        baseVersion,
-        layerRoot,
-        true,
-        _ -> null,
-        _ -> {},
-        () -> {},
-        datasetCheck);
+        layerReader, getVersion() + 1, baseVersion, layerRoot, true, _ -> null, _ -> {}, () -> {});
   }
 
   /**
@@ -99,15 +86,7 @@ public final class Snapshot {
    */
   public Snapshot withDatasetHints(Function<String, @Nullable Dataset> datasetHints) {
     return new Snapshot(
-        reader,
-        version,
-        baseVersion,
-        root,
-        provisional,
-        datasetHints,
-        observer,
-        rootObserver,
-        datasetCheck);
+        reader, version, baseVersion, root, provisional, datasetHints, observer, rootObserver);
   }
 
   /** Like {@link #withObserver}, but keeps the present observer too. */
@@ -118,15 +97,7 @@ public final class Snapshot {
   /** Returns this snapshot, reporting each definition that is looked up to {@code newObserver}. */
   public Snapshot withObserver(Consumer<Definition> newObserver) {
     return new Snapshot(
-        reader,
-        version,
-        baseVersion,
-        root,
-        provisional,
-        hints,
-        newObserver,
-        rootObserver,
-        datasetCheck);
+        reader, version, baseVersion, root, provisional, hints, newObserver, rootObserver);
   }
 
   /**
@@ -135,21 +106,7 @@ public final class Snapshot {
    */
   public Snapshot withRootObserver(Runnable newObserver) {
     return new Snapshot(
-        reader,
-        version,
-        baseVersion,
-        root,
-        provisional,
-        hints,
-        observer,
-        newObserver,
-        datasetCheck);
-  }
-
-  /** Returns this snapshot, passing each table's dataset to {@code check}, which may throw. */
-  public Snapshot withDatasetCheck(Consumer<String> check) {
-    return new Snapshot(
-        reader, version, baseVersion, root, provisional, hints, observer, rootObserver, check);
+        reader, version, baseVersion, root, provisional, hints, observer, newObserver);
   }
 
   public long getVersion() {
@@ -364,7 +321,6 @@ public final class Snapshot {
   }
 
   private Table openTable(Dataset dataset, Relation.TableLink link) {
-    datasetCheck.accept(dataset.name());
     return new Table(reader, new TableName(dataset.name(), link.name()), link.manifest());
   }
 }

@@ -2,11 +2,7 @@ package dev.lockstep.maintenance.cleanup;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
-import dev.lockstep.commit.retention.DatasetVersions;
 import dev.lockstep.commit.retention.VersionSet;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
-import dev.lockstep.format.Feature;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.ledger.ObjectRecord;
 import dev.lockstep.format.root.Head;
@@ -14,11 +10,9 @@ import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceMetrics;
-import dev.lockstep.maintenance.verification.PartialVersions;
 import dev.lockstep.storage.DeleteFailure;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,15 +40,12 @@ public final class Collector {
   private static final int MAX_RECORDS_PER_COMMIT = 1_000;
 
   private static final int MAX_VERSIONS_PER_COMMIT = 4_000;
-  private static final int MAX_CANDIDATES_PER_WALK = 100_000;
 
   private final MaintenanceContext context;
   private final MaintenanceMetrics metrics;
 
   /** The retained versions of the last pass that finished. */
   private volatile @Nullable VersionSet completed;
-
-  private volatile @Nullable DatasetVersions completedReadable;
 
   public Collector(MaintenanceContext context, MaintenanceMetrics metrics) {
     this.context = context;
@@ -63,10 +54,6 @@ public final class Collector {
 
   /** Deletes all current garbage. */
   public CleanupReport runStep() {
-    return collectVersions().merge(collectDatasets());
-  }
-
-  private CleanupReport collectVersions() {
     VersionSet retained = context.retention().readRetainedVersions();
     RootPointer pointer = context.heads().readFromCatalog();
     metrics.ledgerObjectCount.set(context.openLedger(pointer).getSummary().objectCount());
@@ -100,79 +87,6 @@ public final class Collector {
     return report;
   }
 
-  /** Deletes the data objects that retained versions have only in expired datasets. */
-  private CleanupReport collectDatasets() {
-    if (!context
-        .heads()
-        .readFromCatalog()
-        .requiredFeatures()
-        .contains(Feature.RETENTION_BY_DATASET)) {
-      requireFeatureIfUseful();
-      return CleanupReport.EMPTY;
-    }
-    DatasetVersions readable = context.retention().readReadableVersions();
-    if (readable.equals(completedReadable)) {
-      return CleanupReport.EMPTY;
-    }
-    CleanupReport report = CleanupReport.EMPTY;
-    for (List<ObjectRecord> candidates = listCandidates(readable, null);
-        !candidates.isEmpty();
-        candidates = listCandidates(readable, candidates.getLast())) {
-      List<ObjectRecord> garbage = selectUnneeded(readable, candidates);
-      if (!garbage.isEmpty()) {
-        context.retention().backUpReadable(readable);
-      }
-      for (List<ObjectRecord> page : Lists.partition(garbage, MAX_RECORDS_PER_COMMIT)) {
-        if (!context.commitChange(new Change.Expire(List.of(), page), RELEASE_MESSAGE)) {
-          return report;
-        }
-        report = report.merge(toReport(page));
-        deleteObjects(page);
-      }
-    }
-    completedReadable = readable;
-    return report;
-  }
-
-  private List<ObjectRecord> selectUnneeded(
-      DatasetVersions readable, List<ObjectRecord> candidates) {
-    Set<String> neededKeys =
-        new PartialVersions(context, readable)
-            .selectNeededKeys(Set.copyOf(Lists.transform(candidates, ObjectRecord::objectKey)));
-    return candidates.stream().filter(object -> !neededKeys.contains(object.objectKey())).toList();
-  }
-
-  private void requireFeatureIfUseful() {
-    if (context.retention().hasLimitedHolds()) {
-      try {
-        context.commitChange(
-            new Change.Expire(List.of(), List.of(), /* isByDataset= */ true), EXPIRE_MESSAGE);
-      } catch (LockstepException e) {
-        if (e.getCode() != ErrorCode.INVALID_REQUEST) {
-          throw e;
-        }
-        LOG.info("versions expire only as a whole: {}", e.getMessage());
-      }
-    }
-  }
-
-  /** A metadata pack is no candidate, because a partial version may need any of its nodes. */
-  private List<ObjectRecord> listCandidates(
-      DatasetVersions readable, @Nullable ObjectRecord previous) {
-    VersionSet complete = readable.common();
-    VersionSet retained = context.retention().readRetainedVersions();
-    return context
-        .openLedger(context.heads().readFromCatalog())
-        .listDropped(
-            previous,
-            new PartialVersions(context, readable).getEndVersion(),
-            object ->
-                object.findPackId().isEmpty()
-                    && retained.containsAnyBetween(object.firstVersion(), object.droppedVersion())
-                    && !complete.containsAnyBetween(object.firstVersion(), object.droppedVersion()),
-            MAX_CANDIDATES_PER_WALK);
-  }
-
   /** Reports what {@link #runStep} would delete now. */
   public CleanupReport listGarbage() {
     VersionSet retained = context.retention().readRetainedVersions();
@@ -181,12 +95,6 @@ public final class Collector {
         !page.isEmpty();
         page = listGarbagePage(retained, page.getLast())) {
       report = report.merge(toReport(page));
-    }
-    DatasetVersions readable = context.retention().readReadableVersions();
-    for (List<ObjectRecord> candidates = listCandidates(readable, null);
-        !candidates.isEmpty();
-        candidates = listCandidates(readable, candidates.getLast())) {
-      report = report.merge(toReport(selectUnneeded(readable, candidates)));
     }
     return report;
   }

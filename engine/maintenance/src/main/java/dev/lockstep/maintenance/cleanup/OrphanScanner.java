@@ -3,8 +3,8 @@ package dev.lockstep.maintenance.cleanup;
 import com.google.common.collect.Iterators;
 import dev.lockstep.commit.intent.Intent;
 import dev.lockstep.commit.intent.Intents;
-import dev.lockstep.commit.retention.DatasetVersions;
 import dev.lockstep.commit.retention.SettingsBackups;
+import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.commit.warehouse.CatalogFreshness;
 import dev.lockstep.commit.warehouse.PackHistory;
 import dev.lockstep.common.ErrorCode;
@@ -14,17 +14,14 @@ import dev.lockstep.format.data.ImportCopy;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.root.RootPointer;
-import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceMetrics;
 import dev.lockstep.storage.DeleteFailure;
 import dev.lockstep.storage.MultipartUpload;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
@@ -197,18 +194,11 @@ public final class OrphanScanner {
   // an expired version never returns.
   private CleanupReport deleteExpiredExports(boolean dryRun) {
     ObjectStore store = context.store();
-    DatasetVersions readable = context.retention().readReadableVersions();
-    Map<Long, Set<Long>> tableIdsByVersion = new HashMap<>();
+    VersionSet retained = context.retention().readRetainedVersions();
     Predicate<String> isExpired =
         key ->
             ExportPrefix.findOwner(key)
-                .filter(owner -> !readable.common().contains(owner.version()))
-                .filter(
-                    owner ->
-                        !tableIdsByVersion
-                            .computeIfAbsent(
-                                owner.version(), version -> listReadableTableIds(readable, version))
-                            .contains(owner.tableId()))
+                .filter(owner -> !retained.contains(owner.version()))
                 .isPresent();
     CleanupReport report = CleanupReport.EMPTY;
     Iterator<List<String>> chunks =
@@ -228,20 +218,6 @@ public final class OrphanScanner {
                 .filter(upload -> isExpired.test(upload.key()))
                 .toList(),
             dryRun));
-  }
-
-  private Set<Long> listReadableTableIds(DatasetVersions readable, long version) {
-    return readable.byDataset().entrySet().stream()
-        .filter(dataset -> dataset.getValue().contains(version))
-        .flatMap(
-            dataset ->
-                context.snapshots().readVersionIndex().findSnapshot(version).stream()
-                    .flatMap(
-                        snapshot ->
-                            snapshot.findDataset(dataset.getKey()).stream()
-                                .flatMap(found -> snapshot.listTables(found).stream())))
-        .map(Table::getId)
-        .collect(Collectors.toSet());
   }
 
   private CleanupReport deleteUnusedImportCopies(boolean dryRun) {

@@ -80,11 +80,6 @@ public final class Verifier {
   private final Map<PackId, CompletableFuture<byte[]>> packReads = new HashMap<>();
   private final Map<String, DataObject> pendingObjects = new LinkedHashMap<>();
   private final List<String> problems = new ArrayList<>();
-
-  /** The failed checks of objects that only partial versions reference, and may not need. */
-  private final Map<String, Runnable> deferredChecks = new LinkedHashMap<>();
-
-  private Supplier<VersionSet> completeReader = () -> VersionSet.from(0);
   private long pendingFileCount;
   private long versionCount;
   private long metadataObjectCount;
@@ -145,13 +140,7 @@ public final class Verifier {
       verifier.checkReference(latest, context.retention()::verifyRetainedBackup);
       verifier.checkReference(latest, new StoredSchedule(context.store())::findSchedule);
       List.of(extraChecks).forEach(check -> verifier.checkReference(latest, check));
-      verifier.completeReader = () -> context.retention().readReadableVersions().common();
       verifier.verifyVersions(Map.of(pointer, retained));
-      if (!verifier.deferredChecks.isEmpty()) {
-        new PartialVersions(context, context.retention().readReadableVersions())
-            .selectNeededKeys(verifier.deferredChecks.keySet())
-            .forEach(key -> requireNonNull(verifier.deferredChecks.get(key)).run());
-      }
       if (!context.retention().readRetainedVersions().contains(pointer.version())) {
         throw new LockstepException(
             ErrorCode.VERSION_EXPIRED,
@@ -272,7 +261,10 @@ public final class Verifier {
               .toList();
       for (int i = 0; i < objects.size(); i++) {
         var check = checks.get(i);
-        checkDataObject(objects.get(i), () -> scheduler.getResult(check));
+        checkObject(
+            objects.get(i).files.iterator().next().objectKey(),
+            objects.get(i).versions,
+            () -> scheduler.getResult(check));
         fileCount += objects.get(i).files.size();
         byteCount += objects.get(i).files.stream().mapToLong(FileLocation::length).sum();
       }
@@ -280,21 +272,6 @@ public final class Verifier {
     }
     pendingObjects.clear();
     pendingFileCount = 0;
-  }
-
-  private void checkDataObject(DataObject object, Runnable resultGetter) {
-    try {
-      resultGetter.run();
-    } catch (LockstepException e) {
-      String key = object.files.iterator().next().objectKey();
-      Runnable report = () -> checkObject(key, object.versions, resultGetter);
-      if (e.getCode() != ErrorCode.DATA_CORRUPTED
-          || completeReader.get().ranges().intersects(object.versions)) {
-        report.run();
-      } else {
-        deferredChecks.put(key, report);
-      }
-    }
   }
 
   /** Like {@link #checkReference}, for a check that reads only the object {@code key}. */

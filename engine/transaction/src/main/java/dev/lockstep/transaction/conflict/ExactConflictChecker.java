@@ -3,7 +3,6 @@ package dev.lockstep.transaction.conflict;
 import com.google.common.collect.Lists;
 import dev.lockstep.commit.request.ChangeHistory;
 import dev.lockstep.commit.request.ConflictChecker;
-import dev.lockstep.commit.retention.ReadScope;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -70,7 +69,7 @@ public final class ExactConflictChecker implements ConflictChecker {
   @Override
   public Optional<String> findConflict(
       ChangeSet changeSet, long validatedVersion, Snapshot snapshot) {
-    getResolver(changeSet.readSet().reads()).pinReadableHistory(validatedVersion);
+    resolver.pinHistory(validatedVersion);
     snapshot.prefetchTables(
         changeSet.readSet().reads().stream().map(read -> read.target().name()).toList());
     Optional<String> conflict =
@@ -186,18 +185,12 @@ public final class ExactConflictChecker implements ConflictChecker {
     }
   }
 
-  private SnapshotResolver getResolver(List<TableRead> reads) {
-    return resolver.withScope(
-        ReadScope.of(reads.stream().map(read -> read.target().name().dataset()).toList()));
-  }
-
   private Optional<TableCheck.Conflict> checkRemovedRows(
       TableCheck check, TableRead read, long version) {
     if (!check.mayHaveRemovedRows()) {
       return Optional.empty();
     }
-    try (SnapshotLease lease =
-        getResolver(List.of(read)).openSnapshot(new VersionSelector.Exact(version))) {
+    try (SnapshotLease lease = resolver.openSnapshot(new VersionSelector.Exact(version))) {
       return check.findRemovedRow(lease.getSnapshot().getTable(read.target().name()));
     }
   }

@@ -125,20 +125,18 @@ public final class TableRestorer {
 
   private void readSource(VersionSelector selector, Consumer<Snapshot> reader) {
     // The lease may end before the commit: the sequencer refuses entries whose objects expired.
-    resolver
-        .withScope(workspace.getRights().readScope())
-        .runRead(
-            selector,
-            snapshot -> {
-              long version = snapshot.getVersion();
-              if (version > workspace.getBaseVersion()) {
-                throw new LockstepException(
-                    ErrorCode.INVALID_REQUEST,
-                    "cannot restore or clone version %d, which is after the base version %d"
-                        .formatted(version, workspace.getBaseVersion()));
-              }
-              reader.accept(snapshot);
-            });
+    resolver.runRead(
+        selector,
+        snapshot -> {
+          long version = snapshot.getVersion();
+          if (version > workspace.getBaseVersion()) {
+            throw new LockstepException(
+                ErrorCode.INVALID_REQUEST,
+                "cannot restore or clone version %d, which is after the base version %d"
+                    .formatted(version, workspace.getBaseVersion()));
+          }
+          reader.accept(snapshot);
+        });
   }
 
   private void restoreTable(Table source, Snapshot snapshot) {

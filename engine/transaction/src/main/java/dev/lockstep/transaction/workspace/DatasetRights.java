@@ -3,7 +3,6 @@ package dev.lockstep.transaction.workspace;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.commit.intent.ScopedKey;
-import dev.lockstep.commit.retention.ReadScope;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.Identifiers;
@@ -18,36 +17,27 @@ import java.util.regex.Pattern;
  * @param importPolicy accepts the {@code s3://} URIs that the writer may import
  * @param principal whose idempotency keys the writer uses
  * @param isAdmin whether the writer may change policies
- * @param readScope includes every readable dataset
  */
 public record DatasetRights(
     AccessPolicy readPolicy,
     Predicate<String> writePolicy,
     Predicate<String> importPolicy,
     String principal,
-    boolean isAdmin,
-    ReadScope readScope) {
+    boolean isAdmin) {
   public static final DatasetRights ALL =
       new DatasetRights(
           AccessPolicy.ALLOW_ALL,
           _ -> true,
           _ -> true,
           ScopedKey.SHARED_PRINCIPAL,
-          /* isAdmin= */ true,
-          ReadScope.ALL);
+          /* isAdmin= */ true);
 
   private static final Pattern REFUSAL_SUBJECT =
       Pattern.compile("(?:table |view |dataset )?(['\"]?)(\\w+)\\1[. ]");
 
   /** Creates the rights of a writer that uses the shared keys and imports nothing. */
   public DatasetRights(AccessPolicy readPolicy, Predicate<String> writePolicy) {
-    this(
-        readPolicy,
-        writePolicy,
-        _ -> false,
-        ScopedKey.SHARED_PRINCIPAL,
-        /* isAdmin= */ false,
-        ReadScope.ALL);
+    this(readPolicy, writePolicy, _ -> false, ScopedKey.SHARED_PRINCIPAL, /* isAdmin= */ false);
   }
 
   public static DatasetRights ofReader(AccessPolicy readPolicy) {
@@ -55,7 +45,7 @@ public record DatasetRights(
   }
 
   public DatasetRights withReadPolicy(AccessPolicy policy) {
-    return new DatasetRights(policy, writePolicy, importPolicy, principal, isAdmin, readScope);
+    return new DatasetRights(policy, writePolicy, importPolicy, principal, isAdmin);
   }
 
   public void checkPolicyChange() {

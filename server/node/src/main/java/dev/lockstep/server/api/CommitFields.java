@@ -43,9 +43,7 @@ final class CommitFields {
   CommitRequest toRequest(
       String key, Principal principal, UploadedParts parts, SnapshotSource snapshots) {
     List<Operation> boundOperations =
-        operations.stream()
-            .map(fields -> fields.toOperation(parts, snapshots.withCaller(principal)))
-            .toList();
+        operations.stream().map(fields -> fields.toOperation(parts, snapshots)).toList();
     parts.checkAllOpened();
     CommitRequest request =
         new CommitRequest(

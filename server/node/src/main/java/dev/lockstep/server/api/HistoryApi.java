@@ -73,9 +73,7 @@ final class HistoryApi {
       grants.checkRead(name);
     }
     try (var opened =
-        services
-            .getSnapshots(exchange.getPrincipal())
-            .openSnapshot(selectVersion(exchange, "version"), List.of(name))) {
+        services.snapshots().openSnapshot(selectVersion(exchange, "version"), List.of(name))) {
       Snapshot snapshot = opened.snapshot();
       Dataset dataset =
           snapshot
@@ -139,7 +137,7 @@ final class HistoryApi {
     if (exchange.findQueryParameter("from_version").isEmpty()) {
       throw new LockstepException(ErrorCode.INVALID_REQUEST, "from_version is required");
     }
-    SnapshotResolver resolver = services.getResolver(exchange.getPrincipal());
+    SnapshotResolver resolver = services.resolver();
     resolver.runRead(
         selectVersion(exchange, "from_version"),
         before ->
@@ -250,10 +248,7 @@ final class HistoryApi {
         new TableName(exchange.getPathParameter("dataset"), exchange.getPathParameter("table"));
     exchange.getPrincipal().grants().checkRead(name.dataset());
     VersionSelector selector = selectVersion(exchange, "version");
-    try (var opened =
-        services
-            .getSnapshots(exchange.getPrincipal())
-            .openSnapshot(selector, List.of(name.dataset()))) {
+    try (var opened = services.snapshots().openSnapshot(selector, List.of(name.dataset()))) {
       Table table = opened.snapshot().getTable(name);
       TableSchema schema = table.getSchema();
       ObjectNode body =

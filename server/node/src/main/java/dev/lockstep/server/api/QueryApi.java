@@ -99,7 +99,7 @@ final class QueryApi {
     }
     try {
       services
-          .getResolver(principal)
+          .resolver()
           .runRead(base, snapshot -> sendPendingPage(exchange, caller, fields, writes, snapshot));
     } catch (LockstepException e) {
       if (attemptId != null && e.getCode() == ErrorCode.DATA_CORRUPTED) {

@@ -106,9 +106,7 @@ final class RetentionApi {
     Pin pin =
         grants.canReadAll()
             ? services.resolver().createPin(selector)
-            : services
-                .getResolver(exchange.getPrincipal())
-                .createLimitedPin(selector, grants::canRead);
+            : services.resolver().createLimitedPin(selector, grants::canRead);
     exchange.sendJson(Json.createObject().put("pin", pin.getId()).put("version", pin.version()));
   }
 

@@ -3,9 +3,7 @@ package dev.lockstep.server.auth;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
-import com.google.common.collect.Sets;
 import dev.lockstep.commit.intent.ScopedKey;
-import dev.lockstep.commit.retention.ReadScope;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.root.Snapshot;
@@ -154,11 +152,6 @@ public record Grants(
 
   public boolean canReadAll() {
     return canRead(ALL_DATASETS);
-  }
-
-  /** Returns the datasets that the token's reads keep from expiring. */
-  public ReadScope toReadScope() {
-    return canReadAll() ? ReadScope.ALL : ReadScope.of(Sets.union(read, write));
   }
 
   /** Returns what queries may read. Only those of a tenant call {@code latestSnapshot}. */

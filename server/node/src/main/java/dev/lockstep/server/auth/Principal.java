@@ -33,7 +33,6 @@ public record Principal(String tokenId, Grants grants, String tenantId) {
         grants::canWrite,
         grants::canImport,
         grants.principal(),
-        grants.admin(),
-        grants.toReadScope());
+        grants.admin());
   }
 }

@@ -172,7 +172,8 @@ public final class LocalExecutor {
     Supplier<Snapshot> latest = Suppliers.memoize(() -> snapshots.readLatest(datasets));
     LocalPage page = new LocalPage(caller, request, datasets, shape);
     try {
-      // A cancelled page leaves its quota before it has stopped.
+      // A cancelled page leaves its quota before it has
+      // stopped.
       Runnable quotaRelease = quotas.admitPage(page.tenant)::close;
       caller.cancellation().addListener(quotaRelease);
       page.cleanups.push(quotaRelease);
@@ -183,7 +184,7 @@ public final class LocalExecutor {
       Optional<SnapshotSource.OpenSnapshot> checked =
           caller.receivedNanos().isPresent()
                   && request.source() instanceof ReadSource.Selected(VersionSelector.Latest _)
-              ? page.reads.tryOpenLatest(caller.receivedNanos().getAsLong(), datasets)
+              ? snapshots.tryOpenLatest(caller.receivedNanos().getAsLong(), datasets)
               : Optional.empty();
       // A busy node shares version checks instead, and its feed may lag.
       if (checked.isEmpty()
@@ -203,7 +204,7 @@ public final class LocalExecutor {
           switch (request.source()) {
             case ReadSource.Selected(VersionSelector selector) -> {
               var opened =
-                  checked.isPresent() ? checked.get() : page.reads.openSnapshot(selector, datasets);
+                  checked.isPresent() ? checked.get() : snapshots.openSnapshot(selector, datasets);
               page.cleanups.push(opened::close);
               yield QueryContext.of(
                   opened.snapshot(),
@@ -211,7 +212,7 @@ public final class LocalExecutor {
                       selector instanceof VersionSelector.Latest ? opened::snapshot : latest));
             }
             case ReadSource.Leased leased ->
-                QueryContext.of(page.reads.openLeased(leased), grants.toAccessPolicy(latest));
+                QueryContext.of(snapshots.openLeased(leased), grants.toAccessPolicy(latest));
             case ReadSource.Uncommitted(Transaction transaction) -> transaction.getQueryContext();
           };
       // Waiting for the latest policies must not hold a slot.
@@ -230,7 +231,6 @@ public final class LocalExecutor {
 
   private final class LocalPage implements PageSource {
     private final Caller caller;
-    private final SnapshotSource reads;
     private final TenantShare tenant;
     private final QueryRequest request;
     private final List<String> datasets;
@@ -258,7 +258,6 @@ public final class LocalExecutor {
     LocalPage(Caller caller, QueryRequest request, List<String> datasets, long shape) {
       this.shape = shape;
       this.caller = caller;
-      this.reads = snapshots.withCaller(caller.principal());
       this.request = request;
       this.datasets = datasets;
       this.tenant =
@@ -280,7 +279,7 @@ public final class LocalExecutor {
     void runSpeculatively(
         UnconfirmedSnapshot recent, Duration expectedTime, boolean isConfirmedByCaller) {
       admitPage(expectedTime);
-      try (var check = isConfirmedByCaller ? null : reads.startVersionCheck(datasets)) {
+      try (var check = isConfirmedByCaller ? null : snapshots.startVersionCheck(datasets)) {
         Supplier<ColumnarResult> outcome = computeOutcome(recent.getSnapshot());
         Dataset input = outcome == null ? null : recent.findOnlyInput().orElse(null);
         if (isConfirmedByCaller && input != null && result != null) {
@@ -297,7 +296,7 @@ public final class LocalExecutor {
                 .waitWithoutCore(
                     () ->
                         check == null
-                            ? reads.openSnapshot(new VersionSelector.Latest(), datasets)
+                            ? snapshots.openSnapshot(new VersionSelector.Latest(), datasets)
                             : check.awaitSnapshot());
         cleanups.push(latest::close);
         snapshotTime = MonotonicClock.SYSTEM.getElapsedSince(startNanos);
@@ -509,7 +508,7 @@ public final class LocalExecutor {
     private RuntimeException translateFailure(RuntimeException failure) {
       isRefusedAfterStart |=
           failure instanceof LockstepException error && error.getCode() == ErrorCode.OVERLOADED;
-      RuntimeException translated = reads.translateFailure(getVersion(), failure);
+      RuntimeException translated = snapshots.translateFailure(getVersion(), failure);
       recordFailure(translated);
       return translated;
     }

@@ -13,7 +13,6 @@ import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.server.auth.Grants;
-import dev.lockstep.server.auth.Principal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -76,11 +75,6 @@ public final class SnapshotSource {
     this.feed = feed;
   }
 
-  /** Returns a source whose snapshots keep only the datasets that {@code caller} may read. */
-  public SnapshotSource withCaller(Principal caller) {
-    return new SnapshotSource(resolver.withScope(caller.grants().toReadScope()), feed, reader);
-  }
-
   /** Opens the selected version. {@code datasets} are those that the caller expects to read. */
   public OpenSnapshot openSnapshot(VersionSelector selector, List<String> datasets) {
     SnapshotLease lease =
@@ -122,8 +116,7 @@ public final class SnapshotSource {
   }
 
   public Snapshot openLeased(ReadSource.Leased source) {
-    return feed.addHints(
-        resolver.hideExpiredDatasets(Snapshot.open(reader, source.version(), source.root())));
+    return feed.addHints(Snapshot.open(reader, source.version(), source.root()));
   }
 
   /** Returns the latest version, for a brief read of the metadata of {@code datasets}. */

@@ -462,7 +462,7 @@ final class QueryRunner {
     @Override
     public QueryContext get() {
       if (opened == null) {
-        opened = services.getSnapshots(principal).openSnapshot(selector, statement.guessDatasets());
+        opened = services.snapshots().openSnapshot(selector, statement.guessDatasets());
       }
       return configureContext(
           QueryContext.of(

@@ -211,7 +211,7 @@ final class TransactionBlock {
   Transaction openTransaction(VersionSelector selector) {
     selectVersion(selector);
     if (transaction == null) {
-      Snapshot snapshot = services.getSnapshots(principal).openLeased(version.openBase());
+      Snapshot snapshot = services.snapshots().openLeased(version.openBase());
       transaction =
           services
               .transactions()
@@ -371,7 +371,7 @@ final class TransactionBlock {
     }
     if (!hasWritten) {
       bindRoutedReads();
-      services.getResolver(principal).pinHistory(current.getBaseVersion());
+      services.resolver().pinHistory(current.getBaseVersion());
       version.holdHistory(current.getBaseVersion());
       KeyedWrites keyed = key.map(name -> new KeyedWrites(name, current, settings)).orElse(null);
       if (keyed != null) {
@@ -401,7 +401,7 @@ final class TransactionBlock {
     RuntimeException translated =
         version
             .findBase()
-            .map(base -> services.getResolver(principal).translateFailure(base.version(), failure))
+            .map(base -> services.resolver().translateFailure(base.version(), failure))
             .orElse(failure);
     if (transaction != null) {
       translated = transaction.translateFailure(translated);

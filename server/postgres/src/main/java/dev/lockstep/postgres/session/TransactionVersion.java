@@ -96,9 +96,7 @@ final class TransactionVersion {
       return Optional.empty();
     }
     try {
-      services
-          .getResolver(principal)
-          .pinReadableHistory(services.getSnapshots(principal).resolveVersion(previous));
+      services.resolver().pinHistory(services.snapshots().resolveVersion(previous));
       return Optional.of(previous);
     } catch (LockstepException e) {
       if (e.getCode().isRetryable()) {
@@ -125,8 +123,7 @@ final class TransactionVersion {
   }
 
   private ReadSource.Leased openVersion(VersionSelector selector, List<String> datasets) {
-    SnapshotSource.OpenSnapshot opened =
-        services.getSnapshots(principal).openSnapshot(selector, datasets);
+    SnapshotSource.OpenSnapshot opened = services.snapshots().openSnapshot(selector, datasets);
     cleanups.push(opened::close);
     // Readers of one tag could otherwise keep all later versions from expiring, for ever.
     if (!settings.isReadOnly() && !(selector instanceof VersionSelector.Tagged)) {
@@ -144,14 +141,13 @@ final class TransactionVersion {
       base = page.getReadSource();
       VersionSet versions =
           settings.isReadOnly() ? VersionSet.of(base.version()) : VersionSet.from(base.version());
-      cleanups.push(
-          services.getResolver(principal).holdVersions(versions, page.getElapsedTime())::close);
+      cleanups.push(services.resolver().holdVersions(versions, page.getElapsedTime())::close);
     }
   }
 
   private void checkSelectsVersion(VersionSelector selector, long version) {
     if (!SelectorComments.isImpliedBy(selector, new VersionSelector.Exact(version))
-        && services.getSnapshots(principal).resolveVersion(selector) != version) {
+        && services.snapshots().resolveVersion(selector) != version) {
       throw new LockstepException(
           ErrorCode.INVALID_SQL,
           "the version selector %s disagrees with version=%d, which the transaction reads"
@@ -160,7 +156,7 @@ final class TransactionVersion {
   }
 
   void holdHistory(long baseVersion) {
-    cleanups.push(services.getResolver(principal).holdHistory(baseVersion)::close);
+    cleanups.push(services.resolver().holdHistory(baseVersion)::close);
   }
 
   /** Prepares for the next transaction. */

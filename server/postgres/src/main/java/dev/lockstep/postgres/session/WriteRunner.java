@@ -216,9 +216,9 @@ record WriteRunner(
     List<Operation> operations = List.of(write.operation());
     try {
       if (selector instanceof VersionSelector.AtLeast) {
-        var _ = services.getSnapshots(principal).resolveVersion(selector);
+        var _ = services.snapshots().resolveVersion(selector);
       } else if (!(selector instanceof VersionSelector.Latest)) {
-        base = BaseVersion.of(services.getSnapshots(principal).resolveVersion(selector));
+        base = BaseVersion.of(services.snapshots().resolveVersion(selector));
       }
     } catch (LockstepException e) {
       if (e.getCode().isRetryable()

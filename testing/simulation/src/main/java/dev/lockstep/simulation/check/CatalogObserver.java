@@ -2,8 +2,6 @@ package dev.lockstep.simulation.check;
 
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.commit.intent.Intent;
@@ -171,15 +169,13 @@ public final class CatalogObserver {
   }
 
   private void checkVersion(Snapshot snapshot, Set<String> previousAttemptIds) {
-    SetMultimap<String, String> objects = HashMultimap.create();
+    Set<String> objects = new HashSet<>(listObjects(snapshot.getRootRef()));
     List<List<Row>> rowsByTable = new ArrayList<>();
     for (int tableIndex = 0; tableIndex < Tables.TABLE_COUNT; tableIndex++) {
-      String dataset = Tables.getTarget(tableIndex).name().dataset();
-      objects.putAll(dataset, listObjects(snapshot.getRootRef()));
       List<Row> rows = new ArrayList<>();
       for (FileEntry entry : Tables.listEntries(snapshot, tableIndex)) {
         FileLocation file = Tables.getLocation(entry);
-        objects.put(dataset, file.objectKey());
+        objects.add(file.objectKey());
         rows.addAll(rowsByFile.computeIfAbsent(file, _ -> Tables.readRows(store, List.of(entry))));
       }
       rowsByTable.add(rows);

@@ -1,6 +1,5 @@
 package dev.lockstep.simulation.check;
 
-import com.google.common.collect.SetMultimap;
 import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.simulation.cluster.Node;
@@ -10,10 +9,8 @@ import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -24,7 +21,6 @@ public final class GuardedStore extends ForwardingObjectStore {
 
   private final EventLoop loop;
   private final Map<Long, Set<String>> objectsByVersion = new HashMap<>();
-  private final Map<Long, SetMultimap<String, String>> objectsByDataset = new HashMap<>();
   private final Map<String, Long> neededUntilNanos = new HashMap<>();
 
   private final Map<Long, Long> readableUntilNanos = new TreeMap<>();
@@ -43,23 +39,10 @@ public final class GuardedStore extends ForwardingObjectStore {
 
   /** Keeps {@code version} for the retention period from {@code startNanos}. */
   public void protectVersion(long version, long startNanos) {
-    protectObjects(version, objectsByVersion.getOrDefault(version, Set.of()), startNanos);
-  }
-
-  /** Like {@link #protectVersion}, for the metadata and the files of one dataset. */
-  public void protectDataset(long version, String dataset, long startNanos) {
-    protectObjects(version, listObjects(version, dataset), startNanos);
-  }
-
-  public Set<String> listObjects(long version, String dataset) {
-    return Objects.requireNonNull(objectsByDataset.get(version)).get(dataset);
-  }
-
-  private void protectObjects(long version, Set<String> objects, long startNanos) {
     long endNanos = startNanos + Node.RETENTION.period().toNanos();
     if (endNanos > loop.getNanos()) {
       readableUntilNanos.merge(version, endNanos, Math::max);
-      for (String key : objects) {
+      for (String key : objectsByVersion.getOrDefault(version, Set.of())) {
         checkStored(Promise.RETENTION, key);
         neededUntilNanos.merge(key, endNanos, Math::max);
       }
@@ -86,9 +69,8 @@ public final class GuardedStore extends ForwardingObjectStore {
   }
 
   /** Registers a version as it is published, which starts its predecessor's retention period. */
-  void addVersion(long version, SetMultimap<String, String> objects) {
-    objectsByDataset.put(version, objects);
-    objectsByVersion.put(version, new HashSet<>(objects.values()));
+  void addVersion(long version, Set<String> objects) {
+    objectsByVersion.put(version, objects);
     protectVersion(version - 1, loop.getNanos());
   }
 
