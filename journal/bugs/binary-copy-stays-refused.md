@@ -9,7 +9,7 @@
 
 **Cause.** The description that [guards a binary COPY](binary-copy-reinterprets-values.md) outlived that COPY and the session's own DDL.
 
-**Fix.** The session's own DDL on the table discards the description, unless its statement is still prepared under a name. A COPY is also accepted if its values show that the client has not used the description: one has another length than the described type, or a zero byte in place of text.
+**Fix.** The session's own DDL on the table discards the description, unless its statement is still prepared under a name. A COPY is also accepted if its values show that the client has not used the description: one has another length than the described type. A zero byte in place of text [is no such proof](binary-copy-reinterprets-zero-byte.md).
 
 **What remains.** With that statement still prepared and values that fit both types, no fix is possible. A driver that encodes with its cached description sends the same messages as a client that knows the new type, and accepting them stores 1500 as 4654311885213007872.
 

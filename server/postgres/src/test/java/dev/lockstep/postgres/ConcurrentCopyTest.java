@@ -93,7 +93,7 @@ class ConcurrentCopyTest extends EndpointTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"int, numeric(4), 7::int", "text, bigint, 12345678::text", "float8, text, 2::float8"})
+  @CsvSource({"int, numeric(4), 7::int", "float8, text, 2::float8"})
   void ignoresADescriptionThatTheValuesContradict(String oldType, String newType, String oldValue)
       throws Exception {
     execute("CREATE TABLE t (amount " + oldType + ")");
@@ -132,6 +132,17 @@ class ConcurrentCopyTest extends EndpointTestBase {
     }
 
     assertSqlState("40001", () -> copyValue("1500::float8"));
+  }
+
+  @Test
+  void keepsTheDescriptionOfTextForAValueWithAZeroByte() throws Exception {
+    execute("CREATE TABLE t (amount text)");
+    describeTable();
+    try (Connection other = connect("")) {
+      execute(other, "CREATE OR REPLACE TABLE t (amount bigint)");
+    }
+
+    assertSqlState("40001", () -> copyValue("decode('6162630065666768', 'hex')"));
   }
 
   @Test

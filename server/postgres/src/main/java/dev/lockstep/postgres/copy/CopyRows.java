@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.CharMatcher;
 import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;
-import com.google.common.primitives.Bytes;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
@@ -85,13 +84,9 @@ public final class CopyRows implements RowSource {
     }
   }
 
-  /**
-   * Tests no more than every driver ensures, since a value that fails is taken for another type.
-   */
+  /** Only the length proves another type, since drivers do not validate the content of a value. */
   private static boolean fitsType(byte[] field, ScalarType type) {
-    return type.getCategory() == 'S'
-        ? !Bytes.contains(field, (byte) 0)
-        : type.getLength() < 0 || type.getLength() == field.length;
+    return type.getLength() < 0 || type.getLength() == field.length;
   }
 
   @Override
