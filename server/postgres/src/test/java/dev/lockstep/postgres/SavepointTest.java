@@ -104,6 +104,26 @@ class SavepointTest extends EndpointTestBase {
     assertCommitAfterRollback(otherWrite, canCommit);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "INSERT INTO t VALUES (7), false",
+    "ALTER TABLE t ADD COLUMN note int, false",
+    "CREATE TABLE other (id int), true"
+  })
+  void readsTheSourceOfAnUndoneClone(String otherWrite, boolean canCommit) throws SQLException {
+    execute("BEGIN; SAVEPOINT a; CREATE TABLE u CLONE t");
+    assertThat(query("TABLE u")).containsExactly("0");
+
+    assertCommitAfterRollback(otherWrite, canCommit);
+  }
+
+  @Test
+  void ignoresIngestIntoTheSourceOfACloneThatPrecedesTheSavepoint() throws SQLException {
+    execute("BEGIN; CREATE TABLE u CLONE t; SAVEPOINT a; INSERT INTO u VALUES (5)");
+
+    assertCommitAfterRollback("INSERT INTO t VALUES (7)", /* canCommit= */ true);
+  }
+
   private void assertCommitAfterRollback(String otherWrite, boolean canCommit) throws SQLException {
     execute("ROLLBACK TO a; INSERT INTO log VALUES (1)");
     try (Connection other = connect("")) {

@@ -102,13 +102,15 @@ public final class TableRestorer {
             ErrorCode.INVALID_SQL,
             "this transaction has changed the source of the clone; clone first, or commit the change first");
       }
-      sources.forEach(source -> workspace.getReads().recordCloneSource(source.getId()));
     }
-    sources.forEach(
-        source ->
-            copyEntries(
-                source,
-                ddlExecutor.copyDefinition(targetNamer.apply(source.getName()), source, snapshot)));
+    for (Table source : sources) {
+      BoundTable clone =
+          ddlExecutor.copyDefinition(targetNamer.apply(source.getName()), source, snapshot);
+      if (statement.selector() == null) {
+        workspace.getReads().recordClone(clone.id(), BoundTable.of(source));
+      }
+      copyEntries(source, clone);
+    }
   }
 
   private static List<Table> listTables(Snapshot snapshot, String dataset) {

@@ -48,6 +48,9 @@ public final class ReadTracker {
   private final Set<Definition> definitions = new LinkedHashSet<>();
   private final Set<Long> cloneSourceIds = new LinkedHashSet<>();
 
+  /** Has the clones of the base version, for a rollback to a savepoint. */
+  private final Map<Long, BoundTable> sourcesByCloneId = new HashMap<>();
+
   /** The LATEST BY tables that have been written without a read of the written keys. */
   private final Set<Long> conditionallyWrittenIds = new HashSet<>();
 
@@ -93,6 +96,12 @@ public final class ReadTracker {
     cloneSourceIds.add(tableId);
   }
 
+  /** Like {@link #recordCloneSource}, and also counts {@code source} if the clone is undone. */
+  public void recordClone(long cloneId, BoundTable source) {
+    recordCloneSource(source.id());
+    sourcesByCloneId.put(cloneId, source);
+  }
+
   public List<Long> listCloneSourceIds() {
     return List.copyOf(cloneSourceIds);
   }
@@ -101,10 +110,14 @@ public final class ReadTracker {
     for (Change change : changes) {
       if (change instanceof Change.OnTable onTable
           && cloneSourceIds.contains(onTable.target().tableId())) {
-        getReads(onTable.target()).predicates.add(RowPredicate.ALL_ROWS);
-        recordSchema(onTable.target().name());
+        recordWholeTable(onTable.target());
       }
     }
+  }
+
+  private void recordWholeTable(TableTarget target) {
+    getReads(target).predicates.add(RowPredicate.ALL_ROWS);
+    recordSchema(target.name());
   }
 
   public void recordDefinition(Definition definition) {
@@ -211,7 +224,7 @@ public final class ReadTracker {
   void undoDefinitions(List<Change> undoneChanges) {
     for (Change change : undoneChanges.reversed()) {
       switch (change) {
-        case Change.CreateTable creation -> readsByTableId.remove(creation.tableId());
+        case Change.CreateTable creation -> undoCreation(creation.tableId());
         case Change.AlterTable alteration -> restoreTarget(alteration.target());
         case Change.RenameTable(var target, var newName) -> {
           restoreTarget(target);
@@ -221,6 +234,15 @@ public final class ReadTracker {
         }
         default -> {}
       }
+    }
+  }
+
+  private void undoCreation(long tableId) {
+    readsByTableId.remove(tableId);
+    BoundTable source = sourcesByCloneId.remove(tableId);
+    if (source != null) {
+      // A read of the clone has shown the rows of its source.
+      recordWholeTable(source.toTarget());
     }
   }
 
