@@ -28,4 +28,4 @@ A statement with such constants is also refused where their keys would have suff
 
 ## Test
 
-`NumericLimitsTest.distinguishesNumbersThatDifferAfterThe64thDecimal` failed without the first fix. The first two cases of `refusesToCompareConstantsByTheirFirst64Decimals` gave wrong answers without the second. `groupsTextsThatDifferAfterThe64thDecimalApart` is expected to fail.
+`NumericLimitsTest.distinguishesNumbersThatDifferAfterThe64thDecimal` failed without the first fix. The first two cases of `refusesToCompareConstantsByTheirFirst64Decimals` gave wrong answers without the second. `groupsTextsThatDifferAfterThe64thDecimalApart` and `ordersProductsThatDifferAfterThe64thDecimal` are expected to fail.

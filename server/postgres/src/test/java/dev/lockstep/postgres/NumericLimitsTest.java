@@ -76,6 +76,16 @@ class NumericLimitsTest extends EndpointTestBase {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/numeric-key-has-64-decimals.md",
+      withExceptions = AssertionError.class)
+  void ordersProductsThatDifferAfterThe64thDecimal() throws SQLException {
+    assertThat(
+            query("SELECT 1+m/3.0*1e-35*1e-35*2 > 1+n/3.0*1e-35*1e-35 FROM (VALUES (1,1)) v(m,n)"))
+        .containsExactly("t");
+  }
+
+  @Test
   void storesAQuotientInANewTable() throws SQLException {
     execute("CREATE TABLE halves AS SELECT avg(n) AS q FROM (VALUES (0), (1)) v(n)");
     execute("CREATE TABLE rates AS SELECT n / 3000000.0 AS q FROM (VALUES (1)) v(n)");
