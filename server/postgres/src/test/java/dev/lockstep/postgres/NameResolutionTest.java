@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Aliases that collide with columns and tables. The expected rows are those of PostgreSQL 15. */
 class NameResolutionTest extends EndpointTestBase {
@@ -39,9 +40,43 @@ class NameResolutionTest extends EndpointTestBase {
           SELECT n / 5 AS n FROM t FULL JOIN (SELECT 40 n) u USING (n) GROUP BY 1 HAVING n / 5 > 5 ==> 8
           SELECT k / 2, sum(n) AS n FROM t GROUP BY 1 HAVING sum(n) > 0 ORDER BY n DESC ==> 1|35 0|9
           WITH "T" AS (SELECT * FROM t LIMIT 1) SELECT count(*), (SELECT count(*) FROM "T") FROM t ==> 3|1
+          SELECT count(*) FILTER (WHERE u.* IS NULL) FROM t LEFT JOIN (VALUES (NULL, 1)) u(a, b) ON b = k ==> 2
+          SELECT u.* IS NOT NULL FROM t LEFT JOIN (VALUES (1, 0), (2, NULL)) u(a, b) ON a = k ORDER BY k ==> t f f
+          SELECT (t).*, CASE WHEN t.* IS NULL THEN 0 ELSE 1 END FROM t WHERE k = 1 ==> 9|1|1
+          SELECT x FROM (SELECT 1 k) u FULL JOIN t USING (k), LATERAL (SELECT 0 AS k, k AS x) y ORDER BY 1 ==> 1 2 3
+          SELECT (SELECT 0 AS k WHERE k = 2) FROM (SELECT 1 k) u RIGHT JOIN t USING (k) ORDER BY n ==> null 0 null
+          SELECT (SELECT k::text) FROM (SELECT 1 k) u RIGHT JOIN t USING (k) GROUP BY k ORDER BY 1 ==> 1 2 3
+          SELECT (SELECT k::text) FROM (VALUES (2), (7)) v(x) LEFT JOIN (t JOIN t u USING (k)) ON x = k GROUP BY k ORDER BY 1 ==> 2 null
+          SELECT y.n FROM t, LATERAL (SELECT n + 1 AS n) y ORDER BY 1 ==> 10 11 26
+          SELECT (SELECT (t.n + 1)::text WHERE k > 1), (SELECT t.k::text WHERE k < 10) FROM t WHERE k = 2 ==> 11|2
+          SELECT -n AS n, (SELECT 8 + n) FROM t GROUP BY n ORDER BY 2 ==> -9|17 -10|18 -25|33
           """)
   void resolvesNamesAsPostgresDoes(String sql, String expectedRows) throws SQLException {
     assertThat(String.join(" ", query(sql))).isEqualTo(expectedRows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(t).* IS NULL", "to_json(ROW(t.*, 1))", "to_json((t.*, 1))"})
+  void refusesToExpandAWholeRowWithinAValue(String value) {
+    assertSqlState("0A000", () -> query("SELECT " + value + " FROM t"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/subquery-of-grouped-using-column-is-refused.md",
+      withExceptions = SQLException.class)
+  void readsAGroupedColumnOfUsingWithTwoTypesInASubquery() throws SQLException {
+    assertThat(
+            query("SELECT (SELECT k + 1) FROM t JOIN (SELECT 2::bigint k) u USING (k) GROUP BY k"))
+        .containsExactly("3");
+  }
+
+  @Test
+  void readsAnOuterColumnOfUsingInALateralSubqueryOfAView() throws SQLException {
+    execute(
+        "CREATE VIEW merged AS SELECT x FROM (SELECT 1 k) u FULL JOIN t USING (k), LATERAL (SELECT k AS x) y");
+
+    assertThat(query("TABLE merged")).containsExactlyInAnyOrder("1", "2", "3");
   }
 
   @ParameterizedTest

@@ -1,7 +1,9 @@
 package dev.lockstep.sql.postgres;
 
 import dev.lockstep.sql.postgres.SqlType.Kind;
+import dev.lockstep.sql.postgres.function.FunctionRules;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -25,7 +27,37 @@ final class BranchGuards {
 
   /** Calls that evaluate their arguments for the current row, unlike an aggregate or a window. */
   private static final Set<String> ROW_FUNCTIONS =
-      Set.of("coalesce", "nullif", "greatest", "least", "round", "trunc", "abs", "floor", "ceil");
+      Set.of(
+          "coalesce",
+          "nullif",
+          "greatest",
+          "least",
+          "round",
+          "trunc",
+          "abs",
+          "floor",
+          "ceil",
+          "concat",
+          "concat_ws",
+          "format",
+          "to_char",
+          "lower",
+          "upper",
+          "length",
+          "trim",
+          "replace",
+          "substring",
+          "date_trunc",
+          "extract",
+          "cardinality",
+          "array_to_string",
+          "to_json",
+          "to_jsonb",
+          "json_build_object",
+          "jsonb_build_object");
+
+  private static final Set<String> SET_KEYWORDS = Set.of("rollup", "cube", "grouping", "sets");
+  private static final Set<String> NAME_TERMINATORS = Set.of(",", ".", ")");
 
   /** What a guard may call. TRY refuses a volatile function, and a macro that has a subquery. */
   private static final Set<String> GUARD_FUNCTIONS =
@@ -56,6 +88,10 @@ final class BranchGuards {
    * @param isRowValue whether it has no aggregate, window or set-returning function
    */
   record Operand(Expression value, List<List<String>> paths, boolean isRowValue) {
+    List<String> listUnqualifiedNames() {
+      return paths.stream().filter(path -> path.size() == 1).map(List::getFirst).toList();
+    }
+
     boolean readsColumn(List<String> path) {
       return paths.stream()
           .anyMatch(
@@ -75,14 +111,54 @@ final class BranchGuards {
   }
 
   private Branch current = Branch.ALL_ROWS;
+
+  /** Whether the current expression is computed after GROUP BY. */
   private boolean isGrouped;
+
+  /** Whether a grouping set may have the value of a condition without its columns. */
+  private boolean hasComputedSetKey;
+
+  /** The unqualified names that subqueries and their guards read after GROUP BY. */
+  private final Set<String> groupedNames = new HashSet<>();
 
   Branch getBranch() {
     return current;
   }
 
-  void markGrouped() {
+  /** Skips the keys of GROUP BY, before the select list is read. */
+  void scanGroupKeys(Cursor cursor) {
     isGrouped = true;
+    int start = cursor.getPosition();
+    cursor.copyUntil(QueryParser.CLAUSE_KEYWORDS);
+    boolean hasSets = false;
+    boolean hasComputedKey = false;
+    for (int distance = start - cursor.getPosition(); distance < 0; distance++) {
+      String keyword = cursor.peekKeyword(distance);
+      if (SET_KEYWORDS.contains(keyword)) {
+        hasSets = true;
+      } else if (!keyword.equals("(") && !NAME_TERMINATORS.contains(keyword)) {
+        hasComputedKey |=
+            !cursor.peekToken(distance).isIdentifier()
+                || (distance < -1 && !NAME_TERMINATORS.contains(cursor.peekKeyword(distance + 1)));
+      }
+    }
+    hasComputedSetKey = hasSets && hasComputedKey;
+  }
+
+  /** DuckDB cannot bind a grouped column in a subquery if an output has the same name. */
+  void qualifyGroupedColumns(Scope scope) {
+    groupedNames.stream()
+        .filter(name -> scope.listLocalColumns(name).size() == 1)
+        .forEach(scope::requireQualifier);
+  }
+
+  /** Runs {@code reader} for WHERE or for the arguments of an aggregate. */
+  <T> T readBeforeGrouping(Supplier<T> reader) {
+    boolean wasGrouped = isGrouped;
+    isGrouped = false;
+    T result = reader.get();
+    isGrouped = wasGrouped;
+    return result;
   }
 
   static Operand readOperand(Scope scope, Supplier<Expression> reader) {
@@ -104,8 +180,23 @@ final class BranchGuards {
     return result;
   }
 
-  <T> T readCall(String function, Supplier<T> reader) {
-    return readBranch(ROW_FUNCTIONS.contains(function) ? current : Branch.ALL_ROWS, reader);
+  <T> T readCall(Cursor cursor, String function, Supplier<T> reader) {
+    return readBranch(
+        ROW_FUNCTIONS.contains(function) ? current : Branch.ALL_ROWS,
+        isGrouped && FunctionRules.isAggregate(function) && !isAtWindowCall(cursor)
+            ? () -> readBeforeGrouping(reader)
+            : reader);
+  }
+
+  private static boolean isAtWindowCall(Cursor cursor) {
+    int start = cursor.getPosition();
+    do {
+      cursor.skipItem();
+    } while (cursor.accept("within", "group")
+        || (cursor.isAt("filter", "(") && cursor.accept("filter")));
+    boolean isWindow = cursor.isAt("over");
+    cursor.setPosition(start);
+    return isWindow;
   }
 
   /** Reads an argument of {@code coalesce}. Its NULL guards the rest of the current call. */
@@ -119,6 +210,7 @@ final class BranchGuards {
   Expression readSubquery(Cursor cursor, Scope scope, Supplier<Expression> reader) {
     int start = cursor.getPosition();
     Operand subquery = readOperand(scope, reader);
+    recordGroupedNames(scope, subquery);
     if (subquery.paths().isEmpty()
         || IntStream.range(start - cursor.getPosition(), 0)
             .mapToObj(cursor::peekKeyword)
@@ -129,6 +221,7 @@ final class BranchGuards {
     for (Branch branch = current; branch != null; branch = branch.parent()) {
       Optional<Operand> operand = branch.operand().get();
       if (operand.isPresent() && canGuard(scope, operand.get(), subquery)) {
+        recordGroupedNames(scope, operand.get());
         // TRY covers a row for which the operand fails, and which an outer branch skips.
         guards.add("TRY(" + operand.get().value().getBareSql() + ") " + branch.test());
       }
@@ -138,11 +231,26 @@ final class BranchGuards {
         : addGuard(subquery.value(), String.join(" AND ", guards));
   }
 
+  private void recordGroupedNames(Scope scope, Operand operand) {
+    if (isGrouped) {
+      groupedNames.addAll(operand.listUnqualifiedNames());
+      qualifyGroupedColumns(scope);
+    }
+  }
+
+  private boolean canGuardGroups(Scope scope, Operand operand, Operand subquery) {
+    // A subquery can read a group key only if that is a column, as those of this one must be.
+    // The qualified form of a column of USING is none.
+    return !hasComputedSetKey
+        && operand.paths().stream().allMatch(subquery::readsColumn)
+        && operand.listUnqualifiedNames().stream()
+            .allMatch(name -> scope.listLocalColumns(name).size() <= 1);
+  }
+
   private boolean canGuard(Scope scope, Operand operand, Operand subquery) {
     String sql = operand.value().getBareSql();
-    // A subquery can read a group key only if that is a column, as those of this one must be.
     return operand.isRowValue()
-        && (!isGrouped || operand.paths().stream().allMatch(subquery::readsColumn))
+        && (!isGrouped || canGuardGroups(scope, operand, subquery))
         && CALL.matcher(sql).results().map(MatchResult::group).allMatch(GUARD_FUNCTIONS::contains)
         && operand.paths().stream()
             .map(path -> scope.listInputColumns(path.getLast()))

@@ -27,7 +27,7 @@ final class CallParser {
 
   /** Translates a call. {@code receiver} has the operand of DuckDB's form {@code x.f()}, if any. */
   Expression readFunction(String name, List<Expression> receiver) {
-    Call call = scope.getBranchGuards().readCall(name, () -> readCall(name, receiver));
+    Call call = scope.getBranchGuards().readCall(cursor, name, () -> readCall(name, receiver));
     scope.getCallCounts().countCall(call);
     return Operators.evaluateOperands(
             Calls.translateCall(call),

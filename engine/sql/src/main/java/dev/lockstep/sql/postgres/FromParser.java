@@ -89,7 +89,7 @@ final class FromParser {
             isNatural
                 ? left.columns().get().stream()
                     .map(Expression::getLabel)
-                    .filter(name -> Scope.findColumn(right.columns().get(), name).isPresent())
+                    .filter(name -> ColumnLists.findColumn(right.columns().get(), name).isPresent())
                     .toList()
                 : names;
     if (kind.contains("semi") || kind.contains("anti")) {
@@ -118,7 +118,9 @@ final class FromParser {
   static List<Expression> listJoinedColumns(
       Context context, List<Expression> left, List<Expression> right, String name) {
     List<Expression> pair =
-        Stream.of(left, right).flatMap(side -> Scope.findColumn(side, name).stream()).toList();
+        Stream.of(left, right)
+            .flatMap(side -> ColumnLists.findColumn(side, name).stream())
+            .toList();
     if (!context.isUtc()
         && pair.stream().filter(column -> column.getType().equals(SqlType.TIMESTAMPTZ)).count()
             == 1) {
@@ -162,7 +164,7 @@ final class FromParser {
       Stream<Expression> sources =
           kind.contains("full")
               ? pair.stream()
-              : Scope.findColumn(kind.contains("right") ? right : left, name).stream();
+              : ColumnLists.findColumn(kind.contains("right") ? right : left, name).stream();
       if (!type.equals(SqlType.OPAQUE)
           && (sources.anyMatch(
                   side ->

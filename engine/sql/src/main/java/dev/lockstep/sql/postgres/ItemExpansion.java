@@ -17,6 +17,7 @@ final class ItemExpansion {
   private final Map<Integer, Source> sourcesByPosition = new HashMap<>();
   private List<Expression> columns = List.of();
   private String sourceSql = "";
+  private int itemStart;
   private int index;
 
   ItemExpansion(Cursor cursor) {
@@ -25,16 +26,20 @@ final class ItemExpansion {
 
   /** Reads the item at the cursor with {@code reader}, once for each column or else just once. */
   List<Expression> readValues(Scope scope, Supplier<Expression> reader) {
-    int start = cursor.getPosition();
+    itemStart = cursor.getPosition();
     List<Expression> values = new ArrayList<>();
     scope.setItemExpansion(this);
     do {
-      cursor.setPosition(start);
+      cursor.setPosition(itemStart);
       index = values.size();
       values.add(reader.get());
     } while (values.size() < columns.size());
     scope.setItemExpansion(null);
     return values;
+  }
+
+  boolean startsAt(int position) {
+    return position == itemStart;
   }
 
   /** Returns the current one of the columns that {@code reader} reads at the cursor. */

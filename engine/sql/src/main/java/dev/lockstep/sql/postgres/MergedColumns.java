@@ -39,6 +39,20 @@ final class MergedColumns {
     sourcesByName.put(name, source);
   }
 
+  /** Returns the value of the unqualified {@code name}, which matches all of {@code sides}. */
+  static Expression mergeSides(String name, List<Expression> sides, boolean hasMergedColumns) {
+    if (sides.size() == 1) {
+      return sides.getFirst().withAlias(name);
+    }
+    if (!hasMergedColumns) {
+      throw new DialectException("42702", "column reference \"%s\" is ambiguous".formatted(name));
+    }
+    // The columns of USING are equal wherever they are not NULL.
+    return Expression.of(
+            "coalesce(" + Expression.joinSql(sides) + ")", () -> Coercions.findCommonType(sides))
+        .withAlias(name);
+  }
+
   /** Records that {@code sql} replaces the column {@code name}, which an alias hides. */
   void addComputedForm(String name, String sql) {
     computedForms.put(quoteLowerCase(name), Ascii.toLowerCase(sql));

@@ -234,7 +234,7 @@ final class PivotParser {
 
   private Expression getColumn(String name) {
     List<Expression> columns = source.columns().get();
-    return Scope.findColumn(columns, name)
+    return ColumnLists.findColumn(columns, name)
         .orElseThrow(() -> Scope.createMissingColumnError(List.of(name)));
   }
 

@@ -48,8 +48,7 @@ final class PrimaryParser {
       result = TypeName.read(cursor).castValue(context, value);
     } else if (cursor.accept("[")) {
       result = readSubscript(value).withDefaultLabel(value, value.getLabel());
-    } else if ((cursor.isAt(".", "*", ")") || cursor.isAt(".", "*", "order"))
-        && value.isWholeRow()) {
+    } else if (isAtWholeRowStar(value)) {
       cursor.expect(".", "*");
       result = value;
     } else if (cursor.isAt(".", "*")) {
@@ -60,6 +59,9 @@ final class PrimaryParser {
                 cursor.expect(".", "*");
                 return new StarParser(cursor, context, scope).listFields(value);
               });
+      if (value.isWholeRow() && !(expansion.startsAt(start) && expressions.isAtExpressionEnd())) {
+        throw DialectException.createUnsupported("(row).* within an expression", "omit .*");
+      }
     } else if (cursor.accept(".")) {
       String name = cursor.readName();
       result =
@@ -70,6 +72,15 @@ final class PrimaryParser {
       return value;
     }
     return cursor.readNested(() -> readSuffixes(start, result));
+  }
+
+  /** Within an expression, {@code name.*} is the row itself, whereas {@code (row).*} expands it. */
+  private boolean isAtWholeRowStar(Expression value) {
+    return cursor.isAt(".", "*")
+        && value.isWholeRow()
+        && (!cursor.peekKeyword(-1).equals(")")
+            || cursor.isAt(".", "*", ")")
+            || cursor.isAt(".", "*", "order"));
   }
 
   private Expression selectField(Expression value, String name) {
@@ -106,9 +117,26 @@ final class PrimaryParser {
     if (new QueryParser(cursor, context).isAtQuery()) {
       return readGuarded(this::readScalarSubquery);
     }
-    List<Expression> fields = cursor.readList(expressions::readExpression);
+    List<String> lastTokens = new ArrayList<>();
+    List<Expression> fields =
+        cursor.readList(
+            () -> {
+              Expression field = expressions.readExpression();
+              lastTokens.add(cursor.peekKeyword(-2) + cursor.peekKeyword(-1));
+              return field;
+            });
     cursor.expect(")");
+    if (fields.size() > 1
+        && lastTokens.contains(".*")
+        && fields.stream().anyMatch(Expression::isWholeRow)) {
+      throw createNestedRowError();
+    }
     return fields.size() == 1 ? fields.getFirst() : Expression.ofRow(context, fields);
+  }
+
+  /** PostgreSQL expands {@code name.*} in a row constructor. */
+  private static DialectException createNestedRowError() {
+    return DialectException.createUnsupported("a whole row in ROW", "list its columns");
   }
 
   private Expression readGuarded(Supplier<Expression> subqueryReader) {
@@ -186,7 +214,7 @@ final class PrimaryParser {
     } else if (cursor.accept("row", "(")) {
       List<Expression> fields = cursor.readListUntil(")", expressions::readExpression);
       if (fields.stream().anyMatch(Expression::isWholeRow)) {
-        throw DialectException.createUnsupported("a whole row in ROW", "list its columns");
+        throw createNestedRowError();
       }
       return Expression.ofRow(context, fields);
     } else if (cursor.isAt("map", "{")) {

@@ -97,7 +97,9 @@ record Query(
       throw OpaqueValues.createError("BY NAME");
     }
     return outputs.get().stream()
-        .map(output -> Scope.findColumn(outputs.get(), output.getLabel()).orElseThrow().getLabel())
+        .map(
+            output ->
+                ColumnLists.findColumn(outputs.get(), output.getLabel()).orElseThrow().getLabel())
         .toList();
   }
 
@@ -106,7 +108,7 @@ record Query(
     List<Expression> columns = outputs.get();
     return selectOutputs(
         names.stream()
-            .map(name -> Scope.findColumn(columns, name).map(columns::indexOf).orElse(-1))
+            .map(name -> ColumnLists.findColumn(columns, name).map(columns::indexOf).orElse(-1))
             .toList(),
         names);
   }

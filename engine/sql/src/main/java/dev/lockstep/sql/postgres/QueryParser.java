@@ -281,7 +281,7 @@ final class QueryParser {
     if (operator.contains(" BY NAME")) {
       List<String> names = new ArrayList<>(left.listDistinctLabels());
       right.listDistinctLabels().stream()
-          .filter(name -> Scope.findColumn(left.outputs().get(), name).isEmpty())
+          .filter(name -> ColumnLists.findColumn(left.outputs().get(), name).isEmpty())
           .forEach(names::add);
       return combineQueries(
           left.selectByName(names), operator.replace(" BY NAME", ""), right.selectByName(names));

@@ -1,5 +1,9 @@
 package dev.lockstep.sql.postgres;
 
+import static dev.lockstep.sql.postgres.ColumnLists.findColumn;
+import static dev.lockstep.sql.postgres.ColumnLists.hasColumn;
+import static dev.lockstep.sql.postgres.ColumnLists.hasExactColumn;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
@@ -12,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +34,7 @@ final class Scope {
   private final Map<String, Relation> commonTables = new HashMap<>();
   private final Map<String, SqlType> mergedTypes = new HashMap<>();
   private final Set<String> nullExtendedNames = new HashSet<>();
+  private final Set<String> nullExtendedBeforeMerge = new HashSet<>();
   private final Set<Relation> aliasedJoins = new HashSet<>();
   private final List<Expression> aliases = new ArrayList<>();
   private final List<Expression> functionValues = new ArrayList<>();
@@ -62,7 +68,9 @@ final class Scope {
     functionValues.addAll(other.functionValues);
     mergedTypes.putAll(other.mergedTypes);
     nullExtendedNames.addAll(other.nullExtendedNames);
+    nullExtendedBeforeMerge.addAll(other.nullExtendedBeforeMerge);
     aliasedJoins.addAll(other.aliasedJoins);
+    hasMergedColumns |= other.hasMergedColumns;
   }
 
   /** Removes the relations from {@code startIndex} on, which the alias of their join hides. */
@@ -75,6 +83,7 @@ final class Scope {
     Scope extracted = new Scope(parent);
     extracted.relations.addAll(relations.subList(startIndex, relations.size()));
     extracted.mergedTypes.putAll(mergedTypes);
+    extracted.nullExtendedBeforeMerge.addAll(nullExtendedBeforeMerge);
     extracted.hasMergedColumns = hasMergedColumns;
     removeRelations(startIndex);
     return extracted;
@@ -122,9 +131,11 @@ final class Scope {
         || relations.stream().anyMatch(relation -> hasColumn(relation.columns().get(), name))) {
       return false;
     }
-    return hasColumn(aliases, name)
-        ? parent.findInputColumn(name).isPresent()
-        : parent.hidesOuterColumn(name);
+    boolean isHidden =
+        hasColumn(aliases, name)
+            || qualifiedNames.contains(Ascii.toLowerCase(name))
+            || listRedefinitions(name).findAny().isPresent();
+    return isHidden ? parent.findInputColumn(name).isPresent() : parent.hidesOuterColumn(name);
   }
 
   /** A view qualifies such a column, since an inner table can later get one with its name. */
@@ -134,13 +145,6 @@ final class Scope {
 
   private boolean isMergedOutside() {
     return parent != null && (parent.hasMergedColumns || parent.isMergedOutside());
-  }
-
-  private static boolean hasColumn(List<Expression> columns, String name) {
-    return columns.stream()
-        .anyMatch(
-            column ->
-                column.equals(OPAQUE_COLUMNS) || Ascii.equalsIgnoreCase(column.getLabel(), name));
   }
 
   /** Lets the name of the last relation, a function, refer to its only column. */
@@ -322,6 +326,7 @@ final class Scope {
   /** Records a join with USING or NATURAL. */
   void markMergedColumns() {
     hasMergedColumns = true;
+    nullExtendedBeforeMerge.addAll(nullExtendedNames);
   }
 
   boolean hasMergedColumns() {
@@ -333,8 +338,15 @@ final class Scope {
     qualifiedNames = names;
   }
 
+  /**
+   * The next pass qualifies the columns that {@code items} have read and that their labels hide.
+   */
   void setSelectList(List<Expression> items) {
     selectList = items;
+    referencedPaths.stream()
+        .filter(path -> path.size() == 1 && hidesOuterColumn(path.getFirst()))
+        .forEach(path -> qualifiedNames.add(Ascii.toLowerCase(path.getFirst())));
+    branchGuards.qualifyGroupedColumns(this);
   }
 
   void setInHaving(boolean value) {
@@ -348,14 +360,19 @@ final class Scope {
   void requireQualifier(String name) {
     List<Expression> inputs = listLocalColumns(name);
     if (!inputs.isEmpty()
-        && selectList.stream()
-            .anyMatch(
-                item ->
-                    Ascii.equalsIgnoreCase(item.getLabel(), name)
-                        && !Ascii.equalsIgnoreCase(item.getSql(), Cursor.quoteName(name))
-                        && !item.getSql().equals(inputs.getFirst().getSql()))) {
+        && listRedefinitions(name).anyMatch(sql -> !sql.equals(inputs.getFirst().getSql()))) {
       qualifiedNames.add(Ascii.toLowerCase(name));
     }
+  }
+
+  /**
+   * Returns the SQL of the select items that have the label {@code name}, unless it is that name.
+   */
+  private Stream<String> listRedefinitions(String name) {
+    return selectList.stream()
+        .filter(item -> Ascii.equalsIgnoreCase(item.getLabel(), name))
+        .map(Expression::getSql)
+        .filter(sql -> !Ascii.equalsIgnoreCase(sql, Cursor.quoteName(name)));
   }
 
   /** Returns the known columns of this level's relations that have {@code name} in any case. */
@@ -387,25 +404,32 @@ final class Scope {
     if (!qualifiedNames.contains(Ascii.toLowerCase(name))) {
       return Optional.empty();
     }
-    if (inputs.size() > 1 && !hasMergedColumns) {
-      throw new DialectException("42702", "column reference \"%s\" is ambiguous".formatted(name));
+    Expression column = MergedColumns.mergeSides(name, inputs, hasMergedColumns);
+    if (inputs.size() > 1) {
+      groupingSets.getMergedColumns().addComputedForm(name, column.getSql());
     }
-    if (inputs.size() == 1) {
-      return Optional.of(inputs.getFirst().withAlias(name));
+    return Optional.of(column);
+  }
+
+  /** Returns the qualified form of {@code name}, if it is a column of several relations. */
+  private Optional<Expression> findMergedColumn(String name) {
+    List<Expression> inputs = listLocalColumns(name);
+    if (inputs.size() <= 1) {
+      return inputs.isEmpty() && parent != null ? parent.findMergedColumn(name) : Optional.empty();
     }
-    // The columns of USING are equal wherever they are not NULL.
-    String sql = "coalesce(" + Expression.joinSql(inputs) + ")";
-    groupingSets.getMergedColumns().addComputedForm(name, sql);
-    return Optional.of(Expression.of(sql, () -> Coercions.findCommonType(inputs)).withAlias(name));
+    Expression merged = MergedColumns.mergeSides(name, inputs, hasMergedColumns);
+    // A side that USING preserves is also the key of GROUP BY, which alone a subquery can read.
+    return relations.stream()
+        .filter(relation -> !nullExtendedBeforeMerge.contains(relation.name()))
+        .filter(relation -> relation.providesPath(List.of(name)))
+        .findFirst()
+        .flatMap(relation -> findColumn(relation.columns().get(), name))
+        .or(() -> Optional.of(merged));
   }
 
   private boolean hasExactInput(String name) {
     return hasExactColumn(listLocalColumns(name), name)
         || (parent != null && parent.hasExactInput(name));
-  }
-
-  private static boolean hasExactColumn(List<Expression> columns, String name) {
-    return columns.stream().anyMatch(column -> column.getLabel().equals(name));
   }
 
   static DialectException createMissingColumnError(List<String> path) {
@@ -480,7 +504,7 @@ final class Scope {
       Optional<Expression> input = findInputColumn(name);
       if (input.filter(value -> value.getSql().startsWith("\"")).isPresent()
           && (hidesOuterColumn(name) || (context.isInView() && isOuterColumn(name)))) {
-        return input.get();
+        return findMergedColumn(name).orElse(input.get());
       }
       Optional<Relation> relation = findRelation(name);
       if (input.isEmpty() && relation.isPresent() && findAlias(name).isEmpty()) {
@@ -569,19 +593,5 @@ final class Scope {
       }
     }
     return Optional.empty();
-  }
-
-  static Optional<Expression> findColumn(List<Expression> columns, String name) {
-    Expression match = null;
-    for (Expression column : columns) {
-      if (Ascii.equalsIgnoreCase(column.getLabel(), name)) {
-        if (match != null) {
-          throw createAmbiguityError("column", name);
-        }
-        match = column;
-      }
-    }
-    return Optional.ofNullable(
-        match == null && columns.contains(OPAQUE_COLUMNS) ? OPAQUE_COLUMNS : match);
   }
 }

@@ -53,8 +53,8 @@ final class SelectParser {
     from = from.isEmpty() ? readFrom() : from;
     int fromEnd = cursor.getPosition();
     cursor.copyUntil(Set.of("group", "union", "intersect", "except"));
-    if (cursor.isAt("group", "by")) {
-      scope.getBranchGuards().markGrouped();
+    if (cursor.accept("group", "by")) {
+      scope.getBranchGuards().scanGroupKeys(cursor);
     }
     cursor.setPosition(listStart);
     scope.setQualifiedNames(context.getQualifiedNames(listStart));
@@ -203,7 +203,7 @@ final class SelectParser {
   private List<Item> readItems() {
     StarParser stars = new StarParser(cursor, context, scope);
     int distance = stars.findStarDistance();
-    if (distance < 0) {
+    if (distance < 0 || (distance > 0 && cursor.peekKeyword(distance + 1).equals("is"))) {
       return readValues(stars).stream().map(value -> new Item(value, null)).toList();
     }
     Optional<Supplier<List<Expression>>> columns = stars.findRelationColumns(distance);
@@ -348,7 +348,11 @@ final class SelectParser {
   }
 
   private String readClauses() {
-    StringBuilder sql = new StringBuilder(expressions.readOptionalCondition("where"));
+    StringBuilder sql =
+        new StringBuilder(
+            scope
+                .getBranchGuards()
+                .readBeforeGrouping(() -> expressions.readOptionalCondition("where")));
     if (cursor.accept("group", "by")) {
       if (cursor.isAt("all")) {
         context.getColumnUsage().markImplicitColumns();
