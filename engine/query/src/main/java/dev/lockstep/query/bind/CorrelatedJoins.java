@@ -25,7 +25,7 @@ final class CorrelatedJoins {
     }
     return Optional.of(
         new Defects(
-            countNodes(plans, join -> mergesValues(plans, join)),
+            countNodes(plans, CorrelatedJoins::mergesValues),
             countNodes(plans, CorrelatedJoins::sharesNulls)));
   }
 
@@ -36,23 +36,17 @@ final class CorrelatedJoins {
   /**
    * A subquery runs once for each distinct outer key. {@code mark_types} lists its outer values.
    */
-  private static boolean mergesValues(JsonNode plans, JsonNode join) {
-    if (join.path("mark_types").isEmpty()) {
-      return false;
-    }
-    List<JsonNode> keys =
-        join.path("conditions")
+  private static boolean mergesValues(JsonNode join) {
+    return !join.path("mark_types").isEmpty()
+        && join.path("conditions")
             .valueStream()
             .filter(CorrelatedJoins::isOuterKey)
-            .map(condition -> condition.path("left"))
             // Unnamed keys belong to the enclosing subquery, whose own join counts.
-            .filter(key -> key.has("alias") || !isMarkJoin(join))
-            .toList();
-    return (keys.stream().anyMatch(key -> hasInterval(key.path("return_type")))
-            && (mayReturnInterval(join)
-                || computesWithInterval(join.path("conditions"), false)
-                || computesWithInterval(join.at("/children/1"), false)))
-        || ZeroSigns.showsOuterSign(plans, join, keys);
+            .filter(key -> key.path("left").has("alias") || !isMarkJoin(join))
+            .anyMatch(key -> hasInterval(key.at("/left/return_type")))
+        && (mayReturnInterval(join)
+            || computesWithInterval(join.path("conditions"), false)
+            || computesWithInterval(join.at("/children/1"), false));
   }
 
   /** {@code right_projection_map} lists the columns that the subquery returns. */

@@ -177,7 +177,7 @@ public final class PlanCache {
       String sql = binder.bind(parsed, parameters).renderer().render(BoundScan::renderEmpty);
       checkSupported(!binder.hasShadowedKeywords(), "column named like a session keyword");
       checkSupported(!binder.hasRewrittenCounts(), "correlated count beside a subquery");
-      checkSupported(!binder.hasAmbiguousCorrelation(), "subquery of an outer interval or float");
+      checkSupported(!binder.hasAmbiguousCorrelation(), "subquery of an outer interval");
       checkSupported(!binder.hasRewrittenRows(), "whole row of a renamed table");
       checkSupported(!binder.castsJsonNumbers(), "JSON value compared without a cast");
       checkSupported(

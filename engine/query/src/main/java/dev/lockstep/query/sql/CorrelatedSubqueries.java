@@ -102,7 +102,7 @@ public final class CorrelatedSubqueries {
       throw Ast.createError(
           (remaining.sharedNullCount > 0
                   ? "this IN, ANY or ALL in a correlated subquery"
-                  : "this subquery, which reads an interval or a floating-point value of the outer query,")
+                  : "this subquery, which reads an interval of the outer query,")
               + " is not supported; write a join");
     }
     return rewritten;
