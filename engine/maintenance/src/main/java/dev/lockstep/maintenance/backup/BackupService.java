@@ -192,6 +192,9 @@ public final class BackupService {
     String suffix = copyIdReader.get().map(copyId -> "/" + copyId).orElse("");
     BackupIndex index = repository.bindWarehouse(Warehouse.readId(context.catalog()) + suffix);
     repository.raiseMoveCount(index, Warehouse.countMoves(context.store()));
+    LocationClaims claims = new LocationClaims(context.store(), repository);
+    claims.checkClaim(index);
+    claims.checkVersion(index, context.heads().readFromCatalog().version());
     return index.getBackupsList();
   }
 

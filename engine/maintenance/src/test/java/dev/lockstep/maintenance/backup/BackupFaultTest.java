@@ -7,10 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.google.common.reflect.Reflection;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.retention.VersionSelector;
-import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.warehouse.CatalogRestore;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.maintenance.MaintainedWarehouse;
@@ -194,16 +192,6 @@ class BackupFaultTest extends BackupFixture {
       scenario.accept(fault);
     } while (fault.isTriggered());
     assertThat(requestIndex).isGreaterThan(10);
-  }
-
-  /** A catalog restore would otherwise observe the store for 5 s. */
-  private Scheduler createSleeplessScheduler() {
-    return Reflection.newProxy(
-        Scheduler.class,
-        (_, method, arguments) ->
-            method.getName().equals("sleep")
-                ? null
-                : method.invoke(warehouse.scheduler, arguments));
   }
 
   private Throwable restoreIntoEmptyTarget(RequestFault fault) {

@@ -3,10 +3,12 @@ package dev.lockstep.maintenance.backup;
 import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.InMemoryCatalog;
+import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
@@ -32,7 +34,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -161,6 +165,27 @@ abstract class BackupFixture {
 
   final ObjectStore openStore(StoreLocation location) {
     return interceptPuts(stores.computeIfAbsent(location, _ -> new InMemoryObjectStore()));
+  }
+
+  /** Matches a backup's PUTs under {@code keyPrefix}, but not its claim's update of the index. */
+  static Predicate<String> createPutMatcher(String keyPrefix) {
+    AtomicBoolean hasManifest = new AtomicBoolean();
+    return key -> {
+      if (key.endsWith(BackupRepository.MANIFEST_SUFFIX)) {
+        hasManifest.set(true);
+      }
+      return key.startsWith(keyPrefix) && (hasManifest.get() || !key.startsWith("backup-index/"));
+    };
+  }
+
+  /** A catalog restore would otherwise observe the store for 5 s. */
+  final Scheduler createSleeplessScheduler() {
+    return Reflection.newProxy(
+        Scheduler.class,
+        (_, method, arguments) ->
+            method.getName().equals("sleep")
+                ? null
+                : method.invoke(warehouse.scheduler, arguments));
   }
 
   private ObjectStore interceptPuts(ObjectStore store) {

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -352,9 +353,10 @@ class BackupPruningTest extends BackupFixture {
     createBackupAfter(Duration.ofDays(1));
     warehouse.context.retention().createTag("again", taggedVersion);
     writeRow(2);
+    Predicate<String> isPausedPut = createPutMatcher(keyPrefix);
     putListener =
         key -> {
-          if (key.startsWith(keyPrefix)) {
+          if (isPausedPut.test(key)) {
             refuseWritesWhile(() -> true);
             warehouse.context.retention().deleteTag("again");
             warehouse.passTime(RETENTION.multipliedBy(4));

@@ -29,6 +29,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,7 +107,8 @@ class BackupTest extends BackupFixture {
     writeRow(1);
     // Each attempt resumes after the objects of the previous one.
     for (String failingKey : List.of("objects/metadata/", "attachments/", "backup-index/")) {
-      putListener = key -> failIf(key.startsWith(failingKey));
+      Predicate<String> isFailingPut = createPutMatcher(failingKey);
+      putListener = key -> failIf(isFailingPut.test(key));
       assertThatThrownBy(this::createBackup).hasMessage("injected failure");
       putListener = _ -> {};
       assertRestoredRowCount(1);
@@ -122,9 +124,10 @@ class BackupTest extends BackupFixture {
     writeRow(0);
     createBackup();
     writeRow(1);
+    Predicate<String> isIndexPut = createPutMatcher("backup-index/");
     putListener =
         key -> {
-          if (key.startsWith("backup-index/")) {
+          if (isIndexPut.test(key)) {
             putListener = _ -> {};
             writeRow(2);
             createBackup();
@@ -144,9 +147,10 @@ class BackupTest extends BackupFixture {
     writeRow(0);
     createBackup();
     writeRow(1);
+    Predicate<String> isIndexPut = createPutMatcher("backup-index/");
     putListener =
         key -> {
-          if (key.startsWith("backup-index/")) {
+          if (isIndexPut.test(key)) {
             putListener = _ -> {};
             writeRow(2);
             createBackup();

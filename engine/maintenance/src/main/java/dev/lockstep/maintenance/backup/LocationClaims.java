@@ -1,0 +1,114 @@
+package dev.lockstep.maintenance.backup;
+
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.maintenance.proto.BackupIndex;
+import dev.lockstep.maintenance.proto.LocationClaim;
+import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSummary;
+import java.util.HexFormat;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a location to one history. A clone or a rollback of a warehouse's disks has its ids, and
+ * writes other content under the same keys.
+ *
+ * <p>Before a backup copies anything, it stores a new empty object in the warehouse and names it in
+ * the index. A store that lacks the object was copied before that backup.
+ */
+final class LocationClaims {
+  private static final Logger LOG = LoggerFactory.getLogger(LocationClaims.class);
+  private static final String PREFIX = "backup-claims/";
+
+  private final ObjectStore store;
+  private final BackupRepository repository;
+
+  /** {@code store} is the warehouse's. */
+  LocationClaims(ObjectStore store, BackupRepository repository) {
+    this.store = store;
+    this.repository = repository;
+  }
+
+  /** Throws {@code INVALID_REQUEST} if another history has claimed the location. */
+  void checkClaim(BackupIndex index) {
+    LocationClaim claim = index.getClaim();
+    if (index.hasClaim() && store.findSize(formatKey(claim)).isEmpty()) {
+      // A concurrent backup deletes the claim that it has replaced.
+      BackupIndex latest = repository.readIndex();
+      if (latest.getClaim().equals(claim)) {
+        throw createRefusal("the warehouse lacks the object " + formatKey(claim));
+      }
+      checkClaim(latest);
+    }
+  }
+
+  /**
+   * Throws {@code INVALID_REQUEST} if {@code index} has a version above {@code latestVersion},
+   * which must be read after it. The backups of release 0.3.0 have no claim.
+   */
+  void checkVersion(BackupIndex index, long latestVersion) {
+    if (index.getBackupsList().stream().anyMatch(backup -> backup.getVersion() > latestVersion)) {
+      throw createRefusal("a backup is above the latest version " + latestVersion);
+    }
+  }
+
+  /** Call it after reading the root pointer, so that a store with the claim has that version. */
+  void renewClaim() {
+    BackupIndex index = repository.updateIndex(this::replaceClaim);
+    if (index.hasClaim()) {
+      deleteClaimsBefore(index.getClaim());
+    }
+  }
+
+  private void deleteClaimsBefore(LocationClaim claim) {
+    String currentPrefix = formatSequencePrefix(claim);
+    // The next backup repeats a failed delete.
+    var _ =
+        store.deleteObjects(
+            store
+                .streamObjects(formatLocationPrefix(claim))
+                .map(ObjectSummary::key)
+                .filter(key -> key.compareTo(currentPrefix) < 0)
+                .toList());
+  }
+
+  private BackupIndex replaceClaim(BackupIndex index) {
+    checkClaim(index);
+    LocationClaim claim =
+        LocationClaim.newBuilder()
+            .setLocationId(
+                index.hasClaim() ? index.getClaim().getLocationId() : UUID.randomUUID().toString())
+            .setSequence(index.getClaim().getSequence() + 1)
+            .setNonce(UUID.randomUUID().toString())
+            .build();
+    try {
+      store.putIfAbsent(formatKey(claim), new byte[0]);
+    } catch (LockstepException e) {
+      // A warehouse whose store is full or read-only needs its backup most.
+      LOG.warn("the backup keeps the previous claim of its location: {}", e.getMessage());
+      return index;
+    }
+    return index.toBuilder().setClaim(claim).build();
+  }
+
+  private LockstepException createRefusal(String evidence) {
+    return new LockstepException(
+        ErrorCode.INVALID_REQUEST,
+        "%s holds the backups of another history of this warehouse, as after a copy or a rollback of its disks: %s; choose an empty prefix"
+            .formatted(repository.getStore().getLocation(), evidence));
+  }
+
+  private static String formatLocationPrefix(LocationClaim claim) {
+    return PREFIX + claim.getLocationId() + "/";
+  }
+
+  private static String formatSequencePrefix(LocationClaim claim) {
+    return formatLocationPrefix(claim) + HexFormat.of().toHexDigits(claim.getSequence());
+  }
+
+  private static String formatKey(LocationClaim claim) {
+    return formatSequencePrefix(claim) + "-" + claim.getNonce();
+  }
+}

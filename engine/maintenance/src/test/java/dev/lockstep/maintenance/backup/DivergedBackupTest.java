@@ -1,0 +1,148 @@
+package dev.lockstep.maintenance.backup;
+
+import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.lockstep.catalog.InMemoryCatalog;
+import dev.lockstep.commit.warehouse.CatalogRestore;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.maintenance.MaintainedWarehouse;
+import dev.lockstep.storage.ForwardingObjectStore;
+import dev.lockstep.storage.InMemoryObjectStore;
+import java.time.Duration;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Two histories with one warehouse id and one copy id, as after a clone or rollback of disks. */
+class DivergedBackupTest extends BackupFixture {
+  private static final String REFUSAL = "another history";
+
+  @BeforeEach
+  void createFirstBackup() {
+    writeRow(0);
+    createBackup();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void refusesAHistoryThatLacksTheLastBackup(int rowCount) {
+    InMemoryObjectStore copy = copyStore();
+    writeRows(3);
+    createBackup();
+    openStoreCopy(copy);
+    writeRows(rowCount);
+    warehouse.passTime(RETENTION.multipliedBy(2));
+
+    assertThatThrownBy(this::createBackup).hasMessageContaining(REFUSAL);
+    assertThatThrownBy(() -> backups.pruneBackups(LOCATION, Duration.ZERO))
+        .hasMessageContaining(REFUSAL);
+
+    assertThat(listProblems()).isEmpty();
+    assertRestoredRowCount(4);
+    assertThat(backups.createBackup(LOCATION + "-new", _ -> {}).copiedObjectCount()).isPositive();
+  }
+
+  @Test
+  void refusesAHistoryThatLacksAnInterruptedBackup() {
+    InMemoryObjectStore copy = copyStore();
+    writeRows(3);
+    putListener = key -> assertThat(key).doesNotEndWith(BackupRepository.MANIFEST_SUFFIX);
+    assertThat(catchThrowable(this::createBackup)).isNotNull();
+    putListener = _ -> {};
+    openStoreCopy(copy);
+    writeRows(8);
+
+    assertThatThrownBy(this::createBackup).hasMessageContaining(REFUSAL);
+  }
+
+  @Test
+  void refusesALowerVersionAtALocationWithoutAClaim() {
+    InMemoryObjectStore copy = copyStore();
+    writeRows(3);
+    createBackup();
+    openRepository().updateIndex(index -> index.toBuilder().clearClaim().build());
+    openStoreCopy(copy);
+
+    assertThatThrownBy(this::createBackup).hasMessageContaining(REFUSAL);
+  }
+
+  @Test
+  void continuesTheLocationAfterACatalogRestore() {
+    writeRows(2);
+    createBackup();
+    openStoreCopy(copyStore());
+    writeRow(3);
+
+    createBackup();
+
+    assertRestoredRowCount(4);
+    assertThat(warehouse.objects.streamObjects("backup-claims/")).hasSize(1);
+  }
+
+  @Test
+  void backsUpAWarehouseWhoseStoreRefusesWrites() {
+    writeRow(1);
+    BackupService service =
+        createService(
+            store ->
+                !store.equals(warehouse.context.store())
+                    ? store
+                    : new ForwardingObjectStore(store) {
+                      @Override
+                      public void putIfAbsent(String key, byte[] content) {
+                        throw new LockstepException(ErrorCode.UNAVAILABLE, "the store is full");
+                      }
+                    });
+
+    var _ = service.createBackup(LOCATION, _ -> {});
+
+    assertRestoredRowCount(2);
+    createBackup();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/cloned-cluster-takes-backup-location.md",
+      withExceptions = LockstepException.class)
+  void keepsTheLocationForTheOriginalIfTheCopyBacksUpFirst() {
+    InMemoryObjectStore original = warehouse.objects;
+    openStoreCopy(copyStore());
+    writeRows(3);
+    var _ = catchThrowable(this::createBackup);
+    openStoreCopy(original);
+
+    createBackup();
+
+    assertRestoredRowCount(1);
+  }
+
+  private void writeRows(int rowCount) {
+    LongStream.rangeClosed(1, rowCount).forEach(this::writeRow);
+  }
+
+  private InMemoryObjectStore copyStore() {
+    InMemoryObjectStore copy = new InMemoryObjectStore();
+    warehouse
+        .objects
+        .streamObjects("")
+        .forEach(
+            object -> copy.putIfAbsent(object.key(), warehouse.objects.getObject(object.key())));
+    return copy;
+  }
+
+  private void openStoreCopy(InMemoryObjectStore store) {
+    warehouse.close();
+    InMemoryCatalog catalog = new InMemoryCatalog();
+    CatalogRestore.restoreCatalog(catalog, store, false, createSleeplessScheduler());
+    warehouse = new MaintainedWarehouse(directory, store, catalog);
+    backups = createService(UnaryOperator.identity());
+  }
+}
