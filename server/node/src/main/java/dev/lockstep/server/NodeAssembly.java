@@ -37,6 +37,7 @@ import dev.lockstep.commit.runtime.ConcurrentRangeReader;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.sequencer.SequencerHooks;
+import dev.lockstep.commit.warehouse.IdentityCheckingCatalog;
 import dev.lockstep.commit.warehouse.IdentityCheckingStore;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
@@ -127,6 +128,10 @@ final class NodeAssembly {
   private final FeedPublisher feedPublisher;
   private final IdentityCheckingStore checkedStore;
   private final ObjectStore store;
+
+  /** For all durable entries but the sequencer's, which its lease guards. */
+  private final Catalog checkedCatalog;
+
   private final NodeCache nodeCache;
   private final QueryEngine engine;
   private final SlotScheduler scheduler;
@@ -152,6 +157,7 @@ final class NodeAssembly {
     if (config.duties().contains(Duty.SEQUENCER)) {
       StoreEndpointCheck.waitUntilPassed(backends, network.security());
     }
+    checkedCatalog = new IdentityCheckingCatalog(backends.catalog());
     String catalogId = Warehouse.findCatalogId(backends.catalog()).orElseThrow();
     moveCheck = shutdown.add(new StoreMoveCheck(backends.catalog(), catalogId));
     RpcSecurity security = network.security().withCatalogId(catalogId);
@@ -204,7 +210,7 @@ final class NodeAssembly {
     return shutdown.add(
         Maintenance.start(
             new MaintenanceContext(
-                backends.catalog(),
+                checkedCatalog,
                 store,
                 nodeCache,
                 commits.getCommitter(),
@@ -243,7 +249,7 @@ final class NodeAssembly {
     HeadTracker heads = commits.getHeadTracker();
     RetentionPolicy nodePolicy =
         config.retention() == null ? null : new RetentionPolicy(config.retention());
-    Retention retention = Retention.open(catalog, store, heads, nodePolicy, SCHEDULER);
+    Retention retention = Retention.open(checkedCatalog, store, heads, nodePolicy, SCHEDULER);
     SnapshotResolver resolver =
         shutdown.add(SnapshotResolver.start(retention, commits, nodeCache, SCHEDULER));
     recoveryChecker.complete(new ExactConflictChecker(engine, resolver, Map.of(), SCHEDULER));
@@ -404,7 +410,7 @@ final class NodeAssembly {
     AccessLog log =
         shutdown.add(
             new AccessLog(
-                backends.catalog(), store, new RecordedStoreIdentity(backends, storeCheck), CLOCK));
+                checkedCatalog, store, new RecordedStoreIdentity(backends, storeCheck), CLOCK));
     if (config.duties().contains(Duty.SEQUENCER)) {
       StartupChecks.repeatWhileRetryable(log::loadState);
       return log;

@@ -4,8 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.InMemoryCatalog;
+import dev.lockstep.catalog.Operation;
 import dev.lockstep.cluster.membership.Duty;
+import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.warehouse.CatalogRestore;
 import dev.lockstep.commit.warehouse.Warehouse;
@@ -21,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -67,6 +73,37 @@ class ReplacedCatalogTest {
           .isNotNull();
       TestCluster.waitUntil(
           () -> catchThrowable(oldNode.getServices().admission()::checkNotDraining) != null);
+    }
+  }
+
+  @Test
+  void writesNothingToACatalogThatWasEmptiedOrRestored() {
+    InMemoryCatalog catalog = new InMemoryCatalog();
+    startNode("sequencer", ALL_BUT_MAINTENANCE, catalog).close();
+    InMemoryCatalog newCatalog = new InMemoryCatalog();
+    // Each instance counts its revisions from 1, whereas those of ZooKeeper are random.
+    for (int index = 0; index < 10; index++) {
+      var _ = newCatalog.transact(new Operation.Create("/unused-" + index, ByteString.EMPTY));
+    }
+    AtomicReference<Catalog> connection = new AtomicReference<>(catalog.openSession());
+    Catalog client =
+        Reflection.newProxy(
+            Catalog.class, (_, method, arguments) -> method.invoke(connection.get(), arguments));
+
+    try (Node oldNode =
+        Node.start(
+            TestCluster.createConfig("old", directory, Set.of(Duty.QUERY), null),
+            new Backends(client, store, List.of(), "region"))) {
+      connection.set(newCatalog.openSession());
+      var _ = catchThrowable(() -> oldNode.getServices().tokens().readSnapshot());
+      assertThat(newCatalog.read(Warehouse.ACCESS_POINTER_PATH)).isEmpty();
+
+      // Another warehouse, whose first node has not created these entries yet.
+      Warehouse.openWarehouse(newCatalog, new InMemoryObjectStore(), SystemScheduler.INSTANCE);
+      var _ = catchThrowable(() -> oldNode.getServices().tokens().readSnapshot());
+      var _ = catchThrowable(() -> oldNode.getServices().retention().listTags());
+      assertThat(newCatalog.read(Warehouse.ACCESS_POINTER_PATH)).isEmpty();
+      assertThat(newCatalog.read(Retention.PATH)).isEmpty();
     }
   }
 

@@ -21,9 +21,11 @@ import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Rebuilds a lost catalog from the object store.
@@ -133,8 +135,13 @@ public final class CatalogRestore {
             .setLocation(store.getLocation().toString())
             .build();
     Operation binding = new Operation.Create(Warehouse.PATH, record.toByteString());
-    TransactionResult result =
-        catalog.transact(Warehouse.createInitialEntries(binding, root, store));
+    List<Operation> operations =
+        new ArrayList<>(Warehouse.createInitialEntries(binding, root, store));
+    // A node of an earlier release that has outlived the previous catalog creates these.
+    Stream.of(Warehouse.ACCESS_POINTER_PATH, Warehouse.CONFIRMED_TIME_PATH)
+        .flatMap(path -> catalog.read(path).stream())
+        .forEach(entry -> operations.add(new Operation.Delete(entry.path(), entry.revision())));
+    TransactionResult result = catalog.transact(operations);
     if (!(result instanceof TransactionResult.Applied)) {
       throw new LockstepException(
           ErrorCode.UNAVAILABLE,

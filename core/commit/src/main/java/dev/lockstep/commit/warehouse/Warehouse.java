@@ -42,6 +42,9 @@ public final class Warehouse {
   /** Marks a location as holding backups, on which no node may start. */
   public static final String BACKUP_INDEX_PREFIX = "backup-index/";
 
+  public static final String ACCESS_POINTER_PATH = "/access";
+  public static final String CONFIRMED_TIME_PATH = "/confirmed-time";
+
   static final String PATH = "/warehouse";
 
   private static final String MOVE_PREFIX = "moves/";

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.protobuf.ByteString;
 import dev.lockstep.catalog.InMemoryCatalog;
+import dev.lockstep.catalog.Operation;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.election.Lease;
 import dev.lockstep.commit.outcome.Outcome.Committed;
@@ -50,6 +52,16 @@ class InterruptedRestoreTest {
       commits.commitChanges(cluster.startNode("old"), "schema", createTables(1));
     }
     oldRoot = RootEntry.readLatest(oldCatalog).pointer();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/access", "/confirmed-time"})
+  void deletesTheEntryThatAnOldNodeHasLeftInTheNewCatalog(String path) {
+    var _ = newCatalog.transact(new Operation.Create(path, ByteString.EMPTY));
+
+    restoreCatalog(store);
+
+    assertThat(newCatalog.read(path)).isEmpty();
   }
 
   @ParameterizedTest

@@ -5,6 +5,7 @@ import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.Messages;
@@ -27,7 +28,7 @@ public final class ConfirmedClock {
   private static final Duration TOLERANCE = Duration.ofMinutes(15);
 
   private static final Duration WRITE_INTERVAL = Duration.ofMinutes(1);
-  private static final String PATH = "/confirmed-time";
+  private static final String PATH = Warehouse.CONFIRMED_TIME_PATH;
 
   private final Catalog catalog;
   private final ConfirmedTimeCopies copies;

@@ -331,14 +331,7 @@ public final class AccessLog implements AutoCloseable {
     } else if (!isRewritten && !Collections.disjoint(addresses, current.storeAddresses())) {
       addresses.addAll(current.storeAddresses());
     } else if (!hasPointer) {
-      current
-          .tokensById()
-          .values()
-          .forEach(token -> changes.add(token.withDisabled(true).toChange()));
-      current
-          .issuersByName()
-          .values()
-          .forEach(issuer -> changes.add(issuer.withDisabled(true).toChange()));
+      changes.addAll(current.listDisablingChanges());
       LOG.warn(
           "the store is a copy of {}, so its {} tokens and issuers are disabled; `lockstep token enable` or `lockstep issuer enable` enables one",
           current.storeAddresses(),

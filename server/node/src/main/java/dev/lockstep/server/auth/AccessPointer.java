@@ -5,6 +5,7 @@ import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult;
+import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.Messages;
@@ -22,7 +23,7 @@ import java.util.function.UnaryOperator;
  * also has the {@link PendingRevocation}s.
  */
 final class AccessPointer {
-  static final String PATH = "/access";
+  static final String PATH = Warehouse.ACCESS_POINTER_PATH;
   private static final int MAX_COPIED_BYTES = 16 * 1024;
   private static final int MAX_ATTEMPTS = 16;
 

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The result of the entries 1 to {@code sequence} of the {@link AccessLog}.
@@ -108,6 +109,14 @@ record AccessState(
         ImmutableSet.copyOf(addresses),
         lastSentinel,
         lastCopyId);
+  }
+
+  /** Returns one change for each token and issuer, which disables it. */
+  List<AccessChange> listDisablingChanges() {
+    return Stream.concat(
+            tokensById.values().stream().map(token -> token.withDisabled(true).toChange()),
+            issuersByName.values().stream().map(issuer -> issuer.withDisabled(true).toChange()))
+        .toList();
   }
 
   /** Returns the entry that turns {@link #EMPTY} into this state. */

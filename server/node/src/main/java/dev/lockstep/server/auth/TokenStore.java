@@ -219,15 +219,18 @@ public final class TokenStore {
   }
 
   /**
-   * Stores a result of {@link #readSnapshot} as a new log. It names no address, so the first node
-   * disables its tokens.
+   * Stores a result of {@link #readSnapshot} as a new log, with its tokens and issuers disabled. It
+   * names no address, so the first node opens it as a copy.
    */
   public static void restoreSnapshot(ObjectStore store, ByteString snapshot) {
+    AccessEntry entry = Messages.parse(AccessEntry.parser(), snapshot);
     var _ =
         new AccessObjects(store)
             .tryWriteEntry(
-                Messages.parse(AccessEntry.parser(), snapshot).toBuilder()
+                entry.toBuilder()
                     .setSequence(1)
+                    .addAllChanges(
+                        AccessState.EMPTY.applyEntries(List.of(entry)).listDisablingChanges())
                     .addChanges(AccessState.createAddressChange(List.of()))
                     .build());
   }

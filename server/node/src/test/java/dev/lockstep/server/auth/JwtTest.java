@@ -286,6 +286,22 @@ class JwtTest {
   }
 
   @Test
+  void disablesRestoredIssuersAndTokensEvenIfTheCatalogHasAPointer() throws JOSEException {
+    var _ = node.createToken(ADMIN, "name", Grants.ADMIN);
+    ByteString snapshot = node.readSnapshot();
+    var _ = objects.deleteObjects(objects.streamObjects("").map(ObjectSummary::key).toList());
+    InMemoryCatalog newCatalog = new InMemoryCatalog();
+    AccessPointer.advanceTo(
+        newCatalog, AccessEntry.newBuilder().setSequence(1).build(), AccessState.EMPTY);
+
+    TokenStore.restoreSnapshot(objects, snapshot);
+
+    TokenStore restored = startNode(newCatalog, "restored");
+    assertRefused(restored, signJwt(key, createClaims()));
+    assertThat(restored.listTokens(ADMIN)).singleElement().matches(token -> token.disabled());
+  }
+
+  @Test
   void deletesARestoredIssuerWhileTheStoreRefusesWrites() throws JOSEException {
     issuers.deleteIssuer(ADMIN, NAME);
     for (int index = 0; index < 10; index++) {
