@@ -15,7 +15,7 @@ Only a read reveals that a client has left, and the connection stopped reading a
 
 ## Fix
 
-It reads until 128 KiB of pipelined requests wait. Beyond that, TCP itself holds the end of the stream back behind the unread bytes, so [only a write](long-pipeline-hides-disconnect.md) reveals it.
+It reads until 128 KiB of pipelined requests wait. Beyond that, TCP itself holds the end of the stream back behind the unread bytes, so the statement ends at its timeout.
 
 ## Test
 

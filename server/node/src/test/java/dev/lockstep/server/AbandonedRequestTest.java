@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After each test, both nodes must have released everything that its requests held. */
 class AbandonedRequestTest {
@@ -112,6 +113,9 @@ class AbandonedRequestTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/long-pipeline-hides-disconnect.md",
+      withExceptions = AssertionError.class)
   void stopsQueryOfClientThatLeavesBehindALongPipeline() throws Exception {
     String pipelined = formatQuery("SELECT '%s'".formatted("x".repeat(256 << 10)), "");
     try (var _ = sendRequest(replica, formatQuery(ENDLESS_SQL, "") + pipelined)) {
@@ -127,20 +131,19 @@ class AbandonedRequestTest {
   }
 
   @Test
-  void answersLongPipelineOfClientThatStays() throws IOException {
+  void answersLongPipelineWithoutInterimResponses() throws Exception {
     String pipelined =
         formatQuery("SELECT length('%s')".formatted("x".repeat(200_000)), "Connection: close\r\n");
     try (Socket socket = sendRequest(replica, formatQuery(ENDLESS_SQL, "") + pipelined)) {
-      assertThat(RawHttpTest.readStatus(socket)).isEqualTo("HTTP/1.1 100");
       TestCluster.waitUntil(() -> replica.get("/v1/queries").getText().contains("md5"));
       JsonNode query = replica.get("/v1/queries").expectOk().path("queries").path(0);
+      // A periodic probe of the client would be sent meanwhile.
+      Thread.sleep(Duration.ofSeconds(1));
 
       replica.send("DELETE", "/v1/queries/" + query.path("id").asText(), "");
 
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
-          .matches(
-              "(?s) Continue\r\n\r\n(HTTP/1.1 100 Continue\r\n\r\n)*"
-                  + "HTTP/1.1 4.*HTTP/1.1 200.*\\[\\[200000]].*");
+          .matches("(?s)HTTP/1.1 4.*HTTP/1.1 200.*\\[\\[200000]].*");
     }
   }
 

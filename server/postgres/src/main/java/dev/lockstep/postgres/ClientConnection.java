@@ -146,11 +146,11 @@ final class ClientConnection {
       throw SqlState.INVALID_AUTHORIZATION_SPECIFICATION.createError(
           "this node requires TLS; connect with sslmode=verify-full");
     }
-    ClientOutput output = new ClientOutput(transport.getOutputStream());
-    ClientInput input = new ClientInput(transport, output, inputShutdown);
+    ClientInput input = new ClientInput(transport, inputShutdown);
     MessageReader reader =
         new MessageReader(input, input::isOpen, services.admission().getMemoryBudget());
-    MessageWriter writer = new MessageWriter(output, services.admission().getMemoryBudget());
+    MessageWriter writer =
+        new MessageWriter(transport.getOutputStream(), services.admission().getMemoryBudget());
     request.negotiateVersion(writer);
     Principal principal =
         request.hasJwt()

@@ -1,6 +1,5 @@
 package dev.lockstep.postgres;
 
-import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.postgres.wire.InputShutdown;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -12,25 +11,19 @@ import java.util.concurrent.Semaphore;
 
 /**
  * The buffered input of a session. While a statement runs, another thread can find out whether the
- * client has left, which only a read or a failed write reveals. Thread-safe.
+ * client has left, which only a read reveals. Thread-safe.
  */
 final class ClientInput extends InputStream {
   private static final int BUFFER_BYTES = 16 << 10;
-  private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
 
   private final InputShutdown shutdown;
   private final Socket transport;
   private final BufferedInputStream input;
-  private final ClientOutput output;
   private final Semaphore permit = new Semaphore(1);
   private volatile int readTimeoutMillis;
   private volatile boolean isOpen = true;
 
-  /** The time of the last read or probe. Guarded by {@link #permit}. */
-  private long lastActivityNanos = MonotonicClock.SYSTEM.getNanos();
-
-  ClientInput(Socket transport, ClientOutput output, InputShutdown shutdown) throws IOException {
-    this.output = output;
+  ClientInput(Socket transport, InputShutdown shutdown) throws IOException {
     this.shutdown = shutdown;
     this.transport = transport;
     this.input = new BufferedInputStream(transport.getInputStream(), BUFFER_BYTES);
@@ -49,7 +42,6 @@ final class ClientInput extends InputStream {
       transport.setSoTimeout(readTimeoutMillis);
       return input.read(bytes, offset, length);
     } finally {
-      lastActivityNanos = MonotonicClock.SYSTEM.getNanos();
       permit.release();
     }
   }
@@ -66,7 +58,7 @@ final class ClientInput extends InputStream {
       try {
         // A draining node shuts the input down, and lets running statements finish. TLS 1.2 has no
         // half-close, so a read of that end would close the output too.
-        shutdown.runUnlessShutDown(this::checkForEnd);
+        shutdown.runUnlessShutDown(() -> isOpen = !findEnd());
       } finally {
         permit.release();
       }
@@ -74,13 +66,11 @@ final class ClientInput extends InputStream {
     return isOpen;
   }
 
-  private void checkForEnd() {
+  private boolean findEnd() {
     try {
-      if (readAhead()) {
-        isOpen = false;
-      }
+      return readAhead();
     } catch (IOException _) {
-      isOpen = false;
+      return true;
     }
   }
 
@@ -92,11 +82,6 @@ final class ClientInput extends InputStream {
         if (input.read() < 0) {
           return true;
         }
-      }
-      // The end may be behind more input than the buffer holds.
-      if (MonotonicClock.SYSTEM.hasElapsed(lastActivityNanos, PROBE_INTERVAL)) {
-        lastActivityNanos = MonotonicClock.SYSTEM.getNanos();
-        output.startProbe(() -> isOpen = false);
       }
       return false;
     } catch (SocketTimeoutException _) {

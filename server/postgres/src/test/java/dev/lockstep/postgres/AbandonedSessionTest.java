@@ -10,6 +10,7 @@ import dev.lockstep.server.NodeServices;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -28,7 +29,6 @@ class AbandonedSessionTest extends EndpointTestBase {
 
   enum Stage {
     RUNNING_QUERY,
-    RUNNING_QUERY_BEFORE_LONG_PIPELINE,
     RUNNING_WRITE,
     PAUSED_RESULT,
     OPEN_CURSOR,
@@ -97,22 +97,22 @@ class AbandonedSessionTest extends EndpointTestBase {
   }
 
   @Test
-  void answersLongPipelineOfClientThatStays() throws Exception {
+  void answersLongPipelineWithoutParameterStatus() throws Exception {
     execute("CREATE TABLE t AS SELECT 1 AS id");
     try (RawClient client = new RawClient(endpoint).logIn(dataset);
         RawClient canceller = new RawClient(endpoint)) {
-      client.send(encodeMessage('Q', ENDLESS_SQL), encodeLongQuery());
-      assertThat(client.readUntil('S')).containsExactly("S");
+      client.send(
+          encodeMessage('Q', ENDLESS_SQL),
+          encodeMessage('Q', "SELECT length('%s')".formatted("x".repeat(50_000))));
+      waitUntil(() -> !hasZeroMetric(endpoint.node().getServices(), "running_queries"));
+      // A periodic probe of the client would be sent meanwhile.
+      Thread.sleep(Duration.ofSeconds(1));
 
       canceller.cancelSession(client);
 
-      assertThat(client.readUntil('Z')).endsWith("E:57014", "Z:I");
+      assertThat(client.readUntil('Z')).doesNotContain("S").endsWith("E:57014", "Z:I");
       assertThat(client.readUntil('Z')).endsWith("D", "C:SELECT 1", "Z:I");
     }
-  }
-
-  private static byte[] encodeLongQuery() {
-    return encodeMessage('Q', "SELECT length('%s')".formatted("x".repeat(50_000)));
   }
 
   private static void reachStage(Stage stage, RawClient client, NodeServices services)
@@ -125,10 +125,6 @@ class AbandonedSessionTest extends EndpointTestBase {
                 stage == Stage.RUNNING_QUERY
                     ? ENDLESS_SQL
                     : "INSERT INTO t SELECT length((%s))".formatted(ENDLESS_SQL)));
-        waitUntil(() -> !hasZeroMetric(services, "active_requests"));
-      }
-      case RUNNING_QUERY_BEFORE_LONG_PIPELINE -> {
-        client.send(encodeMessage('Q', ENDLESS_SQL), encodeLongQuery());
         waitUntil(() -> !hasZeroMetric(services, "active_requests"));
       }
       case PAUSED_RESULT -> {

@@ -11,14 +11,11 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseEncoder;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
@@ -54,8 +51,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   /** Only a read reveals that the client has left, so reading continues up to this much. */
   private static final int MAX_PIPELINED_BYTES = 128 << 10;
 
-  private static final int PROBE_INTERVAL_MILLIS = 250;
-
   private static final int MESSAGE_OVERHEAD_BYTES = 64;
 
   private final Channel channel;
@@ -74,8 +69,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   private int pipelinedBytes;
   private volatile boolean hasPipelinedMessages;
   private @Nullable Request request;
-  private @Nullable Response dispatchedResponse;
-  private boolean isProbeScheduled;
+  private boolean isDispatched;
   private @Nullable Response sentResponse;
   private @Nullable Duration timeout;
   private long timeoutStartNanos;
@@ -163,42 +157,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
         .setAutoRead(
             pipelinedBytes < MAX_PIPELINED_BYTES
                 && (request == null || !request.getBody().isBufferFull()));
-    scheduleProbe();
-  }
-
-  private void scheduleProbe() {
-    if (pipelinedBytes >= MAX_PIPELINED_BYTES && !isProbeScheduled) {
-      isProbeScheduled = true;
-      Response waitingResponse = dispatchedResponse;
-      var _ =
-          channel
-              .eventLoop()
-              .schedule(
-                  () -> probeClient(waitingResponse), PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-    }
-  }
-
-  /**
-   * The end of the stream is behind unread input, so only a write reveals that the client has left:
-   * its host answers with a reset, and the next write fails. RFC 9110, section 15.2, makes clients
-   * skip an unexpected interim response.
-   */
-  private void probeClient(@Nullable Response waitingResponse) {
-    isProbeScheduled = false;
-    if (pipelinedBytes >= MAX_PIPELINED_BYTES
-        && channel.isWritable()
-        && waitingResponse != null
-        && waitingResponse.tryReserveInterimResponse()) {
-      sendContinue();
-    }
-    scheduleProbe();
-  }
-
-  /** Thread-safe. */
-  void sendContinue() {
-    var _ =
-        channel.writeAndFlush(
-            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
   }
 
   /**
@@ -276,7 +234,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
           return;
         }
         request = null;
-        dispatchedResponse = null;
         sentResponse = null;
         startTimeout(IDLE_TIMEOUT);
       }
@@ -287,6 +244,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
       pipelinedBytes -= estimateBytes(message);
       if (message instanceof HttpRequest head) {
         request = new Request(head, this);
+        isDispatched = false;
         timeout = null;
       }
       if (message instanceof HttpContent content) {
@@ -304,9 +262,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     if (current != null && !isInputOpen) {
       current.getBody().endInput();
     }
-    if (current != null && dispatchedResponse == null) {
-      dispatchedResponse = new Response(current, this);
-      dispatcher.accept(current, dispatchedResponse);
+    if (current != null && !isDispatched) {
+      isDispatched = true;
+      dispatcher.accept(current, new Response(current, this));
     }
     if (!isInputOpen && (current == null || sentResponse != null)) {
       closeChannel();

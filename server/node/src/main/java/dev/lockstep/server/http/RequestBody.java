@@ -8,9 +8,12 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.server.service.Limits;
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.InputStream;
 import java.time.Duration;
@@ -143,7 +146,11 @@ final class RequestBody {
   private @Nullable ByteBuf awaitChunk() {
     if (isAwaitingContinue) {
       isAwaitingContinue = false;
-      connection.sendContinue();
+      var _ =
+          connection
+              .getChannel()
+              .writeAndFlush(
+                  new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
     while (true) {
       events.drainPermits();

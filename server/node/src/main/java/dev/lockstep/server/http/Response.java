@@ -27,7 +27,6 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,13 +39,6 @@ final class Response {
   private static final int EXPECTED_HEAD_LENGTH = 256;
   private static final byte[] NO_CONTENT = {};
 
-  private enum State {
-    PENDING,
-    HAS_INTERIM_RESPONSE,
-    STARTED
-  }
-
-  private final AtomicReference<State> state = new AtomicReference<>(State.PENDING);
   private final Request request;
   private final HttpConnection connection;
   private final HttpHeaders headers = new DefaultHttpHeaders();
@@ -126,16 +118,6 @@ final class Response {
   }
 
   /**
-   * Returns whether the event loop may write an interim response now. If so, this response goes
-   * through the loop too, and so follows it. Thread-safe.
-   */
-  boolean tryReserveInterimResponse() {
-    return request.getHead().protocolVersion().equals(HttpVersion.HTTP_1_1)
-        && (state.compareAndSet(State.PENDING, State.HAS_INTERIM_RESPONSE)
-            || state.get() == State.HAS_INTERIM_RESPONSE);
-  }
-
-  /**
    * Sends the rest without blocking, or closes the connection if a stream was not closed.
    *
    * @param listener runs when the write has succeeded or failed
@@ -149,8 +131,7 @@ final class Response {
           listener.run();
         };
     Object lastMessage = createLastMessage();
-    if (state.getAndSet(State.STARTED) == State.PENDING
-        && lastMessage instanceof ByteBuf bytes
+    if (lastMessage instanceof ByteBuf bytes
         && keepsAlive
         && request.getBody().isComplete()
         && !HttpUtil.is100ContinueExpected(request.getHead())
@@ -226,7 +207,6 @@ final class Response {
   }
 
   private HttpResponse createHead() {
-    state.set(State.STARTED);
     setConnectionHeader();
     return new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, headers);
   }
