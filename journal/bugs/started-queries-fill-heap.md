@@ -27,16 +27,18 @@ That bound alone did not make the tester's scenario pass: in six of six runs, on
 | Following commits decodes the files of each changed table on its own thread. | With one or two queries running, about 13 carriers were runnable. |
 | Requests wait [unread in their sockets](flooded-node-refuses-late.md#what-remains), where no timeout applies. Clients open more connections meanwhile. | In one run, 25 sockets became 1,493, and up to 1,182 had unread input. The loop's 33 profile samples were mostly system calls. |
 
-`StarvationLimit` addresses these causes. The process is starved if it gets less than a sixteenth of a core for each mounted carrier, for 1 s. Then:
+`StarvationLimit` addresses these causes. The process is starved if it gets less than a sixteenth of a core for each mounted carrier, and less than half a core in all, for 1 s. Then:
 
-- The limit on started queries falls to a quarter every 500 ms, down to one, whether or not a carrier is idle. It doubles in each other 500 ms.
-- While that limit applies, the node prepares no files ahead of queries, and new connections get [spare event loops](flooded-node-refuses-late.md).
+- Once the node [refuses a query anyway](starvation-limit-refuses-ordinary-queries.md), the limit on started queries falls to a quarter every 500 ms, down to one, whether or not a carrier is idle.
+  It doubles in each 500 ms without starvation, or with at most three refusals for each start. A query counts for at most 2 s.
+- Until 6 s after the starvation, the node prepares no files ahead of queries, and new connections get [spare event loops](flooded-node-refuses-late.md).
 
-The scenario then held: every probe of the starved node got 429, and the first probe on a whole core succeeded.
+The scenario then held: every probe of the starved node got a response, and the first probe on a whole core succeeded.
 
 ## What remains
 
 A collection that starts late still lets the heap fill once. In that run, it stalled the event loops for 10 s, so one refusal took about 12 s.
+That run's limit did not wait for a refusal. With that wait, 216 queries ran before the limit applied, and a collection left 938 MiB.
 
 Without starvation, the bound of 16 MiB for each query still lapses while a carrier is idle. A bound that ignores idle carriers would let a few slow clients block all queries.
 
@@ -55,7 +57,7 @@ A starved node answers few queries, and its full limit returns within 6 s. A can
 
 ## Tests
 
-`QueryQueueTest.boundsParkedQueriesOnlyWhileCarriersAreBusy`, `boundsStartedQueriesByHeapWhateverThePermitCount`, `startsFewQueriesWhileStarvedThoughACarrierIsIdle` and `limitsNothingOnABusyIdlePausedOrBlockedNode`.
+`QueryQueueTest.boundsParkedQueriesOnlyWhileCarriersAreBusy`, `boundsStartedQueriesByHeapWhateverThePermitCount`, `startsFewQueriesWhileStarvedThoughACarrierIsIdle`, `limitsAStarvedNodeThatRefusesQueries` and `limitsNothingOnABusyIdlePausedOrBlockedNode`.
 
 Expected to fail: `QueryQueueTest.boundsStartedQueriesByHeapWhileACarrierIsIdle` shows the lapse of the bound, and `RefusalBacklogTest` the wait in the sockets.
 No small test shows the collector's stalls, which depend on the kernel's scheduling.

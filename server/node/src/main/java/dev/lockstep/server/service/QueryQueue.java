@@ -75,13 +75,15 @@ public final class QueryQueue implements AutoCloseable {
     }
   }
 
+  private record Turn(RunPermits.Permit permit, Runnable endListener) {}
+
   /** Not a record, because the queue needs identity. */
   private static final class Query {
-    final Consumer<RunPermits.Permit> starter;
+    final Consumer<Turn> starter;
     final Consumer<LockstepException> refusalHandler;
     TenantShare tenant = TenantShare.UNATTRIBUTED;
 
-    Query(Consumer<RunPermits.Permit> starter, Consumer<LockstepException> refusalHandler) {
+    Query(Consumer<Turn> starter, Consumer<LockstepException> refusalHandler) {
       this.starter = starter;
       this.refusalHandler = refusalHandler;
     }
@@ -178,21 +180,21 @@ public final class QueryQueue implements AutoCloseable {
       Supplier<TenantShare> tenant, Runnable handler, Consumer<LockstepException> refusalHandler) {
     admitQuery(
         tenant,
-        new Query(permit -> threads.execute(() -> runHandler(permit, handler)), refusalHandler));
+        new Query(turn -> threads.execute(() -> runHandler(turn, handler)), refusalHandler));
   }
 
   /** Like {@link #submitQuery}, on the caller's thread. Throws the refusal. */
   public <T> T runQuery(Supplier<TenantShare> tenant, Supplier<T> query) {
-    CompletableFuture<RunPermits.Permit> turn = new CompletableFuture<>();
-    admitQuery(tenant, new Query(turn::complete, turn::completeExceptionally));
-    RunPermits.Permit permit = Futures.await(turn);
+    CompletableFuture<Turn> pendingTurn = new CompletableFuture<>();
+    admitQuery(tenant, new Query(pendingTurn::complete, pendingTurn::completeExceptionally));
+    Turn turn = Futures.await(pendingTurn);
     try {
-      if (!permit.tryClaim()) {
+      if (!turn.permit().tryClaim()) {
         throw createRefusal();
       }
       return query.get();
     } finally {
-      releasePermit(permit);
+      releasePermit(turn);
     }
   }
 
@@ -215,9 +217,9 @@ public final class QueryQueue implements AutoCloseable {
       if (permits.getHeldCount() == permitCount) {
         permits.revokePermits();
       }
-      RunPermits.Permit permit = tryAcquirePermit(query);
-      if (permit != null) {
-        query.starter.accept(permit);
+      Turn turn = tryAcquirePermit(query);
+      if (turn != null) {
+        query.starter.accept(turn);
         return;
       }
     }
@@ -229,27 +231,29 @@ public final class QueryQueue implements AutoCloseable {
     }
   }
 
-  private void runHandler(RunPermits.Permit permit, Runnable handler) {
+  private void runHandler(Turn turn, Runnable handler) {
     try {
-      if (permit.tryClaim()) {
+      if (turn.permit().tryClaim()) {
         handler.run();
       }
     } finally {
-      releasePermit(permit);
+      releasePermit(turn);
     }
   }
 
-  private RunPermits.@Nullable Permit tryAcquirePermit(Query query) {
+  private @Nullable Turn tryAcquirePermit(Query query) {
     RunPermits.Permit permit = permits.tryAcquire(() -> refuseQuery(query));
-    if (permit != null) {
-      startedCount.incrementAndGet();
+    if (permit == null) {
+      return null;
     }
-    return permit;
+    startedCount.incrementAndGet();
+    return new Turn(permit, starvationLimit.recordStart());
   }
 
-  private void releasePermit(RunPermits.Permit permit) {
+  private void releasePermit(Turn turn) {
     startedCount.decrementAndGet();
-    permit.release();
+    turn.endListener().run();
+    turn.permit().release();
     refillIfDue();
   }
 
@@ -278,7 +282,7 @@ public final class QueryQueue implements AutoCloseable {
     if (!isClosed) {
       eventLoop.scheduleTask(this::expireUnstartedQueries, EXPIRY_INTERVAL);
       permits.expireUnclaimed(START_TIMEOUT);
-      starvationLimit.takeSample(startedCount.get());
+      starvationLimit.takeSample();
     }
   }
 
@@ -292,12 +296,12 @@ public final class QueryQueue implements AutoCloseable {
       expired = queries.removeExpired(_ -> true);
       while (true) {
         Query next = queries.findFirst(this::canStartQuery);
-        RunPermits.Permit permit = next == null ? null : tryAcquirePermit(next);
-        if (next == null || permit == null) {
+        Turn turn = next == null ? null : tryAcquirePermit(next);
+        if (next == null || turn == null) {
           break;
         }
         Query query = queries.removeFirst(next.tenant);
-        starts.add(() -> query.starter.accept(permit));
+        starts.add(() -> query.starter.accept(turn));
       }
       queuedCount = queries.size();
     } finally {
@@ -347,13 +351,14 @@ public final class QueryQueue implements AutoCloseable {
    * journal/bugs/started-queries-fill-heap.md.
    */
   private boolean isSaturated(boolean isHeaviestTenant) {
-    int weightedCount = startedCount.get() / (isHeaviestTenant ? 1 : 2);
-    return weightedCount >= starvationLimit.getLimit()
-        || (weightedCount >= maxStartedCount && areCarriersBusy.getAsBoolean());
+    int multiplier = isHeaviestTenant ? 1 : 2;
+    return starvationLimit.isReached(multiplier)
+        || (startedCount.get() >= multiplier * maxStartedCount && areCarriersBusy.getAsBoolean());
   }
 
   private void refuseQuery(Query query) {
     refusalCount.increment();
+    starvationLimit.recordRefusal();
     query.tenant.addUsedNanos(REFUSAL_NANOS);
     query.refusalHandler.accept(createRefusal());
   }

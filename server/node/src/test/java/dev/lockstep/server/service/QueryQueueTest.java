@@ -141,7 +141,9 @@ class QueryQueueTest {
   @Test
   void startsFewQueriesWhileStarvedThoughACarrierIsIdle() {
     QueryQueue smallHeapQueue = createSmallHeapQueue();
-    runWindows(smallHeapQueue, 2, /* newMountedCount= */ 17, /* usedCores= */ 0.2);
+    runWindows(smallHeapQueue, 1, /* newMountedCount= */ 17, /* usedCores= */ 0.2);
+    starvationLimit.recordRefusal();
+    runWindows(smallHeapQueue, 1, /* newMountedCount= */ 17, /* usedCores= */ 0.2);
 
     for (int index = 0; index < 100; index++) {
       smallHeapQueue.submitQuery(() -> tenant, () -> {}, _ -> {});
@@ -152,7 +154,71 @@ class QueryQueueTest {
 
     runWindows(smallHeapQueue, 3, /* newMountedCount= */ 1, /* usedCores= */ 1);
     runEventLoopRound();
-    assertThat(startedThreads).as("the limit doubles in each window").hasSize(8);
+    assertThat(startedThreads)
+        .as("the limit has doubled three times, beside one old query")
+        .hasSize(1 + 8);
+  }
+
+  @Test
+  void limitsNoQueryOfAStarvedNodeThatRefusesNone() {
+    runWindows(queue, 20, /* newMountedCount= */ 5, /* usedCores= */ 0.2);
+
+    submitQueries(PERMIT_COUNT);
+
+    assertThat(startedThreads).hasSize(PERMIT_COUNT);
+    assertThat(starvationLimit.isActive()).isTrue();
+  }
+
+  @Test
+  void startsQueriesBesideOldStreamsWhileStarvedAndOverloaded() {
+    QueryQueue smallHeapQueue = createSmallHeapQueue();
+    smallHeapQueue.submitQuery(() -> tenant, () -> {}, _ -> {});
+    smallHeapQueue.submitQuery(() -> tenant, () -> {}, _ -> {});
+    startedThreads.clear();
+    for (int index = 0; index < 4; index++) {
+      starvationLimit.recordRefusal();
+      runWindows(smallHeapQueue, 1, /* newMountedCount= */ 5, /* usedCores= */ 0.2);
+    }
+    assertThat(starvationLimit.getLimit()).isOne();
+
+    smallHeapQueue.submitQuery(() -> tenant, () -> {}, _ -> {});
+
+    assertThat(startedThreads).hasSize(1);
+  }
+
+  @Test
+  void liftsTheLimitOfAStarvedNodeOnceItStartsAQuarterOfItsQueries() {
+    int initialLimit = starvationLimit.getLimit();
+    runWindows(queue, 1, /* newMountedCount= */ 5, /* usedCores= */ 0.2);
+    starvationLimit.recordRefusal();
+    runWindows(queue, 1, /* newMountedCount= */ 5, /* usedCores= */ 0.2);
+    assertThat(starvationLimit.getLimit()).isOne();
+
+    for (int index = 0; index < 12; index++) {
+      submitQueries(1);
+      runThreads();
+      starvationLimit.recordRefusal();
+      runWindows(queue, 1, /* newMountedCount= */ 5, /* usedCores= */ 0.2);
+    }
+
+    assertThat(starvationLimit.getLimit()).isEqualTo(initialLimit);
+  }
+
+  @Test
+  void limitsAStarvedNodeThatRefusesQueries() {
+    runWindows(queue, 1, /* newMountedCount= */ 5, /* usedCores= */ 0.2);
+    submitQueries(Admission.MAX_CONCURRENT_REQUESTS);
+
+    runWindows(queue, 1, /* newMountedCount= */ 5, /* usedCores= */ 0.2);
+
+    assertThat(starvationLimit.getLimit()).isOne();
+  }
+
+  @Test
+  void findsNoStarvationOnAWholeCoreWithManyCarriers() {
+    runWindows(queue, 20, /* newMountedCount= */ 32, /* usedCores= */ 1);
+
+    assertThat(starvationLimit.isActive()).isFalse();
   }
 
   @Test
