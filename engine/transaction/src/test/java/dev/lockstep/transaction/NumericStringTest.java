@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** DuckDB would round a string to the scale of the number beside it. */
 class NumericStringTest extends WarehouseTestBase {
@@ -68,6 +69,12 @@ class NumericStringTest extends WarehouseTestBase {
       warehouse.commit(
           BaseVersion.LATEST, new Operation.Restore(List.of(TableName.parse(TABLE)), version));
     }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/text-beside-number-is-rounded.md")
+  void comparesATextColumnByItsExactValue() {
+    assertThat(warehouse.query("SELECT id FROM fleet.t WHERE note = 0")).isEmpty();
   }
 
   @ParameterizedTest
