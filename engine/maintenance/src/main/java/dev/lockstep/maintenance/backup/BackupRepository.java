@@ -172,13 +172,16 @@ public final class BackupRepository implements AutoCloseable {
   }
 
   /** Throws {@code INVALID_REQUEST} if a store with a higher count has used this location. */
-  void raiseMoveCount(BackupIndex bound, long moveCount) {
+  void checkMoveCount(BackupIndex bound, long moveCount) {
     if (moveCount < bound.getMoveCount()) {
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST,
           "%s holds the backups of a warehouse that has moved from this store to another; choose an empty prefix"
               .formatted(store.getLocation()));
     }
+  }
+
+  void raiseMoveCount(BackupIndex bound, long moveCount) {
     if (moveCount > bound.getMoveCount()) {
       updateIndex(
           current ->

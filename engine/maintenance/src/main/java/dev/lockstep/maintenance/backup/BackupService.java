@@ -191,10 +191,13 @@ public final class BackupService {
   private List<IndexedBackup> bindRepository(BackupRepository repository) {
     String suffix = copyIdReader.get().map(copyId -> "/" + copyId).orElse("");
     BackupIndex index = repository.bindWarehouse(Warehouse.readId(context.catalog()) + suffix);
-    repository.raiseMoveCount(index, Warehouse.countMoves(context.store()));
+    long moveCount = Warehouse.countMoves(context.store());
+    repository.checkMoveCount(index, moveCount);
     LocationClaims claims = new LocationClaims(context.store(), repository);
     claims.checkClaim(index);
     claims.checkVersion(index, context.heads().readFromCatalog().version());
+    // A refused history must not lock out the location's owner.
+    repository.raiseMoveCount(index, moveCount);
     return index.getBackupsList();
   }
 

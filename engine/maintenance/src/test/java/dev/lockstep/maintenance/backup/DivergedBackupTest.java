@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.warehouse.CatalogRestore;
+import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.maintenance.MaintainedWarehouse;
@@ -72,6 +73,22 @@ class DivergedBackupTest extends BackupFixture {
     openStoreCopy(copy);
 
     assertThatThrownBy(this::createBackup).hasMessageContaining(REFUSAL);
+  }
+
+  @Test
+  void keepsTheLocationOpenAfterRefusingACopyThatHasMoved() {
+    InMemoryObjectStore original = warehouse.objects;
+    InMemoryObjectStore copy = copyStore();
+    createBackup();
+    var _ = Warehouse.recordMove(copy);
+    openStoreCopy(copy);
+    assertThatThrownBy(this::createBackup).hasMessageContaining(REFUSAL);
+    openStoreCopy(original);
+    writeRow(1);
+
+    createBackup();
+
+    assertRestoredRowCount(2);
   }
 
   @Test
