@@ -19,7 +19,7 @@ A node with a fifth of a core, four uploads and two paused streams refused 100 o
 - It counts only the queries that started in the current period of 2 s.
 - A process that gets half a core is not starved.
 
-The first load then got no 429, and the second one 429 in 100, whose rule was not identified.
+The first load then got no 429. The second got none in three runs and one in a fourth, whose rule was not identified.
 
 ## Failed attempts
 
