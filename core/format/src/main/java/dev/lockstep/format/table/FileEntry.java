@@ -60,9 +60,12 @@ public record FileEntry(
     return sequence == Sequences.getEndOfVersion(Sequences.getVersion(sequence));
   }
 
-  /** Returns whether compaction wrote the file for this entry, and did not just keep an input. */
+  /**
+   * Returns whether compaction wrote the file, and did not just keep an input. Only its output is
+   * newer than the version that it read. The id cannot tell, because a clone or restore changes it.
+   */
   public boolean isRewritten() {
-    return isCompacted() && objectVersion >= getAddedVersion();
+    return isCompacted() && objectVersion > Sequences.getVersion(sequence);
   }
 
   /** Returns about the stored size of the predicates among {@code entries}. */

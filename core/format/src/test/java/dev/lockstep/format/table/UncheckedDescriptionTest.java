@@ -20,6 +20,7 @@ class UncheckedDescriptionTest {
   private static final String STAGED_FILE = "data/01/23456789/0123456789abcdef.parquet";
   private static final String STAGED_PACK = "data/01/23456789/0123456789abcdef.pack";
   private static final long ID = Sequences.of(5, 0);
+  private static final long CLONED_ID = Sequences.of(9, 0);
   private static final long COMPACTED_SEQUENCE = Sequences.getEndOfVersion(4);
   private static final Bounds BOUNDS =
       new Bounds(Map.of(1, ColumnBounds.of(Value.ofLong(0), Value.ofLong(5), false)));
@@ -33,6 +34,8 @@ class UncheckedDescriptionTest {
             List.of(
                 new FileEntry(ID, ID, ID, 5, new EntryContent.Rows(file)),
                 new FileEntry(ID, COMPACTED_SEQUENCE, ID, 3, new EntryContent.Rows(file)),
+                new FileEntry(CLONED_ID, ID, ID, 5, new EntryContent.Rows(file)),
+                new FileEntry(CLONED_ID, COMPACTED_SEQUENCE, ID, 4, new EntryContent.Rows(file)),
                 new FileEntry(ID, ID, ID, 5, new EntryContent.EqualityDelete(file))))
         .map(entry -> FileEntry.fromProto(entry.toProto()).content().findFile().orElseThrow())
         .containsOnly(new DataFile(file.location(), 1, 1, List.of(1), List.of(), Bounds.UNKNOWN));
@@ -52,6 +55,8 @@ class UncheckedDescriptionTest {
     }
     entries.add(new FileEntry(ID, ID, ID, 5, new EntryContent.Rows(file), /* epochSecond= */ 1));
     entries.add(new FileEntry(ID, COMPACTED_SEQUENCE, ID, 5, new EntryContent.Rows(file)));
+    // A clone gives the output of a compaction a later id.
+    entries.add(new FileEntry(CLONED_ID, COMPACTED_SEQUENCE, ID, 5, new EntryContent.Rows(file)));
     entries.add(new FileEntry(ID, ID - 1, ID, 3, new EntryContent.EqualityDelete(file)));
 
     assertThat(entries).map(entry -> FileEntry.fromProto(entry.toProto())).isEqualTo(entries);
