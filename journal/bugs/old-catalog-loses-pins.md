@@ -26,3 +26,5 @@ If either repeats in every period, V must stay for good in the first (P8), and b
 
 **Tests.** `RetentionTest.keepsAPinThatAnOldCatalogLacks` failed without the fix. `keepsTheVersionOfAReadThatAnOldCatalogLacks` and `expiresAPinnedVersionWhileTheCatalogConnectionKeepsChanging` cover the collector.
 `keepsTheVersionOfAReadJustBeforeTheCatalogIsLost` was expected to fail, and passes. `keepsTheVersionOfAReadJustBeforeTheCatalogAndItsNodeAreLost` is expected to fail.
+
+Two cases of `RetentionTest` run with a new and with a running collector. For a while they had only the new one, and passed with a broken incremental branch of `backUpPins` (atkrestore-4, found by an independent tester, a model).

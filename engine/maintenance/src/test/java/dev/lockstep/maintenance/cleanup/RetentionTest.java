@@ -424,26 +424,30 @@ class RetentionTest {
     assertThat(warehouse.listKeys("pins/")).isEmpty();
   }
 
-  @Test
-  void pinsWhileTheStoreRefusesWritesAndStoresThePinLater() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pinsWhileTheStoreRefusesWritesAndStoresThePinLater(boolean hasCollectorRun) {
     loseCatalogWrites(
         () -> {
+          Retention collector = startCollector(hasCollectorRun);
           try (SnapshotResolver resolver = warehouse.startResolver(openWithFailingPuts())) {
             assertThat(resolver.createPin(new VersionSelector.Exact(oldVersion)).version())
                 .isEqualTo(oldVersion);
           }
-          startNode(null).rotateIfDue();
+          collector.rotateIfDue();
         });
 
     assertThat(isRetained(oldVersion)).isTrue();
   }
 
-  @Test
-  void keepsTheVersionOfAReadThatAnOldCatalogLacks() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheVersionOfAReadThatAnOldCatalogLacks(boolean hasCollectorRun) {
     loseCatalogWrites(
         () -> {
+          Retention collector = startCollector(hasCollectorRun);
           readOldVersionOnLostNode();
-          startNode(null).rotateIfDue();
+          collector.rotateIfDue();
         });
 
     assertThat(isRetained(oldVersion)).isTrue();
@@ -477,6 +481,15 @@ class RetentionTest {
     }
 
     assertThat(isRetained(oldVersion)).isFalse();
+  }
+
+  /** A collector that has run stores only the pins that are new since then. */
+  private Retention startCollector(boolean hasRun) {
+    Retention collector = startNode(null);
+    if (hasRun) {
+      collector.rotateIfDue();
+    }
+    return collector;
   }
 
   private void readOldVersion() {
