@@ -15,18 +15,18 @@ Tags and tokens change without a new version, and a restore selected by version 
 
 ## Fix
 
-`backup list` shows each backup's id, and `backup restore --backup-id` selects it. `--at-version` selects the last backup of that version, unless an earlier one has all its tags and more:
-a tag too many can be deleted again, while a missing one takes its rows along. The restore prints the id. Without a selector it takes the last backup, as before.
+`backup list` shows each backup's id, and `backup restore --backup-id` selects it. `--at-version` means the last backup of that version, and the restore prints the id.
 
 ## Failed attempts
 
-At first, `--at-version` always meant the last backup, so the user had to know that two backups of a version can differ. The first backup of a version would lose the tags that were created later.
+`--at-version` preferred an earlier backup that had all the tags of the last and more. That [guess was undone](at-version-guesses-earlier-backup.md).
+The first backup of a version would lose the tags that were created later.
 A union of the tags would restore a state that never existed, and two runs with different selectors could write different tags into one prefix.
 
 ## Tests
 
-`BackupTest.restoresAnEarlierBackupOfTheSameVersionByItsId` and `selectsTheLastBackupOfAVersionUnlessItOnlyLacksTags`. The reproduction holds unchanged.
+`BackupTest.restoresAnEarlierBackupOfTheSameVersionByItsId`. The reproduction passes `--at-version`, and so gets the last backup, without the tag. It holds with `--backup-id` instead.
 
 ## Cost
 
-`backup list` has one more column. `--at-version` reads the manifest of each backup of that version. If it selects an earlier one, the tokens, refusals and retention period are also those of that backup.
+`backup list` has one more column.

@@ -76,7 +76,7 @@ public final class BackupRestore {
    * Fills the empty catalog and the empty target.
    *
    * @param selector of the backups that it matches, the one that an earlier run has left incomplete
-   *     is used, or else the newest; see {@link #selectByTags} for several of one version
+   *     is used, or else the newest
    * @param accessWriter stores the backup's snapshot of the access log in the target
    */
   public Result restoreBackup(
@@ -150,32 +150,7 @@ public final class BackupRestore {
                       .map(BackupRestore::formatBackup)
                       .collect(Collectors.joining(", "))));
     }
-    return selector.version == null
-        ? Collections.max(matches, BackupRepository.VERSION_ORDER)
-        : selectByTags(matches);
-  }
-
-  /**
-   * Returns the last of the backups of one version, unless an earlier one has all its tags and
-   * more. Deleting a tag creates no version, and a backup without the tag lacks its rows.
-   */
-  private IndexedBackup selectByTags(List<IndexedBackup> backups) {
-    IndexedBackup selected = backups.getLast();
-    Map<String, Long> selectedTags = readTags(selected);
-    for (IndexedBackup earlier : backups.subList(0, backups.size() - 1).reversed()) {
-      Map<String, Long> tags =
-          BackupRepository.findReadable(() -> readTags(earlier)).orElse(Map.of());
-      if (tags.size() > selectedTags.size()
-          && tags.entrySet().containsAll(selectedTags.entrySet())) {
-        selected = earlier;
-        selectedTags = tags;
-      }
-    }
-    return selected;
-  }
-
-  private Map<String, Long> readTags(IndexedBackup backup) {
-    return repository.readBackup(backup).manifest().getTagsMap();
+    return Collections.max(matches, BackupRepository.VERSION_ORDER);
   }
 
   private Backup readSupportedBackup(IndexedBackup indexed) {

@@ -228,7 +228,7 @@ class BackupTest extends BackupFixture {
   }
 
   @Test
-  void selectsTheLastBackupOfAVersionUnlessItOnlyLacksTags() {
+  void selectsTheLastBackupOfAVersionWhateverItsTags() {
     long version = writeRow(0);
     BackupRestore.Selector selector = new BackupRestore.Selector(null, version);
     createBackup();
@@ -239,7 +239,7 @@ class BackupTest extends BackupFixture {
 
     warehouse.context.retention().deleteTag("audit");
     createBackup();
-    assertThat(getRestoredId(selector)).isEqualTo(3);
+    assertThat(getRestoredId(selector)).isEqualTo(4);
     assertThat(getRestoredId(NEWEST)).isEqualTo(4);
 
     warehouse.context.retention().createTag("other", version);

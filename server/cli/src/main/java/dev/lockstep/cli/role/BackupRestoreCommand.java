@@ -45,8 +45,7 @@ public final class BackupRestoreCommand implements Callable<Integer> {
   @Option(
       names = "--at-version",
       paramLabel = "N",
-      description =
-          "The version of a backup; of several, the last, unless an earlier one has its tags and more. Default: the highest.")
+      description = "The version of a backup; of several, the last. Default: the highest.")
   private @Nullable Long version;
 
   @Option(
