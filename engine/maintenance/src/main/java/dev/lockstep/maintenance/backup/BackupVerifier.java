@@ -11,6 +11,7 @@ import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.maintenance.proto.ImportedFile;
 import dev.lockstep.maintenance.proto.IndexedBackup;
+import dev.lockstep.maintenance.verification.FileVerifier;
 import dev.lockstep.maintenance.verification.VerificationReport;
 import dev.lockstep.maintenance.verification.Verifier;
 import dev.lockstep.storage.ObjectNotFoundException;
@@ -64,7 +65,9 @@ final class BackupVerifier {
             repository.getObjects(),
             scheduler,
             this::readListedVersions,
-            file -> currentGroup.copies.verifyCopies(file),
+            files ->
+                FileVerifier.verifyObject(
+                    repository.getObjects(), files, file -> currentGroup.copies.verifyCopies(file)),
             this::markObject,
             progressListener);
   }

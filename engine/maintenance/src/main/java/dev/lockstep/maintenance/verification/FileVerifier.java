@@ -28,7 +28,7 @@ public final class FileVerifier {
    *
    * @param importCheck checks an imported file
    */
-  static void verifyObject(
+  public static void verifyObject(
       ObjectStore store, Collection<FileLocation> files, Consumer<FileLocation> importCheck) {
     FileLocation first = files.iterator().next();
     if (first.isPacked()) {

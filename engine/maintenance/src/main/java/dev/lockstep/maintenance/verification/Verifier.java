@@ -68,7 +68,7 @@ public final class Verifier {
   private final ObjectStore store;
   private final Scheduler scheduler;
   private final Supplier<VersionSet> retainedReader;
-  private final Consumer<FileLocation> importCheck;
+  private final Consumer<Set<FileLocation>> objectCheck;
   private final Consumer<String> damageListener;
   private final Consumer<VerificationReport> progressListener;
 
@@ -91,20 +91,21 @@ public final class Verifier {
    * Creates a verifier.
    *
    * @param retainedReader returns the versions whose objects must still exist
-   * @param importCheck throws if an imported file is missing or corrupt; it runs concurrently
+   * @param objectCheck throws if the files of one object are missing or corrupt; it runs
+   *     concurrently
    * @param damageListener receives the key of each object that has a problem
    */
   public Verifier(
       ObjectStore store,
       Scheduler scheduler,
       Supplier<VersionSet> retainedReader,
-      Consumer<FileLocation> importCheck,
+      Consumer<Set<FileLocation>> objectCheck,
       Consumer<String> damageListener,
       Consumer<VerificationReport> progressListener) {
     this.store = store;
     this.scheduler = scheduler;
     this.retainedReader = retainedReader;
-    this.importCheck = importCheck;
+    this.objectCheck = objectCheck;
     this.damageListener = damageListener;
     this.progressListener = progressListener;
   }
@@ -123,11 +124,15 @@ public final class Verifier {
             context.store(),
             context.scheduler(),
             context.retention()::readRetainedVersions,
-            file ->
-                FileVerifier.verifyImported(
+            files ->
+                FileVerifier.verifyObject(
                     context.store(),
-                    FileVerifier.addBlockChecksums(context.store(), file),
-                    restoredContents.resolveKey(file)),
+                    files,
+                    file ->
+                        FileVerifier.verifyImported(
+                            context.store(),
+                            FileVerifier.addBlockChecksums(context.store(), file),
+                            restoredContents.resolveKey(file))),
             _ -> {},
             progressListener);
     VersionSet retained = context.retention().readRetainedVersions();
@@ -255,9 +260,7 @@ public final class Verifier {
           objects.stream()
               .map(
                   object ->
-                      CompletableFuture.runAsync(
-                          () -> FileVerifier.verifyObject(store, object.files, importCheck),
-                          scheduler))
+                      CompletableFuture.runAsync(() -> objectCheck.accept(object.files), scheduler))
               .toList();
       for (int i = 0; i < objects.size(); i++) {
         var check = checks.get(i);

@@ -6,11 +6,14 @@ import dev.lockstep.cli.option.ConfigValues;
 import dev.lockstep.cli.option.NodeConfigFile;
 import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.membership.Membership;
+import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.maintenance.verification.MissingObjects;
 import dev.lockstep.server.FormerStores;
 import dev.lockstep.server.StoreEndpoints;
+import dev.lockstep.server.auth.AccessLog;
 import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.s3.S3ObjectStore;
 import java.io.IOException;
@@ -44,6 +47,11 @@ final class CatalogSetStoreEndpointsCommand implements Callable<Integer> {
       description = "A node's config file with the new store-endpoints.")
   private Path nodeConfigFile;
 
+  @Option(
+      names = "--accept-data-loss",
+      description = "Skip the search for missing objects, if the former store has lost them too.")
+  private boolean acceptsDataLoss;
+
   @Override
   public Integer call() throws IOException {
     NodeConfigFile config = new NodeConfigFile(ConfigValues.readFile(nodeConfigFile));
@@ -54,6 +62,9 @@ final class CatalogSetStoreEndpointsCommand implements Callable<Integer> {
       checkNodesStopped(catalog);
       store.verifyAllEndpoints();
       Warehouse.checkCurrentStore(catalog, store);
+      if (!acceptsDataLoss) {
+        checkObjectsExist(catalog, store);
+      }
       List<URI> endpoints = StoreEndpoints.listVerified(store, storeConfig.endpoints());
       List<URI> failedEndpoints =
           FormerStores.markAsCopies(
@@ -72,6 +83,22 @@ final class CatalogSetStoreEndpointsCommand implements Callable<Integer> {
       output.printf("Recorded the store endpoints %s. Start the nodes.%n", endpoints);
     }
     return ExitCode.OK;
+  }
+
+  private static void checkObjectsExist(Catalog catalog, S3ObjectStore store) {
+    try {
+      AccessLog.checkStore(catalog, store);
+      MissingObjects.checkStore(catalog, store, SystemScheduler.INSTANCE);
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.DATA_CORRUPTED) {
+        throw e;
+      }
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "the new store is incomplete: %s; copy the prefix and the imported files while the nodes are stopped, or give --accept-data-loss if no store has the object"
+              .formatted(e.getMessage()),
+          e);
+    }
   }
 
   /** A running node would go on writing to the previous store. */

@@ -1,6 +1,7 @@
 package dev.lockstep.cli.role;
 
 import static dev.lockstep.cli.CommandResult.runCommand;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -12,11 +13,13 @@ import dev.lockstep.cli.option.ConfigValues;
 import dev.lockstep.cli.option.NodeConfigFile;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.storage.s3.S3ObjectStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,6 +74,40 @@ final class StoreMoveTest {
     assertThat(result.exitCode()).as(result.output()).isZero();
     cluster.awaitReady("node-0");
     assertCommits();
+  }
+
+  @Test
+  void refusesCopyThatLacksATokenATagOrAFile() throws Exception {
+    assertCommits();
+    runSuccessfully("sql", "--dir", directory, "CREATE TABLE d.t AS FROM range(1000000)");
+    runSuccessfully("token", "create", "reader", "--read", "d", "--dir", directory);
+    runSuccessfully("tag", "create", "audit", "--dir", directory);
+    cluster.stopProcess("node-0");
+
+    try (ObjectStore store = openStore(cluster)) {
+      for (String prefix : List.of("access/log/", "tags", "data/")) {
+        Map<String, byte[]> objects =
+            store
+                .streamObjects(prefix)
+                .map(ObjectSummary::key)
+                .collect(toMap(key -> key, store::getObject));
+        assertThat(store.deleteObjects(objects.keySet())).isEmpty();
+
+        CommandResult result = setStoreEndpoints();
+
+        assertThat(result.exitCode()).as(prefix).isOne();
+        assertThat(result.output()).contains("object " + prefix, "does not exist");
+        runSuccessfully(
+            "catalog",
+            "set-store-endpoints",
+            "--node-config",
+            getNodeConfigFile(),
+            "--accept-data-loss");
+        objects.forEach(store::putIfAbsent);
+      }
+    }
+
+    assertThat(setStoreEndpoints().exitCode()).isZero();
   }
 
   @Test
@@ -145,12 +182,19 @@ final class StoreMoveTest {
   }
 
   private CommandResult setStoreEndpoints() {
-    Path config = directory.resolve("config").resolve("node-0.properties");
-    return runCommand("catalog", "set-store-endpoints", "--node-config", config);
+    return runCommand("catalog", "set-store-endpoints", "--node-config", getNodeConfigFile());
+  }
+
+  private Path getNodeConfigFile() {
+    return directory.resolve("config").resolve("node-0.properties");
   }
 
   private void assertCommits() {
-    CommandResult result = runCommand("sql", "--dir", directory, "CREATE SCHEMA d");
+    runSuccessfully("sql", "--dir", directory, "CREATE SCHEMA d");
+  }
+
+  private static void runSuccessfully(Object... arguments) {
+    CommandResult result = runCommand(arguments);
     assertThat(result.exitCode()).as(result.output()).isZero();
   }
 

@@ -135,6 +135,13 @@ public final class AccessLog implements AutoCloseable {
     }
   }
 
+  /** Throws {@code DATA_CORRUPTED} if {@code store} lacks an acknowledged entry. Writes nothing. */
+  public static void checkStore(Catalog catalog, ObjectStore store) {
+    long sequence = AccessPointer.parseEntry(catalog.read(AccessPointer.PATH)).getSequence();
+    AccessObjects objects = new AccessObjects(store);
+    var _ = objects.readUpTo(objects.readLatest(AccessState.EMPTY), sequence);
+  }
+
   @Override
   public void close() {
     isClosed = true;
