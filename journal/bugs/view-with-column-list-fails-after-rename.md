@@ -20,3 +20,6 @@ The next fix recorded ids only for plain stars, and ignored an id if the text ha
 
 **The final fix.** DuckDB binds the view once with the old names of the kept columns and once with the current ones. A plan refers to columns by position, so the view means the same if the two are equal apart from their aliases. That replaces both rules, and costs two plans for each shape after a rename.
 `followsARenamedColumnWhoseNameItTakesFromAnotherTable` failed without it. `followsARenamedColumnThatItDoesNotSelectByName` covers patterns and joins by name; `failsAfterARenameIfItAlsoSelectsColumnsByName`, `failsIfAColumnThatItFiltersSwapsItsName` and `failsIfANewColumnTakesTheNameOfARenamedOne` check the refusals.
+
+**A regression of the final fix** (atkduck-4, rank 3; found by an independent tester, a model, testing the fixes of queries). A view over `a NATURAL JOIN a b` lost its rows after `x` was renamed and a new `x` was added: the new column was a key in both plans, and its name hid it from the check of added columns. Two tables that both changed so had the same effect.
+A view with `NATURAL` now fails once a source has a new column with the old name of a renamed one, even if that is no key. `failsIfANewColumnWithARenamedOnesNameBecomesANaturalKey` failed without the fix.

@@ -347,6 +347,22 @@ class ViewSignatureTest extends EndpointTestBase {
     assertThatThrownBy(() -> queryInEngine("SELECT q FROM v")).hasMessageContaining(LOST_MEANING);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"r NATURAL JOIN r other", "r NATURAL JOIN s"})
+  void failsIfANewColumnWithARenamedOnesNameBecomesANaturalKey(String join) throws SQLException {
+    executeInEngine("CREATE TABLE r AS SELECT 1 AS k, 2 AS n");
+    executeInEngine("CREATE TABLE s AS FROM r");
+    executeInEngine("CREATE VIEW v(p, q) AS SELECT * FROM " + join);
+    executeInEngine("ALTER TABLE r RENAME COLUMN n TO amount");
+    executeInEngine("ALTER TABLE s RENAME COLUMN n TO amount");
+    assertThat(queryInEngine("SELECT q FROM v")).containsExactly("2");
+
+    executeInEngine("ALTER TABLE r ADD COLUMN n INTEGER");
+    executeInEngine("ALTER TABLE s ADD COLUMN n INTEGER");
+
+    assertThatThrownBy(() -> queryInEngine("SELECT q FROM v")).hasMessageContaining(LOST_MEANING);
+  }
+
   @Test
   void followsARenamedColumnThatItReadsByPosition() throws SQLException {
     createTables();

@@ -309,6 +309,9 @@ final class ViewColumns {
     Optional<String> originalPlan = planner.apply(restored);
     if (originalPlan.isEmpty()
         || !originalPlan.equals(planner.apply(current))
+        // A new column with the old name of a renamed one is a key in both plans.
+        || (identifiers.contains("natural")
+            && restored.values().stream().anyMatch(ViewColumns::repeatsName))
         || current.keySet().stream()
             .anyMatch(
                 name ->
@@ -320,6 +323,10 @@ final class ViewColumns {
           "it selects columns of %s by name, and some have other names"
               .formatted(current.keySet()));
     }
+  }
+
+  private static boolean repeatsName(List<Field> columns) {
+    return columns.stream().map(Field::name).distinct().count() < columns.size();
   }
 
   private static String renderRelation(List<Field> columns) {
