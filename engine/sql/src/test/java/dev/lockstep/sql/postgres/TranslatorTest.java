@@ -3,7 +3,13 @@ package dev.lockstep.sql.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.sql.lexer.Lexer;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -12,6 +18,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The form and the cost of a translation. The differential test checks its values. */
 class TranslatorTest {
@@ -56,6 +64,37 @@ class TranslatorTest {
     assertThatThrownBy(() -> translateCondition((item + " > 0 AND ").repeat(100) + "true"))
         .hasMessageContaining("the expressions of the statement translate to more than");
     assertThat(environment.reservedBytes).isGreaterThan(64 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sum(p.n::float8)", "avg(p.n::float8)"})
+  void runsASubqueryOfAFloatAggregateOnceForEachKey(String value) throws SQLException {
+    assertThat(numbersOuterRows(value)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/checked-subquery-runs-for-each-row.md",
+      withExceptions = AssertionError.class)
+  void runsASubqueryWithFloatArithmeticOnceForEachKey() throws SQLException {
+    assertThat(numbersOuterRows("avg(p.n::float8) * 1.1")).isFalse();
+  }
+
+  /** DuckDB joins a volatile subquery by the number of the outer row, which a window computes. */
+  private boolean numbersOuterRows(String value) throws SQLException {
+    String sql = translateCondition("0 < (SELECT %s FROM t p WHERE p.n = t.n)".formatted(value));
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE t (n INTEGER)");
+      try (ResultSet plan =
+          statement.executeQuery(
+              "SELECT json_serialize_plan(%s, optimize := false)::VARCHAR"
+                  .formatted(SqlLiterals.quote(sql)))) {
+        assertThat(plan.next()).isTrue();
+        assertThat(plan.getString(1)).contains("LOGICAL_AGGREGATE_AND_GROUP_BY");
+        return plan.getString(1).contains("LOGICAL_WINDOW");
+      }
+    }
   }
 
   private String translateCondition(String condition) {

@@ -410,14 +410,16 @@ final class AggregateRules {
         call.context().cast(fraction, DOUBLE));
   }
 
-  /** Returns {@code result}, which fails if {@code bound} is infinite. */
+  /**
+   * Returns {@code result}, which fails if {@code bound} is infinite. A cast raises the error,
+   * since the volatile {@code error} would make a correlated subquery run for each outer row.
+   */
   private static Expression checkOverflow(Expression result, Expression bound) {
+    String error =
+        "SQLSTATE 22003: value out of range: overflow, or an infinite input; filter with isfinite";
     return Expression.of(
-        failIf(
-                "isinf(%2$s)",
-                "22003: value out of range: overflow, or an infinite input; filter with isfinite",
-                "%1$s")
-            .formatted(result, bound),
+        "CASE WHEN CAST(CASE WHEN isinf(%s) THEN '%s' END AS INTEGER) IS NULL THEN %s END"
+            .formatted(bound, error, result),
         DOUBLE);
   }
 }

@@ -1,0 +1,26 @@
+package dev.lockstep.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A correlated sum or average of doubles reports the overflow of only the groups that it reads. */
+class FloatAggregateTest extends EndpointTestBase {
+  @ParameterizedTest
+  @ValueSource(strings = {"sum", "avg"})
+  void failsOnlyForTheKeyWhoseAggregateOverflows(String function) throws SQLException {
+    execute("CREATE TABLE amounts (k integer, x double precision)");
+    execute("INSERT INTO amounts VALUES (1, 2.5), (2, 1e308), (2, 1e308)");
+    // The text of a double makes the statement run in DuckDB.
+    for (String cast : new String[] {"", "::text"}) {
+      String sql =
+          "SELECT (SELECT %s(x) FROM amounts p WHERE p.k = a.k)%s FROM amounts a WHERE "
+              .formatted(function, cast);
+
+      assertThat(query(sql + "a.x < 3")).containsExactly("2.5");
+      assertSqlState("22003", () -> query(sql + "a.x > 3"));
+    }
+  }
+}
