@@ -106,9 +106,22 @@ class NumericStringTest extends WarehouseTestBase {
           SELECT min(x), max(s) FROM (VALUES (1.25, 'a'), ('0.25', '0.002'), ('0.001', '0.001')) v(x, s) => [0.001|a]
           SELECT id * CASE WHEN true THEN '0.25' ELSE 1.0 END, coalesce(note, '0.25') FROM fleet.t WHERE id = 3 => [0.75|0.25]
           SELECT amount - greatest(-1.00, '-0.001') FROM fleet.t WHERE id = 1 => [0.001]
+          SELECT lag(amount, 1, '0.005') OVER (ORDER BY id) FROM fleet.t ORDER BY id => [0.005, 0.000, 0.010]
+          SELECT lead(id, 2, '0.5') OVER w, lead(id, 2, '7') OVER w FROM fleet.t WINDOW w AS (ORDER BY id) ORDER BY id => [3.0|3, 0.5|7, 0.5|7]
+          SELECT lag(sum(amount), 1, '0.005') OVER (ORDER BY id) FROM fleet.t GROUP BY id ORDER BY id => [0.005, 0.000, 0.010]
+          SELECT "lag(amount, 1, '0.005') OVER ()" FROM (SELECT lag(amount, 1, '0.005') OVER () FROM fleet.t WHERE id = 1) => [0.005]
           """)
   void keepsTheDecimalsInAnExpression(String sql, String expected) {
     assertThat(warehouse.query(sql)).hasToString(expected);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/lag-rounds-its-default.md",
+      withExceptions = AssertionError.class)
+  void keepsTheDecimalsOfANumericDefaultOfLag() {
+    assertThat(warehouse.query("SELECT lag(amount, 1, 0.005) OVER () FROM fleet.t WHERE id = 1"))
+        .containsExactly("0.005");
   }
 
   @Test

@@ -1,6 +1,8 @@
 package dev.lockstep.query.sql;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Sets;
 import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.ColumnType;
@@ -13,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -121,7 +124,26 @@ public final class NumericStrings {
       BigDecimal number = parseFraction(Ast.getText(literal, "text")).orElseThrow();
       literal.put("kind", "NUMERIC").put("text", number.toPlainString());
     }
+    Set<JsonNode> convertedLiterals = Sets.newIdentityHashSet();
+    convertedLiterals.addAll(literals);
+    for (ObjectNode node : Ast.listNodes(query)) {
+      if (Ast.getFunctionName(node).matches("lag|lead")
+          && convertedLiterals.contains(node.at("/arguments/2/expression/literal"))) {
+        widenShiftedValue(execution, node);
+      }
+    }
     nameRestorer.run();
     return Ast.formatQuery(execution, query);
+  }
+
+  /** lag and lead cast their default to the type of their value, so that gets the common type. */
+  private static void widenShiftedValue(Execution execution, ObjectNode call) {
+    ObjectNode value =
+        Ast.parse(execution, "SELECT CASE WHEN false THEN 0 END").withObject("/select_list/0");
+    value
+        .withObject("/case_checks/0")
+        .set("then_expr", call.at("/arguments/2/expression").deepCopy());
+    value.set("else_expr", call.at("/arguments/0/expression"));
+    call.withObject("/arguments/0").set("expression", value);
   }
 }
