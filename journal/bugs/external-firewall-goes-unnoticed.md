@@ -34,6 +34,6 @@ history-4, rank 2. Found by: an independent tester (a model), testing the core.
 **Fix.** `ResignationPolicy` needs a standby that confirms a write to the store. For faults that this probe misses, such as a cut from the witnesses, a node does not resign again for 1 to 2 minutes, which doubles up to 30.
 A standby of 0.3.0 ignores the request for a write and counts as healthy, so only the backoff covers it.
 
-**Cost.** A faulty node that regains the role during its backoff keeps it until the backoff ends, unless a majority replaces it. If no PUT takes less than 0.5 s, no node resigns, just as no standby replaces a live sequencer then.
+**Cost.** A faulty node that regains the role during its backoff keeps it until the backoff ends, unless a majority replaces it. If no PUT takes less than 3 s, no node resigns.
 
 **Tests.** `UnreachableSequencerTest.doesNotResignToStandbyWithoutStore` and `doesNotResignAgainAfterItsSuccessorHasFailed`.

@@ -33,8 +33,18 @@ history-3, rank 2. Found by: an independent tester (a model), testing the core.
 An error that is not retryable, such as a proxy's 413, ended the term before any comparison, and the node took the next epoch at once. All writers resent together, which formed the next large pack: 20 of 480 commits succeeded, beside two healthy standbys.
 After such a term the node now resigns, within the [limits of `ResignationPolicy`](external-firewall-goes-unnoticed.md#a-bug-in-the-first-fix). Without a healthy standby it takes the next epoch at once, as before.
 
-If all nodes get the error, each resigns once per backoff, which can pause commits for 3 s, and the large packs keep failing. Smaller batches after such a term were rejected on paper: the same limit also refuses large commits and compaction.
+If all nodes get the error, each resigns once per backoff, which can pause commits for 3 s, and the large packs [keep failing](put-size-limit-ends-every-term.md). Smaller batches after such a term were rejected on paper: the same limit also refuses large commits and compaction.
 Retrying the PUT until a standby has compared it was rejected too, because every such error would then stall commits for seconds.
+
+## Gaps in the second fix
+
+Found by: an independent tester (a model), testing the fixes of the core.
+
+- **The resigned node took the role back** (atkcore-2, rank 2). The released epoch went to a standby without a store. The resigned node and a healthy standby then raced to replace it, and the former could not resign again.
+  During its backoff, a node now waits 2 s before it replaces a live sequencer. That is the cost if it is the only standby. A dead sequencer is replaced as fast as before.
+  Test: `UnreachableSequencerTest.givesOtherStandbysTimeToReplaceItsFaultySuccessor`.
+- **No node resigned if PUTs took over 0.5 s** (atkcore-1, rank 3). A standby now has 3 s to confirm a write. The sequencer still waits at most 1 s, and uses a later answer at its next attempt within 10 s.
+  With such a store, a standby still does not replace a live successor that has lost the store. Test: `UnreachableSequencerTest.resignsToAStandbyWhoseWritesAreSlow`.
 
 ## Tests
 

@@ -50,6 +50,8 @@ class UnreachableSequencerTest {
   private final Multiset<String> reachabilityChecksByName = ConcurrentHashMultiset.create();
   private final Set<String> namesWithoutStore = ConcurrentHashMap.newKeySet();
   private volatile ErrorCode putErrorCode = ErrorCode.UNAVAILABLE;
+  private volatile Duration standbyPutLatency = Duration.ZERO;
+  private volatile long lastFirstProbeNanos;
   private volatile boolean isFirstSelfUnreachable;
   private volatile boolean isFirstUnreachableForPeers;
   private volatile boolean isStandbyCutOff;
@@ -182,6 +184,54 @@ class UnreachableSequencerTest {
   }
 
   @Test
+  void resignsToAStandbyWhoseWritesAreSlow() {
+    startNodes(Set.of());
+    standbyPutLatency = Duration.ofMillis(1_100);
+
+    isFirstUnreachableForPeers = true;
+
+    waitUntil(getNode(STANDBY)::isSequencer);
+    assertThat(Lease.readLatest(catalog).holder().name()).isEqualTo(STANDBY);
+  }
+
+  @Test
+  void givesOtherStandbysTimeToReplaceItsFaultySuccessor() {
+    startNodes(Set.of());
+    isFirstUnreachableForPeers = true;
+    waitUntil(getNode(STANDBY)::isSequencer);
+    isFirstUnreachableForPeers = false;
+    namesWithoutStore.add(STANDBY);
+
+    CompletableFuture<?> commit = startLargeCommit();
+    waitUntil(() -> Lease.readLatest(catalog).holder().name().equals(FIRST));
+
+    // A standby's last step before it decides on a takeover is a probe of the store.
+    assertThat(lastFirstProbeNanos).isNotZero();
+    assertThat(Duration.ofNanos(System.nanoTime() - lastFirstProbeNanos))
+        .isGreaterThan(Duration.ofSeconds(1));
+    assertThat(commit).succeedsWithin(Duration.ofSeconds(60));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/put-size-limit-ends-every-term.md",
+      withExceptions = AssertionError.class)
+  void keepsTheTermIfTheStoreRefusesOneCommitsPackOnAllNodes() {
+    startNodes(Set.of());
+    putErrorCode = ErrorCode.INTERNAL;
+    namesWithPutLimit.addAll(List.of(FIRST, STANDBY));
+    long epoch = Lease.readLatest(catalog).epoch();
+
+    CompletableFuture<?> commit = startLargeCommit();
+    waitUntil(() -> failedPutCountsByName.count(FIRST) > 0);
+    namesWithPutLimit.clear();
+    waitUntil(commit::isDone);
+    waitUntil(() -> startLargeCommit().handle((_, failure) -> failure == null).join());
+
+    assertThat(Lease.readLatest(catalog).epoch()).isEqualTo(epoch);
+  }
+
+  @Test
   void keepsSequencerWhileLargePutsOfAllNodesFail() {
     startNodes(Set.of());
     namesWithPutLimit.addAll(List.of(FIRST, STANDBY));
@@ -271,6 +321,11 @@ class UnreachableSequencerTest {
                 || (namesWithPutLimit.contains(name) && content.length > MAX_PUT_BYTES)) {
               failedPutCountsByName.add(name);
               throw new LockstepException(putErrorCode, "the PUT failed");
+            }
+            if (name.equals(STANDBY)) {
+              SystemScheduler.INSTANCE.sleep(standbyPutLatency);
+            } else if (name.equals(FIRST) && key.endsWith("probe.bin")) {
+              lastFirstProbeNanos = System.nanoTime();
             }
             super.putIfAbsent(key, content);
           }

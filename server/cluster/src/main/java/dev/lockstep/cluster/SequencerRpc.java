@@ -22,7 +22,7 @@ public final class SequencerRpc {
 
   /**
    * The event loop answers pings even while no handler can run, as when a disk blocks every carrier
-   * thread, so silence does not reveal that stall. A handler takes up to 2 s to test the store.
+   * thread, so silence does not reveal that stall. A handler takes up to 3 s to test the store.
    */
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
 

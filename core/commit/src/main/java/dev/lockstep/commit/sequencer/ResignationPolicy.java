@@ -10,6 +10,7 @@ import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.format.Messages;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +19,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a sequencer that suspects a fault of its own may hand its role to a standby. The
- * fault may be the standby's, or common to all nodes, so resignations are rare. Not thread-safe.
+ * fault may be the standby's, or common to all nodes, so resignations are rare. Only {@link
+ * #isInBackoff} is thread-safe.
  */
 final class ResignationPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(ResignationPolicy.class);
   private static final Backoff BACKOFF = new Backoff(Duration.ofMinutes(2), Duration.ofMinutes(30));
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+
+  /** It delays the next term. A later call uses the answers that take longer. */
+  private static final Duration MAX_PROBE_WAIT = Duration.ofSeconds(1);
+
+  private static final Duration MAX_PROBE_AGE = Duration.ofSeconds(10);
   private static final byte[] PROBE =
       SequencerRequest.newBuilder()
           .setExchangeClocks(true)
@@ -36,8 +42,13 @@ final class ResignationPolicy {
   private final SequencerTransport transport;
   private final Scheduler scheduler;
 
-  private @Nullable Deadline backoffEnd;
+  private volatile @Nullable Deadline backoffEnd;
   private int resignationCount;
+
+  /** The probes whose answers a call has not waited for. */
+  private List<CompletableFuture<Boolean>> probes = List.of();
+
+  private long probeStartNanos;
 
   ResignationPolicy(
       NodeIdentity identity,
@@ -52,10 +63,11 @@ final class ResignationPolicy {
 
   /** Returns whether this node should resign now, and if so records that it does. */
   boolean tryResign() {
-    if ((backoffEnd != null && !backoffEnd.hasPassed()) || !hasHealthyStandby()) {
+    if (isInBackoff() || !hasHealthyStandby()) {
       return false;
     }
-    if (backoffEnd != null && scheduler.hasElapsed(backoffEnd.nanos(), BACKOFF.maxDelay())) {
+    Deadline previousEnd = backoffEnd;
+    if (previousEnd != null && scheduler.hasElapsed(previousEnd.nanos(), BACKOFF.maxDelay())) {
       resignationCount = 0;
     }
     backoffEnd =
@@ -64,18 +76,34 @@ final class ResignationPolicy {
     return true;
   }
 
+  /** Returns whether this node has resigned so recently that it may not do so again. */
+  boolean isInBackoff() {
+    Deadline end = backoffEnd;
+    return end != null && !end.hasPassed();
+  }
+
   private boolean hasHealthyStandby() {
     try {
-      List<CompletableFuture<Boolean>> probes =
-          candidate.listStandbys().stream()
-              .filter(standby -> !standby.equals(identity))
-              .map(standby -> scheduler.startTask(() -> isHealthy(standby)))
-              .toList();
-      Deadline deadline = Deadline.createAfter(scheduler, PROBE_TIMEOUT);
-      return probes.stream()
-          .anyMatch(
-              probe ->
-                  scheduler.waitFor(probe, deadline.getRemaining()) && scheduler.getResult(probe));
+      if (probes.isEmpty() || scheduler.hasElapsed(probeStartNanos, MAX_PROBE_AGE)) {
+        probes =
+            candidate.listStandbys().stream()
+                .filter(standby -> !standby.equals(identity))
+                .map(standby -> scheduler.startTask(() -> isHealthy(standby)))
+                .toList();
+        probeStartNanos = scheduler.getNanos();
+      }
+      Deadline deadline = new Deadline(scheduler, probeStartNanos + MAX_PROBE_WAIT.toNanos());
+      List<CompletableFuture<Boolean>> unanswered = new ArrayList<>();
+      for (CompletableFuture<Boolean> probe : probes) {
+        if (!scheduler.waitFor(probe, deadline.getRemaining())) {
+          unanswered.add(probe);
+        } else if (scheduler.getResult(probe)) {
+          probes = List.of();
+          return true;
+        }
+      }
+      probes = unanswered;
+      return false;
     } catch (RuntimeException e) {
       LOG.debug("cannot list the standbys", e);
       return false;

@@ -81,9 +81,11 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     this.transport = transport;
     this.warmer = new StandbyWarmer(context, filterCache);
     this.storeProbe = new StoreProbe(context.store(), scheduler);
-    this.monitor = new SequencerMonitor(identity, candidate, locator, transport, storeProbe, peers);
     this.observer = new SequencerObserver(identity, locator, transport, scheduler);
     this.resignationPolicy = new ResignationPolicy(identity, candidate, transport, scheduler);
+    this.monitor =
+        new SequencerMonitor(
+            identity, candidate, locator, transport, storeProbe, peers, resignationPolicy);
   }
 
   /** Starts to compete for the epoch. Until then, every request is answered with "retry". */
@@ -136,7 +138,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     }
     if (request.hasExchangeClocks()) {
       return SequencerResponse.newBuilder()
-          .setIsStoreUnresponsive(request.getProbesStore() && !storeProbe.isStoreResponsive())
+          .setIsStoreUnresponsive(request.getProbesStore() && !storeProbe.isWriteConfirmed())
           .build();
     }
     // A caller that is turned away would sleep through the start.

@@ -48,6 +48,9 @@ final class SequencerMonitor {
    */
   private static final Duration MAX_RESET_DELAY = Duration.ofMillis(950);
 
+  /** The head start of the other standbys over a node that could not resign again. */
+  private static final Duration RESIGNED_NODE_DELAY = Duration.ofSeconds(2);
+
   private static final int MAX_OBSERVER_COUNT = 5;
 
   private enum Vote {
@@ -68,6 +71,7 @@ final class SequencerMonitor {
   private final StoreProbe storeProbe;
   private final PutComparison putComparison;
   private final ClusterPeers peers;
+  private final ResignationPolicy resignationPolicy;
   private final Scheduler scheduler;
 
   private @Nullable Outage outage;
@@ -82,7 +86,9 @@ final class SequencerMonitor {
       LeaseLocator locator,
       SequencerTransport transport,
       StoreProbe storeProbe,
-      ClusterPeers peers) {
+      ClusterPeers peers,
+      ResignationPolicy resignationPolicy) {
+    this.resignationPolicy = resignationPolicy;
     this.peers = peers;
     this.identity = identity;
     this.candidate = candidate;
@@ -120,6 +126,12 @@ final class SequencerMonitor {
     boolean isFailing = hasLostStore || (suspectedEpoch == lease.epoch() && hasMajority(lease));
     if (!isFailing || !storeProbe.isStoreResponsive()) {
       return Optional.empty();
+    }
+    if (resignationPolicy.isInBackoff()) {
+      scheduler.sleep(RESIGNED_NODE_DELAY);
+      if (locator.getLease(PROBE_INTERVAL).epoch() != lease.epoch()) {
+        return Optional.empty();
+      }
     }
     LOG.warn(
         "replacing sequencer epoch={}: node={} {}",

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 record StoreProbe(ObjectStore store, Scheduler scheduler) {
   private static final Duration REQUEST_INTERVAL = Duration.ofMillis(500);
   private static final int UNREACHABLE_REQUEST_COUNT = 4;
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(3);
 
   /** Several packets, because a path may lose only the large ones. */
   private static final int WRITE_BYTES = 16 << 10;
@@ -21,6 +22,13 @@ record StoreProbe(ObjectStore store, Scheduler scheduler) {
   /** Returns whether one write succeeds within 0.5 s. */
   boolean isStoreResponsive() {
     return sendRequests(() -> writeObject(WRITE_BYTES), 1);
+  }
+
+  /** Returns whether one write succeeds within 3 s, which is below the timeout of a probe's RPC. */
+  boolean isWriteConfirmed() {
+    CompletableFuture<?> write =
+        CompletableFuture.runAsync(() -> writeObject(WRITE_BYTES), scheduler);
+    return scheduler.waitFor(write, CONFIRMATION_TIMEOUT) && !write.isCompletedExceptionally();
   }
 
   /** Returns whether none of four reads succeeds within 2 s. */
