@@ -31,6 +31,13 @@ Every 4xx but 429 counted as a refusal of the header, so one `400 RequestTimeout
 A refusal now counts only if the same PUT without the header then succeeds, and a second copy is refused with the same status. Otherwise the signature gets `UNAVAILABLE`, and the next one repeats the check.
 Each PUT has its own key, and names the configured KMS key. A list of transient error codes was rejected, because it cannot be complete for an unknown store.
 
+## A gap in the second fix
+
+atkcore-5, rank 3. Found by: an independent tester (a model), testing the fixes of the core, with a mock.
+
+The check looked for the copy as soon as status 200 arrived, which a store may send before it copies. It now reads such a response to its end, and status 200 without an object gets `UNAVAILABLE`.
+Tests: `CopyCheckingSignerTest.signsNoUploadForAStoreThatSendsItsStatusBeforeItCopies` and `takesNoStatus200WithoutAnObjectForARefusal`.
+
 ## Cost
 
 Up to 11 store requests before a node's first signed upload. On a store that copies, a client needs credentials or sends its rows to a node.

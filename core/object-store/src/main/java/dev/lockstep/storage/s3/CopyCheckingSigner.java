@@ -2,6 +2,7 @@ package dev.lockstep.storage.s3;
 
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_IMPLEMENTED;
+import static java.net.HttpURLConnection.HTTP_OK;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Suppliers;
@@ -12,6 +13,8 @@ import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.RequestSigner;
 import dev.lockstep.storage.S3Config;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
@@ -35,9 +38,7 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
 public final class CopyCheckingSigner implements RequestSigner {
   private static final int HTTP_TOO_MANY_REQUESTS = 429;
 
-  /**
-   * {@code storedBytes} is empty if the PUT created no object, which status 200 does not exclude.
-   */
+  /** {@code storedBytes} is empty if the PUT created no object. */
   private record PutResult(int status, OptionalLong storedBytes) {}
 
   private final RequestSigner signer;
@@ -115,13 +116,26 @@ public final class CopyCheckingSigner implements RequestSigner {
           client
               .prepareRequest(HttpExecuteRequest.builder().request(request.build()).build())
               .call();
-      response.responseBody().ifPresent(AbortableInputStream::abort);
       int status = response.httpResponse().statusCode();
+      if (status == HTTP_OK) {
+        // A store may send this status before it copies, and end the body afterwards.
+        try (InputStream body =
+            response.responseBody().orElse(AbortableInputStream.createEmpty())) {
+          body.transferTo(OutputStream.nullOutputStream());
+        }
+      } else {
+        response.responseBody().ifPresent(AbortableInputStream::abort);
+      }
       if (status == HTTP_TOO_MANY_REQUESTS
           || (status >= HTTP_INTERNAL_ERROR && status != HTTP_NOT_IMPLEMENTED)) {
         throw new IOException("%s answered with status=%d".formatted(endpoint, status));
       }
-      return new PutResult(status, store.findSize(targetKey));
+      OptionalLong storedBytes = store.findSize(targetKey);
+      if (status == HTTP_OK && storedBytes.isEmpty()) {
+        throw new IOException(
+            "%s answered with status=200, but stored no object".formatted(endpoint));
+      }
+      return new PutResult(status, storedBytes);
     } finally {
       var _ = store.deleteObjects(List.of(targetKey));
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Strings;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.lockstep.common.ErrorCode;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +99,43 @@ class CopyCheckingSignerTest {
     while (!faultStatuses.isEmpty()) {
       assertThatThrownBy(() -> signRequest("PUT")).isInstanceOf(LockstepException.class);
     }
+
+    assertThatThrownBy(() -> signRequest("PUT"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void takesNoStatus200WithoutAnObjectForARefusal() {
+    server.removeContext("/");
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            boolean isCopy = exchange.getRequestHeaders().containsKey("x-amz-copy-source");
+            exchange.sendResponseHeaders(isCopy ? 200 : applyPut(exchange), -1);
+          }
+        });
+
+    assertThatThrownBy(() -> signRequest("PUT"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void signsNoUploadForAStoreThatSendsItsStatusBeforeItCopies() {
+    obeysCopySource = true;
+    server.removeContext("/");
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().flush();
+            if (exchange.getRequestHeaders().containsKey("x-amz-copy-source")) {
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(300));
+            }
+            var _ = applyPut(exchange);
+          }
+        });
 
     assertThatThrownBy(() -> signRequest("PUT"))
         .hasFieldOrPropertyWithValue("code", ErrorCode.PERMISSION_DENIED);
