@@ -42,6 +42,13 @@ Both have rank 2. Found by: an independent tester (a model), testing the core.
   Rejected: the node's own state as the bound. A node that had missed a deletion and a creation would acknowledge a deletion without effect.
   Tests: `JwtTest.keepsTheSuccessorOfAnIssuerWhoseSlowDeletionAnotherNodeHasStored` and `deletesAnIssuerThatWasCreatedAgainWhileTheNodeWasCutOff`.
 
+## A gap in the third fix
+
+atkcore-3, rank 3. Found by: an independent tester (a model), testing the fixes of the core.
+
+A node that had just missed an issuer's creation did not announce its deletion during a store fault, because it compared the issuer with its own outdated sequence number. It now uses that of the catalog's pointer.
+Test: `JwtTest.deletesAnIssuerWhoseCreationTheNodeHasMissedWhileTheStoreRefusesWrites`. A deletion that waits for the catalog can still [remove a later issuer](stalled-deletion-removes-later-issuer.md).
+
 ## Beside nodes of 0.3.0
 
 A limit remains during a rolling upgrade: an access change on a node of 0.3.0 drops the pending revocations from the pointer, and its snapshots lack the creation's sequence number.

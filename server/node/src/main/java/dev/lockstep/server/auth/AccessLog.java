@@ -198,7 +198,7 @@ public final class AccessLog implements AutoCloseable {
 
   /**
    * Like {@link #applyChange}, but takes effect even if the store is slow or fails. It never
-   * deletes an issuer that is created after this call has started.
+   * deletes an issuer that is created after this call has read the catalog.
    */
   void applyRevocation(PendingRevocation revocation) {
     CompletableFuture<PendingRevocation> latest = startRebase(revocation);
@@ -211,14 +211,17 @@ public final class AccessLog implements AutoCloseable {
             .handle((_, failure) -> failure == null)
             .completeOnTimeout(false, REVOCATION_WRITE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
             .join();
-    if (isStored || !revocation.appliesTo(getState())) {
+    // Only the catalog's pointer shows whether this node has missed the creation of an issuer.
+    PendingRevocation pending =
+        revocation.appliesTo(getState()) ? revocation : Futures.await(latest);
+    if (isStored || pending.isObsoleteIn(getState())) {
       Update update = Futures.await(write);
       if (update.refusal != null) {
         throw update.refusal;
       }
       return;
     }
-    pendingRevocations.addRevocation(revocation);
+    pendingRevocations.addRevocation(pending);
     scheduleRevocationRetry();
     CompletableFuture<?> announcement = latest.thenCompose(announcements::submitRequest);
     try {

@@ -50,6 +50,7 @@ import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JwtTest {
   private static final Principal ADMIN = new Principal("admin", Grants.ADMIN);
@@ -349,15 +350,7 @@ class JwtTest {
   @Test
   void deletesAnIssuerThatWasCreatedAgainWhileTheNodeWasCutOff() throws JOSEException {
     AtomicReference<CountDownLatch> catalogGate = new AtomicReference<>(new CountDownLatch(0));
-    Catalog gatedCatalog =
-        Reflection.newProxy(
-            Catalog.class,
-            (_, method, arguments) -> {
-              Uninterruptibles.awaitUninterruptibly(requireNonNull(catalogGate.get()));
-              return method.invoke(catalog, arguments);
-            });
-    AccessLog staleLog = createLog(gatedCatalog, objects, "store");
-    staleLog.loadState();
+    AccessLog staleLog = loadGatedLog(catalogGate);
     CountDownLatch outage = new CountDownLatch(1);
     catalogGate.set(outage);
     issuers.deleteIssuer(ADMIN, NAME);
@@ -370,6 +363,43 @@ class JwtTest {
     deletion.join();
 
     assertThat(issuers.listIssuers(ADMIN)).isEmpty();
+  }
+
+  @Test
+  void deletesAnIssuerWhoseCreationTheNodeHasMissedWhileTheStoreRefusesWrites()
+      throws JOSEException {
+    issuers.deleteIssuer(ADMIN, NAME);
+    AccessLog log = createLog(catalog, objects, "store");
+    PendingRevocation staleRevocation =
+        new PendingRevocation(/* isIssuer= */ true, NAME, log.readLatest().sequence());
+    issuers.createIssuer(ADMIN, defineIssuer("other", key.toPublicKey()));
+    failsPuts = true;
+
+    assertThatThrownBy(() -> log.applyRevocation(staleRevocation))
+        .hasMessageContaining("in effect");
+
+    assertRefused(startNode(catalog, "store"), signJwt(key, createClaims()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stalled-deletion-removes-later-issuer.md",
+      withExceptions = AssertionError.class)
+  void keepsAnIssuerThatIsCreatedWhileADeletionWaitsForTheCatalog() throws JOSEException {
+    AtomicReference<CountDownLatch> catalogGate = new AtomicReference<>(new CountDownLatch(0));
+    AccessLog staleLog = loadGatedLog(catalogGate);
+    CountDownLatch outage = new CountDownLatch(1);
+    catalogGate.set(outage);
+    CompletableFuture<?> deletion = startDeletion(new IssuerStore(staleLog));
+    TestCluster.waitUntil(
+        () -> staleLog.getPendingRevocations().containsIssuer(staleLog.getState(), NAME));
+    issuers.deleteIssuer(ADMIN, NAME);
+    issuers.createIssuer(ADMIN, defineIssuer("other", key.toPublicKey()));
+
+    outage.countDown();
+    TestCluster.waitUntil(deletion::isDone);
+
+    assertThat(issuers.listIssuers(ADMIN)).hasSize(1);
   }
 
   @Test
@@ -436,6 +466,20 @@ class JwtTest {
 
   private static AccessLog createLog(Catalog nodeCatalog, ObjectStore store, String address) {
     return new AccessLog(nodeCatalog, store, new FixedStoreIdentity(address), () -> 0);
+  }
+
+  /** Each catalog call of the log waits for the latch in {@code catalogGate}. */
+  private AccessLog loadGatedLog(AtomicReference<CountDownLatch> catalogGate) {
+    Catalog gatedCatalog =
+        Reflection.newProxy(
+            Catalog.class,
+            (_, method, arguments) -> {
+              Uninterruptibles.awaitUninterruptibly(requireNonNull(catalogGate.get()));
+              return method.invoke(catalog, arguments);
+            });
+    AccessLog log = createLog(gatedCatalog, objects, "store");
+    log.loadState();
+    return log;
   }
 
   private static CompletableFuture<?> startDeletion(IssuerStore store) {
