@@ -7,6 +7,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import dev.lockstep.server.json.JsonValues;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -16,6 +17,7 @@ import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 
 /** Formats result values as PostgreSQL does with DateStyle ISO. */
 public final class TextEncoder {
@@ -44,11 +46,15 @@ public final class TextEncoder {
           type == ScalarType.INTERVAL ? IntervalParser.parseInterval(text).toPostgresText() : text;
       case Long number -> number.toString();
       case Integer number -> number.toString();
-      case Double number -> formatFloat(number.toString(), FLOAT8_DIGITS);
+      case Double number ->
+          formatFloat(
+              formatShortest(number, Double.MIN_NORMAL, BigDecimal::doubleValue), FLOAT8_DIGITS);
       case Instant instant -> formatInstant(instant, zone);
       case BigDecimal number -> number.toPlainString();
       case Boolean flag -> flag ? "t" : "f";
-      case Float number -> formatFloat(number.toString(), FLOAT4_DIGITS);
+      case Float number ->
+          formatFloat(
+              formatShortest(number, Float.MIN_NORMAL, BigDecimal::floatValue), FLOAT4_DIGITS);
       case LocalDateTime timestamp -> formatTimestamp(timestamp, "");
       case LocalDate date -> formatDate(date);
       case LocalTime time -> appendTime(new StringBuilder(), time).toString();
@@ -87,6 +93,19 @@ public final class TextEncoder {
     return text.isEmpty() || Ascii.equalsIgnoreCase(text, "NULL") || ARRAY_SYNTAX.matchesAnyOf(text)
         ? '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"'
         : text;
+  }
+
+  /** Java prints at least two digits, although one can identify a subnormal number. */
+  private static String formatShortest(
+      Number number, double minNormal, ToDoubleFunction<BigDecimal> converter) {
+    double value = number.doubleValue();
+    if (value != 0 && Math.abs(value) < minNormal) {
+      BigDecimal rounded = new BigDecimal(value, new MathContext(1));
+      if (converter.applyAsDouble(rounded) == value) {
+        return rounded.toString();
+      }
+    }
+    return number.toString();
   }
 
   /** Keeps Java's shortest digits, but uses an exponent only where PostgreSQL does. */
