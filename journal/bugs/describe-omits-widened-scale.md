@@ -11,6 +11,6 @@
 
 **Fix.** The catalog widens the view. The probe replaces `DESCRIBE` with a selection of the same columns from the query. Signatures keep DuckDB's types, so stored ones stay valid.
 
-**Cost.** One more plan for each described view with decimals. Describing what a query would be refused for is refused too.
+**Cost.** One more plan for each described view with decimals, which is not cached: a repeated query of `information_schema.columns` over 500 such views takes 1.0 s instead of 0.05 s, unless it filters on `table_name` (atksql2-5, measured by an independent tester, a model). Describing what a query would be refused for is refused too.
 
 **Test.** `CommonDecimalTypeTest.describesTheLargestScale` failed without the fix.

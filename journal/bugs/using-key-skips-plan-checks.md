@@ -11,6 +11,6 @@
 
 **Fix.** The probe omits the clause, and reads `t` for `recurring.t` (`RecursionKeys`).
 
-**Cost.** The probe lacks the aggregates of the clause. One that can change a type, such as `sum`, is therefore refused beside decimals, and any stays refused beside JSON.
+**Cost.** The probe lacks the aggregates of the clause. One that can change a type, such as `sum`, is therefore refused beside decimals, and any stays refused beside JSON. A literal such as `0.5` counts as a decimal, and a stored view of that form is refused too.
 
 **Tests.** `CommonDecimalTypeTest.keepsTheLargestScaleBesideARecursionWithAKey` and `CorrelatedSubqueryTest.rewritesASubqueryBesideARecursionWithAKey` failed without the fix.

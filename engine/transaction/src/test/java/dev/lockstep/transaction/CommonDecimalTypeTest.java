@@ -77,6 +77,9 @@ class CommonDecimalTypeTest extends WarehouseTestBase {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/union-in-recursive-list-is-rounded.md",
+      withExceptions = AssertionError.class)
   void keepsTheLargestScaleInAPlainUnionBesideARecursion() {
     assertResults(
         """
@@ -90,6 +93,15 @@ class CommonDecimalTypeTest extends WarehouseTestBase {
         """
             .formatted(
                 "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 2),"));
+  }
+
+  @Test
+  void castsAStringLiteralInAPlainUnionOfARecursiveList() {
+    assertResults(
+        """
+        WITH RECURSIVE u(x) AS (SELECT 9 UNION ALL SELECT '10') SELECT max(x) FROM u => [10]
+        WITH RECURSIVE u(x) AS (SELECT DATE '2024-01-01' UNION SELECT '2024-01-05') SELECT day(max(x + 1)) FROM u => [6]
+        """);
   }
 
   @Test

@@ -194,41 +194,12 @@ final class TableReferences {
       if (Ast.hasType(query, "RECURSIVE_CTE_NODE")) {
         ((ObjectNode) query).put("cte_name", cte.generatedName());
         rewriteRecursiveCte(query, scope, extended);
-        if (cte.uses().isEmpty() && query.path("key_targets").isEmpty()) {
-          convertToUnion((ObjectNode) query);
-        }
       } else {
         rewrite(cte.definition(), scope);
       }
       scope = extended;
     }
     return scope;
-  }
-
-  /**
-   * DuckDB parses each union of a RECURSIVE list as a recursion, which casts its last operand to
-   * the types of the others. It leaves a union in a subquery alone.
-   */
-  private static void convertToUnion(ObjectNode recursion) {
-    boolean isAll = recursion.path("union_all").asBoolean();
-    ObjectNode union = recursion.objectNode().put("type", "SET_OPERATION_NODE");
-    union.put("setop_type", "UNION").put("setop_all", isAll);
-    union.set("cte_map", recursion.path("cte_map"));
-    JsonNode left = recursion.path("left");
-    // The parser merges a chain of equal operators.
-    boolean isChain =
-        Ast.getText(left, "setop_type").equals("UNION")
-            && left.path("setop_all").asBoolean() == isAll
-            && left.path("modifiers").isEmpty()
-            && left.at("/cte_map/map").isEmpty();
-    union
-        .putArray("children")
-        .addAll(isChain ? left.path("children").valueStream().toList() : List.of(left))
-        .add(recursion.path("right"));
-    ObjectNode select =
-        Ast.createSelect(recursion.objectNode().put("class", "STAR").put("type", "STAR"));
-    select.putObject("from_table").put("type", "SUBQUERY").putObject("subquery").set("node", union);
-    recursion.removeAll().setAll(select);
   }
 
   /** In the first term, the CTE's name still has its meaning of {@code outerScope}. */
