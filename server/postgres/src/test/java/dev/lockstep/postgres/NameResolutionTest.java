@@ -48,6 +48,7 @@ class NameResolutionTest extends EndpointTestBase {
           SELECT (SELECT k::text) FROM (SELECT 1 k) u RIGHT JOIN t USING (k) GROUP BY k ORDER BY 1 ==> 1 2 3
           SELECT (SELECT k::text) FROM (VALUES (2), (7)) v(x) LEFT JOIN (t JOIN t u USING (k)) ON x = k GROUP BY k ORDER BY 1 ==> 2 null
           SELECT y.n FROM t, LATERAL (SELECT n + 1 AS n) y ORDER BY 1 ==> 10 11 26
+          SELECT (r).n, b, j->>'k' FROM t, LATERAL (VALUES (t, t.* IS NULL, to_json(t.*))) v(r, b, j) WHERE k = 1 ==> 9|f|1
           SELECT (SELECT (t.n + 1)::text WHERE k > 1), (SELECT t.k::text WHERE k < 10) FROM t WHERE k = 2 ==> 11|2
           SELECT -n AS n, (SELECT 8 + n) FROM t GROUP BY n ORDER BY 2 ==> -9|17 -10|18 -25|33
           """)
@@ -59,6 +60,12 @@ class NameResolutionTest extends EndpointTestBase {
   @ValueSource(strings = {"(t).* IS NULL", "to_json(ROW(t.*, 1))", "to_json((t.*, 1))"})
   void refusesToExpandAWholeRowWithinAValue(String value) {
     assertSqlState("0A000", () -> query("SELECT " + value + " FROM t"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(t.*, 1)", "(1, t.*)", "(t.*)", "((t.*), 1)", "(t), (t.*)"})
+  void refusesToExpandAWholeRowInValues(String rows) {
+    assertSqlState("0A000", () -> query("SELECT v.* FROM t, LATERAL (VALUES " + rows + ") v"));
   }
 
   @Test

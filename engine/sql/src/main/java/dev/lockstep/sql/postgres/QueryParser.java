@@ -390,7 +390,7 @@ final class QueryParser {
         cursor.readList(
             () -> {
               cursor.expect("(");
-              return cursor.readListUntil(")", expressions::readAssignedValue);
+              return cursor.readListUntil(")", () -> readValuesItem(expressions));
             });
     int columnCount = rows.getFirst().size();
     if (rows.stream().anyMatch(row -> row.size() != columnCount)) {
@@ -412,6 +412,19 @@ final class QueryParser {
             renderRows(rows, conversion.equals(Query.Conversion.NONE) ? unification : conversion),
         () -> outputs,
         true);
+  }
+
+  /** Refuses {@code name.*}, which PostgreSQL expands here, also in parentheses. */
+  private Expression readValuesItem(ExpressionParser expressions) {
+    Expression value = expressions.readAssignedValue();
+    int distance = -1;
+    while (cursor.peekKeyword(distance).equals(")")) {
+      distance--;
+    }
+    if (cursor.peekKeyword(distance).equals("*") && value.isWholeRow()) {
+      throw DialectException.createUnsupported("row.* in VALUES", "list its columns");
+    }
+    return value;
   }
 
   private static String renderRows(List<List<Expression>> rows, Query.Conversion conversion) {
