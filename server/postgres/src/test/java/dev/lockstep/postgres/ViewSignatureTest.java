@@ -28,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After any DDL, a view means what it meant at its creation, or the DDL or the view fails. */
 class ViewSignatureTest extends EndpointTestBase {
@@ -250,7 +251,11 @@ class ViewSignatureTest extends EndpointTestBase {
         "SELECT y FROM (FROM r, s)",
         "SELECT COLUMNS('^y$') FROM (FROM r, s)",
         "SELECT * LIKE 'y' FROM (FROM r, s)",
-        "SELECT to_json(pairs) FROM (FROM r, s) pairs"
+        "SELECT to_json(pairs) FROM (FROM r, s) pairs",
+        "SELECT pairs.to_json() ->> 'y' FROM (FROM r, s) pairs",
+        "SELECT PAIRS.struct_extract('y') FROM (FROM r, s) pairs",
+        "SELECT to_json(unnamed_subquery) ->> 'y' FROM (FROM r, s)",
+        "SELECT unnamed_subquery.to_json() ->> 'y' FROM (FROM r, s)"
       })
   void failsIfANewColumnTakesANameInsideASubquery(String query) {
     executeInEngine("CREATE TABLE r AS SELECT 1 AS k");
@@ -259,6 +264,30 @@ class ViewSignatureTest extends EndpointTestBase {
     executeInEngine("ALTER TABLE r ADD COLUMN y INTEGER");
 
     assertThatThrownBy(() -> queryInEngine("FROM v")).hasMessageContaining(LOST_MEANING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/view-name-moves-to-renamed-star-column.md",
+      withExceptions = AssertionError.class)
+  void failsIfARenamedStarColumnTakesTheNameOfADroppedColumn() {
+    executeInEngine("CREATE TABLE r AS SELECT 1 AS z, 2 AS y");
+    executeInEngine("CREATE VIEW v AS SELECT z FROM (SELECT * RENAME (y AS z) FROM r)");
+    executeInEngine("ALTER TABLE r DROP COLUMN z");
+
+    assertThatThrownBy(() -> queryInEngine("FROM v")).hasMessageContaining(LOST_MEANING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/view-null-test-omits-new-column.md",
+      withExceptions = AssertionError.class)
+  void failsIfItsNullTestOfAWholeRowLacksANewColumn() throws SQLException {
+    executeInEngine("CREATE TABLE r AS SELECT 1 AS k, 2 AS n");
+    execute("CREATE VIEW v AS SELECT count(*) FROM r WHERE r IS NOT NULL");
+    execute("ALTER TABLE r ADD COLUMN y integer");
+
+    assertThatThrownBy(() -> query("TABLE v")).hasMessageContaining(LOST_MEANING);
   }
 
   @ParameterizedTest

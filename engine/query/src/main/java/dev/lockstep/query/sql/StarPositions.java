@@ -16,6 +16,9 @@ import java.util.stream.Stream;
  * Overestimates how a query depends on the order of the columns of the tables that it reads whole.
  */
 public final class StarPositions {
+  /** The prefix of the alias that DuckDB gives a subquery without one. */
+  private static final String UNNAMED_SUBQUERY = "unnamed_subquery";
+
   private StarPositions() {}
 
   public static Usage findUsage(Execution execution, String sql) {
@@ -63,7 +66,17 @@ public final class StarPositions {
                     || (Ast.hasClass(node, "STAR")
                         && !selectedStars.contains(node)
                         && !ColumnUsage.isOrderByAll(node))
-                    || mayBeWholeRow(node, relationNames));
+                    || mayReadWholeRow(node, relationNames));
+  }
+
+  /** The parser stores the receiver of {@code row.f()} as the function's qualifier. */
+  private static boolean mayReadWholeRow(JsonNode node, Set<String> relationNames) {
+    List<String> path =
+        Ast.hasClass(node, "FUNCTION")
+            ? List.of(Ast.getText(node, "schema"))
+            : Ast.getTexts(node.path("column_names"));
+    String name = path.size() == 1 ? Identifiers.normalize(path.getFirst()) : "";
+    return !name.isEmpty() && (relationNames.contains(name) || name.startsWith(UNNAMED_SUBQUERY));
   }
 
   /**
