@@ -35,4 +35,4 @@ The tests that pause a backup before its update of the index now skip the claim'
 ## Cost
 
 Each backup makes one more update of the index, and a PUT, two HEADs, a LIST and a DELETE in the warehouse. While a location refuses writes, each attempt leaves an empty object, until the next successful one.
-A warehouse that loses the object needs a new location, and of two copies of a location only the first that gets a backup can be continued.
+A warehouse that loses the object needs a new location, and so does a [stale copy of a location](backup-claims-refuse-stale-copies.md).

@@ -65,21 +65,29 @@ final class LocationClaims {
   private void deleteClaimsBefore(LocationClaim claim) {
     String currentPrefix = formatSequencePrefix(claim);
     // The next backup repeats a failed delete.
-    var _ =
-        store.deleteObjects(
-            store
-                .streamObjects(formatLocationPrefix(claim))
-                .map(ObjectSummary::key)
-                .filter(key -> key.compareTo(currentPrefix) < 0)
-                .toList());
+    try {
+      var _ =
+          store.deleteObjects(
+              store
+                  .streamObjects(formatLocationPrefix(claim))
+                  .map(ObjectSummary::key)
+                  .filter(key -> key.compareTo(currentPrefix) < 0)
+                  .toList());
+    } catch (LockstepException e) {
+      LOG.warn("the backup keeps the replaced claims of its location: {}", e.getMessage());
+    }
   }
 
   private BackupIndex replaceClaim(BackupIndex index) {
     checkClaim(index);
+    // A copy of a location takes a new id, or it would delete the claim of its original.
+    String uri = repository.getStore().getLocation().toString();
+    boolean keepsLocationId = index.getClaim().getLocationUri().equals(uri);
     LocationClaim claim =
         LocationClaim.newBuilder()
             .setLocationId(
-                index.hasClaim() ? index.getClaim().getLocationId() : UUID.randomUUID().toString())
+                keepsLocationId ? index.getClaim().getLocationId() : UUID.randomUUID().toString())
+            .setLocationUri(uri)
             .setSequence(index.getClaim().getSequence() + 1)
             .setNonce(UUID.randomUUID().toString())
             .build();

@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.reflect.Reflection;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.warehouse.CatalogRestore;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.maintenance.MaintainedWarehouse;
+import dev.lockstep.maintenance.verification.MissingObjects;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
+import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.StoreLocation;
 import java.time.Duration;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -25,6 +29,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Two histories with one warehouse id and one copy id, as after a clone or rollback of disks. */
 class DivergedBackupTest extends BackupFixture {
   private static final String REFUSAL = "another history";
+  private static final String ARCHIVE = "s3://backups/archive";
 
   @BeforeEach
   void createFirstBackup() {
@@ -141,17 +146,100 @@ class DivergedBackupTest extends BackupFixture {
     assertRestoredRowCount(1);
   }
 
+  @Test
+  void backsUpAWarehouseWhoseStoreRefusesDeletes() {
+    writeRow(1);
+    BackupService service =
+        createService(
+            store ->
+                !store.equals(warehouse.context.store())
+                    ? store
+                    : Reflection.newProxy(
+                        ObjectStore.class,
+                        (_, method, arguments) -> {
+                          if (method.getName().equals("deleteObjects")) {
+                            throw new LockstepException(ErrorCode.UNAVAILABLE, "access denied");
+                          }
+                          return method.invoke(store, arguments);
+                        }));
+
+    var _ = service.createBackup(LOCATION, _ -> {});
+
+    assertRestoredRowCount(2);
+    createBackup();
+    assertThat(warehouse.objects.streamObjects("backup-claims/")).hasSize(1);
+  }
+
+  @Test
+  void continuesALocationAfterBackupsToItsCopy() {
+    BackupService archiveService = copyLocationToArchive();
+
+    for (int id = 1; id <= 2; id++) {
+      writeRow(id);
+      var _ = archiveService.createBackup(ARCHIVE, _ -> {});
+      createBackup();
+    }
+
+    assertRestoredRowCount(3);
+    assertThat(backups.listBackups(ARCHIVE)).hasSize(3);
+    assertThat(warehouse.objects.streamObjects("backup-claims/")).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/backup-claims-refuse-stale-copies.md",
+      withExceptions = LockstepException.class)
+  void continuesACopyOfALocationThatLacksTheLastBackup() {
+    BackupService archiveService = copyLocationToArchive();
+    createBackup();
+    writeRow(1);
+
+    var _ = archiveService.createBackup(ARCHIVE, _ -> {});
+
+    assertThat(backups.listBackups(ARCHIVE)).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/backup-claims-refuse-stale-copies.md",
+      withExceptions = AssertionError.class)
+  void refusesAMoveToAStoreThatLacksTheLastClaim() {
+    InMemoryObjectStore copy = copyStore();
+    createBackup();
+
+    assertThatThrownBy(
+            () -> MissingObjects.checkStore(warehouse.context.catalog(), copy, warehouse.scheduler))
+        .hasMessageContaining("backup-claims/");
+  }
+
+  /** Returns a service that sees the copy's URI: all in-memory stores report the same one. */
+  private BackupService copyLocationToArchive() {
+    copyObjects(openRepository().getStore(), openRepository(ARCHIVE).getStore());
+    return createService(
+        store ->
+            store.equals(warehouse.context.store())
+                ? store
+                : new ForwardingObjectStore(store) {
+                  @Override
+                  public StoreLocation getLocation() {
+                    return StoreLocation.parse(ARCHIVE);
+                  }
+                });
+  }
+
+  private static void copyObjects(ObjectStore source, ObjectStore target) {
+    source
+        .streamObjects("")
+        .forEach(object -> target.putIfAbsent(object.key(), source.getObject(object.key())));
+  }
+
   private void writeRows(int rowCount) {
     LongStream.rangeClosed(1, rowCount).forEach(this::writeRow);
   }
 
   private InMemoryObjectStore copyStore() {
     InMemoryObjectStore copy = new InMemoryObjectStore();
-    warehouse
-        .objects
-        .streamObjects("")
-        .forEach(
-            object -> copy.putIfAbsent(object.key(), warehouse.objects.getObject(object.key())));
+    copyObjects(warehouse.objects, copy);
     return copy;
   }
 
