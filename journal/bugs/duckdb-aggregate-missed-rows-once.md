@@ -8,7 +8,7 @@
 
 **What is known.**
 - The expected value is that of key 2,399,999, the last row of an insert of 800,000 rows. The result is that of key 2,397,439, as if the last 2,560 rows had not been read. At that size DuckDB reads the Parquet files itself.
-- A node's DuckDB process ended with `SIGSEGV` in `libduckdb_java` at about that time, judging by the run's elapsed seconds. Whether it ran this statement is not known. Each of the two nodes logged one crash in the 30 minutes.
+- A node's DuckDB process ended with `SIGSEGV` in `libduckdb_java` at about that time, judging by the run's elapsed seconds. Whether it ran this statement is not known. Each of the two nodes logged one crash in the 30 minutes, both at offset `0x1cef977`, 31 s apart, and each a few seconds after large inserts like those of this history.
 - The nodes had four cores and 1 GiB of heap each, shared with the tester, on a busy machine.
 
 **Cause.** Unknown. The leads are a race or a use after free in DuckDB's scan or aggregate, which would also explain the crashes, and a statement that is repeated after a crash.

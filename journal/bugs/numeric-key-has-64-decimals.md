@@ -9,6 +9,8 @@
 
 Two numerics that first differ after the 64th decimal are equal in `GROUP BY`, `DISTINCT`, `ORDER BY`, `IN` and `BETWEEN`, and after a subquery. So they are for `<`, `<=`, `>` and `>=` between expressions of different columns, which [must stay join conditions](asof-join-on-quotients-refused.md).
 
+The comparison with PostgreSQL (`--seed 31006 --rounds 8`) also found that `CAST('1e-300'::float8 AS numeric) + 7` has its last 1 in the 64th decimal instead of the 300th. That case has no test of its own, and its cause is inferred.
+
 ## Cause
 
 The [key](../postgres-numeric.md) of a numeric has 64 decimals.
