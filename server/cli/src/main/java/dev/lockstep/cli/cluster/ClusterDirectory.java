@@ -67,9 +67,13 @@ final class ClusterDirectory {
   }
 
   private static int findBasePort(Path directory, ClusterOptions options, SecureRandom random) {
+    // A cluster without nodes gets one after a restore, and its ports must still be free then.
+    ClusterOptions withNode =
+        options.withProcessCounts(
+            Math.max(1, options.nodeCount()), options.catalogCount(), options.storeCount());
     // With ANY_PORT as the base, which is 0, the ports equal their offsets.
     List<Integer> offsets =
-        ProcessSpec.listProcesses(directory, options, ProcessPlacement.LOOPBACK).stream()
+        ProcessSpec.listProcesses(directory, withNode, ProcessPlacement.LOOPBACK).stream()
             .flatMap(process -> process.getAllPorts().stream())
             .toList();
     return LoopbackPorts.findBasePort(offsets, random);
