@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -86,6 +87,27 @@ class RecoveryTest {
     assertStoreHoldsExpectedObjects();
     assertThatThrownBy(() -> store.putIfAbsent("new/0", new byte[1]))
         .isInstanceOf(ObjectAlreadyExistsException.class);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/only-copy-on-old-disk-loses-writes.md")
+  void keepsWritesIfTheOnlyMemberRestartsOnAnOldDisk() throws IOException {
+    startCluster(1);
+    cluster.stopMember(0);
+    replaceWithCopy(directory.resolve("backup"), cluster.getDataDirectory(0));
+    cluster.startMember(0);
+    cluster.waitUntilReady();
+    putObjects("new");
+    cluster.stopMember(0);
+    replaceWithCopy(cluster.getDataDirectory(0), directory.resolve("backup"));
+
+    cluster.startMember(0);
+    cluster.waitUntilReady();
+    // The first client has seen the newer disk, and refuses this one.
+    store.close();
+    store = cluster.openStore("s3://bucket");
+
+    assertStoreHoldsExpectedObjects();
   }
 
   @Test
