@@ -34,5 +34,5 @@ The tests that pause a backup before its update of the index now skip the claim'
 
 ## Cost
 
-Each backup makes one more update of the index, and a PUT, two HEADs, a LIST and a DELETE in the warehouse. While a location refuses writes, each attempt leaves an empty object, until the next successful one.
-A warehouse that loses the object needs a new location, and so does a [stale copy of a location](backup-claims-refuse-stale-copies.md).
+Each backup makes one more update of the index, and a PUT, two HEADs, a LIST and a DELETE in the warehouse. While a location refuses writes, each attempt leaves an empty object.
+A warehouse that loses the object needs a new location. [A later fix](backup-claims-refuse-stale-copies.md) keeps the replaced claims.

@@ -86,7 +86,7 @@ final class BackupWriter {
           .retention()
           .readPeriod()
           .ifPresent(period -> manifest.setRetentionMillis(period.toMillis()));
-      new LocationClaims(context.store(), repository).renewClaim();
+      new LocationClaims(context.store(), repository).renewClaim(context.catalog());
       replaceDamagedObjects(copier);
       // The location may have lost any object, so an earlier backup of it proves nothing.
       backup.visitKeys(

@@ -1,9 +1,11 @@
 package dev.lockstep.maintenance.backup;
 
+import dev.lockstep.catalog.Catalog;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.maintenance.proto.BackupIndex;
 import dev.lockstep.maintenance.proto.LocationClaim;
+import dev.lockstep.maintenance.verification.LastBackupClaim;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import java.util.HexFormat;
@@ -19,6 +21,12 @@ import org.slf4j.LoggerFactory;
  * the index. A store that lacks the object was copied before that backup.
  */
 final class LocationClaims {
+  /**
+   * How many predecessors of a location's claim stay, because an outdated copy of the location
+   * names one. They admit no other history, which lacks the later claims.
+   */
+  static final int KEPT_CLAIM_COUNT = 10_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(LocationClaims.class);
   private static final String PREFIX = "backup-claims/";
 
@@ -35,7 +43,7 @@ final class LocationClaims {
   void checkClaim(BackupIndex index) {
     LocationClaim claim = index.getClaim();
     if (index.hasClaim() && store.findSize(formatKey(claim)).isEmpty()) {
-      // A concurrent backup deletes the claim that it has replaced.
+      // Later backups can have deleted the claim since the read of the index.
       BackupIndex latest = repository.readIndex();
       if (latest.getClaim().equals(claim)) {
         throw createRefusal("the warehouse lacks the object " + formatKey(claim));
@@ -55,15 +63,20 @@ final class LocationClaims {
   }
 
   /** Call it after reading the root pointer, so that a store with the claim has that version. */
-  void renewClaim() {
+  void renewClaim(Catalog catalog) {
     BackupIndex index = repository.updateIndex(this::replaceClaim);
     if (index.hasClaim()) {
-      deleteClaimsBefore(index.getClaim());
+      LocationClaim claim = index.getClaim();
+      LastBackupClaim.recordKey(catalog, formatKey(claim));
+      if (claim.getSequence() > KEPT_CLAIM_COUNT) {
+        deleteClaimsBefore(
+            claim.toBuilder().setSequence(claim.getSequence() - KEPT_CLAIM_COUNT).build());
+      }
     }
   }
 
   private void deleteClaimsBefore(LocationClaim claim) {
-    String currentPrefix = formatSequencePrefix(claim);
+    String endKey = formatSequencePrefix(claim);
     // The next backup repeats a failed delete.
     try {
       var _ =
@@ -71,7 +84,7 @@ final class LocationClaims {
               store
                   .streamObjects(formatLocationPrefix(claim))
                   .map(ObjectSummary::key)
-                  .filter(key -> key.compareTo(currentPrefix) < 0)
+                  .takeWhile(key -> key.compareTo(endKey) < 0)
                   .toList());
     } catch (LockstepException e) {
       LOG.warn("the backup keeps the replaced claims of its location: {}", e.getMessage());
@@ -116,7 +129,7 @@ final class LocationClaims {
     return formatLocationPrefix(claim) + HexFormat.of().toHexDigits(claim.getSequence());
   }
 
-  private static String formatKey(LocationClaim claim) {
+  static String formatKey(LocationClaim claim) {
     return formatSequencePrefix(claim) + "-" + claim.getNonce();
   }
 }

@@ -1,6 +1,7 @@
 package dev.lockstep.maintenance.backup;
 
 import com.google.protobuf.ByteString;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.PackTrailer;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectNotFoundException;
@@ -56,6 +57,12 @@ final class StoredRegister {
       store.putIfAbsent(key, PackTrailer.encode(value));
     } catch (ObjectAlreadyExistsException _) {
       return false;
+    } catch (LockstepException e) {
+      // A refused PUT reads the existing object, which a successor may have deleted by then.
+      if (e.getCause() instanceof ObjectNotFoundException && readLatestNumber() > expectedNumber) {
+        return false;
+      }
+      throw e;
     }
     // A paused writer can create a number again that its successors have deleted.
     List<String> keys = listKeys();

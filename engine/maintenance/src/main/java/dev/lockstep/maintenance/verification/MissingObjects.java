@@ -23,11 +23,12 @@ public final class MissingObjects {
   private MissingObjects() {}
 
   /**
-   * Throws {@code DATA_CORRUPTED} if {@code store} lacks the tags, or an object or imported file of
-   * a retained version.
+   * Throws {@code DATA_CORRUPTED} if {@code store} lacks the tags, the last backup's claim, or an
+   * object or imported file of a retained version.
    */
   public static void checkStore(Catalog catalog, ObjectStore store, Scheduler scheduler) {
     RecordedRetention.checkSettingsStored(catalog, store);
+    LastBackupClaim.checkStored(catalog, store);
     RootPointer pointer = RootEntry.readLatest(catalog).pointer();
     VersionSet retained = RecordedRetention.readRetainedVersions(catalog, store);
     ObjectStore fileStore = new RestoredImports(store);

@@ -12,10 +12,12 @@ import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.maintenance.MaintainedWarehouse;
+import dev.lockstep.maintenance.proto.LocationClaim;
 import dev.lockstep.maintenance.verification.MissingObjects;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.storage.StoreLocation;
 import java.time.Duration;
 import java.util.function.UnaryOperator;
@@ -102,11 +104,12 @@ class DivergedBackupTest extends BackupFixture {
     createBackup();
     openStoreCopy(copyStore());
     writeRow(3);
+    skipClaims(LOCATION);
 
     createBackup();
 
     assertRestoredRowCount(4);
-    assertThat(warehouse.objects.streamObjects("backup-claims/")).hasSize(1);
+    assertThat(warehouse.objects.streamObjects("backup-claims/")).hasSize(2);
   }
 
   @Test
@@ -149,6 +152,7 @@ class DivergedBackupTest extends BackupFixture {
   @Test
   void backsUpAWarehouseWhoseStoreRefusesDeletes() {
     writeRow(1);
+    skipClaims(LOCATION);
     BackupService service =
         createService(
             store ->
@@ -166,13 +170,31 @@ class DivergedBackupTest extends BackupFixture {
     var _ = service.createBackup(LOCATION, _ -> {});
 
     assertRestoredRowCount(2);
+    assertThat(warehouse.objects.streamObjects("backup-claims/")).hasSize(3);
     createBackup();
-    assertThat(warehouse.objects.streamObjects("backup-claims/")).hasSize(1);
+    assertThat(warehouse.objects.streamObjects("backup-claims/")).hasSize(3);
+  }
+
+  @Test
+  void deletesOnlyTheClaimsBeforeTheKeptOnes() {
+    createBackup();
+    String secondKey = LocationClaims.formatKey(openRepository().readIndex().getClaim());
+    String skippedKey = advanceClaim(LOCATION, LocationClaims.KEPT_CLAIM_COUNT - 1);
+
+    createBackup();
+
+    assertThat(warehouse.objects.streamObjects("backup-claims/"))
+        .extracting(ObjectSummary::key)
+        .containsExactly(
+            secondKey,
+            skippedKey,
+            LocationClaims.formatKey(openRepository().readIndex().getClaim()));
   }
 
   @Test
   void continuesALocationAfterBackupsToItsCopy() {
     BackupService archiveService = copyLocationToArchive();
+    skipClaims(ARCHIVE);
 
     for (int id = 1; id <= 2; id++) {
       writeRow(id);
@@ -182,13 +204,27 @@ class DivergedBackupTest extends BackupFixture {
 
     assertRestoredRowCount(3);
     assertThat(backups.listBackups(ARCHIVE)).hasSize(3);
-    assertThat(warehouse.objects.streamObjects("backup-claims/")).hasSize(2);
+    assertThat(warehouse.objects.streamObjects("backup-claims/")).hasSize(6);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/backup-claims-refuse-stale-copies.md",
-      withExceptions = LockstepException.class)
+  void continuesALocationAndItsOutdatedCopyUnderTheSameUri() {
+    // All in-memory stores report the same URI.
+    copyObjects(openRepository().getStore(), openRepository(ARCHIVE).getStore());
+
+    for (int id = 1; id <= 2; id++) {
+      createBackup();
+      createBackup();
+      writeRow(id);
+      var _ = backups.createBackup(ARCHIVE, _ -> {});
+    }
+
+    assertThat(backups.listBackups(LOCATION)).hasSize(5);
+    assertThat(backups.listBackups(ARCHIVE)).hasSize(3);
+    assertThat(backups.verifyBackups(ARCHIVE, _ -> {}).problems()).isEmpty();
+  }
+
+  @Test
   void continuesACopyOfALocationThatLacksTheLastBackup() {
     BackupService archiveService = copyLocationToArchive();
     createBackup();
@@ -200,9 +236,6 @@ class DivergedBackupTest extends BackupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/backup-claims-refuse-stale-copies.md",
-      withExceptions = AssertionError.class)
   void refusesAMoveToAStoreThatLacksTheLastClaim() {
     InMemoryObjectStore copy = copyStore();
     createBackup();
@@ -210,6 +243,24 @@ class DivergedBackupTest extends BackupFixture {
     assertThatThrownBy(
             () -> MissingObjects.checkStore(warehouse.context.catalog(), copy, warehouse.scheduler))
         .hasMessageContaining("backup-claims/");
+    MissingObjects.checkStore(warehouse.context.catalog(), copyStore(), warehouse.scheduler);
+  }
+
+  /** Makes the next backup at {@code uri} delete all claims that exist now. */
+  private void skipClaims(String uri) {
+    var _ = advanceClaim(uri, LocationClaims.KEPT_CLAIM_COUNT);
+  }
+
+  /** Stores the claim that {@code backupCount} backups would leave last, and returns its key. */
+  private String advanceClaim(String uri, int backupCount) {
+    BackupRepository repository = openRepository(uri);
+    LocationClaim previous = repository.readIndex().getClaim();
+    LocationClaim claim =
+        previous.toBuilder().setSequence(previous.getSequence() + backupCount).build();
+    String key = LocationClaims.formatKey(claim);
+    warehouse.objects.putIfAbsent(key, new byte[0]);
+    repository.updateIndex(index -> index.toBuilder().setClaim(claim).build());
+    return key;
   }
 
   /** Returns a service that sees the copy's URI: all in-memory stores report the same one. */
