@@ -33,7 +33,7 @@ history-3, rank 2. Found by: an independent tester (a model), testing the core.
 An error that is not retryable, such as a proxy's 413, ended the term before any comparison, and the node took the next epoch at once. All writers resent together, which formed the next large pack: 20 of 480 commits succeeded, beside two healthy standbys.
 After such a term the node now resigns, within the [limits of `ResignationPolicy`](external-firewall-goes-unnoticed.md#a-bug-in-the-first-fix). Without a healthy standby it takes the next epoch at once, as before.
 
-If all nodes get the error, each resigns once per backoff, which can pause commits for 3 s, and the large packs [keep failing](put-size-limit-ends-every-term.md). Smaller batches after such a term were rejected on paper: the same limit also refuses large commits and compaction.
+If all nodes get the error, each resigns once per backoff, which can pause commits for 3 s, and then [gives each commit its own pack](put-size-limit-ends-every-term.md).
 Retrying the PUT until a standby has compared it was rejected too, because every such error would then stall commits for seconds.
 
 ## Gaps in the second fix

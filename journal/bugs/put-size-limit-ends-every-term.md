@@ -1,23 +1,38 @@
 # A limit on the PUT size of all nodes ends each term that writes a larger pack
 
-- Status: open
+- Status: fixed, except for [merged outcomes](outcomes-exceed-put-size-limit.md)
 - Ids: the remainder of history-3
 - Rank: 2
 - Found by: the developers, while fixing [large PUTs that fail on one node](large-puts-keep-epoch.md)
 
 ## Symptom
 
-If the store or a proxy refuses every node's large PUTs, as with 413, concurrent commits keep failing although each would fit alone. Their clients resend together, which forms the next large pack.
-The manual states no PUT size that a store must accept.
+If the store or a proxy refused every node's large PUTs, as with 413, concurrent commits kept failing although each would fit alone. Their clients resent together, which formed the next large pack.
+A single commit that was too large ended every term for as long as its client resent it.
 
 ## Cause
 
-A permanent error of a pack's PUT ends the term, and the next term forms its batches by the same rule. A resignation does not help, because every standby has the same limit.
+A permanent error of a pack's PUT ends the term, and the next term formed its batches by the same rule. A resignation does not help, because every standby has the same limit.
 
-## Why it is open
+## Fix
 
-No fix was tried. Smaller batches after such an error would help small commits, but the limit also refuses large commits and compaction. The operator has to raise it.
+The refused pack still ends its term: later packs build on it, and only the next term's adoption knows whether it was stored. The node remembers its size (`PackSizeLimit`).
+If a probe of that size is refused again after the next term's first pack, each commit gets its own pack for 5 minutes.
 
-## Test
+A commit that is larger than any accepted probe is then preceded by a probe of its size. If that is refused, the commit gets `LIMIT_EXCEEDED` before it has a version, and the term continues.
+Sealing adds bytes that this check lacks, so a commit just below the limit ends one term, and is then probed with the size of its refused pack.
 
-`UnreachableSequencerTest.keepsTheTermIfTheStoreRefusesOneCommitsPackOnAllNodes` is expected to fail. It shows the end of the term, not the repeated batches.
+With three real nodes behind a proxy that refused more than 1 MiB, 16 writers of 0.5 MB each had 304 commits in 40 s, no error and no pause above 1.9 s (one run).
+
+## Failed attempts
+
+None. Rejected on paper: continuing the term, which needs a rollback of the outcomes, the write log and the conflict index; and smaller batches, whose size is known only after sealing.
+
+## Cost
+
+Nothing without such a refusal. After one, each commit costs four PUTs, at most 16 are in flight, and a probe stalls the others for one PUT. Each node ends one term in 5 minutes while the limit lasts.
+Compactions whose files exceed the limit still fail, so the operator has to raise it.
+
+## Tests
+
+`PutSizeLimitTest`. It replaces an expected failure of `UnreachableSequencerTest`, which required that even the first refusal keeps the term, and lifted the limit before the commit ended.

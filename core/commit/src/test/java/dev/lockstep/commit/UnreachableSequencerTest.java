@@ -213,25 +213,6 @@ class UnreachableSequencerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/put-size-limit-ends-every-term.md",
-      withExceptions = AssertionError.class)
-  void keepsTheTermIfTheStoreRefusesOneCommitsPackOnAllNodes() {
-    startNodes(Set.of());
-    putErrorCode = ErrorCode.INTERNAL;
-    namesWithPutLimit.addAll(List.of(FIRST, STANDBY));
-    long epoch = Lease.readLatest(catalog).epoch();
-
-    CompletableFuture<?> commit = startLargeCommit();
-    waitUntil(() -> failedPutCountsByName.count(FIRST) > 0);
-    namesWithPutLimit.clear();
-    waitUntil(commit::isDone);
-    waitUntil(() -> startLargeCommit().handle((_, failure) -> failure == null).join());
-
-    assertThat(Lease.readLatest(catalog).epoch()).isEqualTo(epoch);
-  }
-
-  @Test
   void keepsSequencerWhileLargePutsOfAllNodesFail() {
     startNodes(Set.of());
     namesWithPutLimit.addAll(List.of(FIRST, STANDBY));

@@ -1,5 +1,7 @@
 package dev.lockstep.commit.sequencer;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.lockstep.commit.conflict.IndexWriter;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
@@ -25,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides proposals in order and collects them into batches. Every answer that depends on an
@@ -38,6 +41,7 @@ final class BatchBuilder {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   private final SequencerContext context;
+  private final long epoch;
   private final OutcomeWriter outcomeWriter;
   private final Reservations reservations;
   private final Publisher publisher;
@@ -55,6 +59,9 @@ final class BatchBuilder {
 
   private Batch batch = new Batch();
   private HeadEditor editor;
+
+  /** Set while each commit gets its own pack. The window then stays empty. */
+  private @Nullable PackSizeLimit sizeLimit;
 
   /** Completes when the latest version of {@code editor} is published. */
   private CompletableFuture<RootPointer> latestPublication;
@@ -75,10 +82,19 @@ final class BatchBuilder {
     this.publisher = publisher;
     this.window = new CommitWindow(context.scheduler(), fence);
     this.cachedReader = pinnedNodes.createReader(context.nodeCache().getCachedOnlyReader());
-    RootPointer root = publisher.getSealedPointer();
-    this.editor =
-        HeadEditor.open(pinnedNodes.createReader(context.nodeCache()), root, fence.getEpoch());
-    this.latestPublication = CompletableFuture.completedFuture(root);
+    this.epoch = fence.getEpoch();
+    this.editor = openEditor();
+    this.latestPublication = CompletableFuture.completedFuture(publisher.getSealedPointer());
+  }
+
+  private HeadEditor openEditor() {
+    return HeadEditor.open(
+        pinnedNodes.createReader(context.nodeCache()), publisher.getSealedPointer(), epoch);
+  }
+
+  /** Gives each commit its own pack while {@code limit} requires that. Call it before any. */
+  void isolateCommits(PackSizeLimit limit) {
+    sizeLimit = limit;
   }
 
   boolean isEmpty() {
@@ -87,7 +103,8 @@ final class BatchBuilder {
 
   boolean isFull() {
     return batch.getResolutions().size() >= MAX_BATCH_INTENTS
-        || editor.getSizeBytes() >= MAX_BATCH_BYTES;
+        || editor.getSizeBytes() >= MAX_BATCH_BYTES
+        || (sizeLimit != null && !batch.listOutcomes().isEmpty());
   }
 
   Duration getSealInterval() {
@@ -132,7 +149,11 @@ final class BatchBuilder {
    * instead.
    */
   boolean tryStartCommit(Submission submission) {
-    if (submission.proposal instanceof Proposal.Commit commit
+    if (sizeLimit != null && !sizeLimit.requiresIsolation()) {
+      sizeLimit = null;
+    }
+    if (sizeLimit == null
+        && submission.proposal instanceof Proposal.Commit commit
         && !commit.independentDatasets().isEmpty()
         && submission.intent.startCommitting()) {
       window.addTask(new CommitWindow.Task(submission, startCommit(submission.intent, commit)));
@@ -248,9 +269,17 @@ final class BatchBuilder {
 
   private CompletableFuture<SequencerResponse> decideCommit(
       OpenIntent intent, Proposal.Commit commit) {
-    PendingCommit pending = startCommit(intent, commit);
-    pending.applyChanges();
-    return answerCommit(intent, commit, pending);
+    checkState(sizeLimit == null || !isFull(), "an isolated commit needs a batch without outcomes");
+    try {
+      PendingCommit pending = startCommit(intent, commit);
+      pending.applyChanges();
+      return answerCommit(intent, commit, pending);
+    } finally {
+      if (sizeLimit != null && batch.listOutcomes().isEmpty()) {
+        // The editor has only this commit, which has failed, or the gap that it has left.
+        editor = openEditor();
+      }
+    }
   }
 
   private CompletableFuture<SequencerResponse> answerCommit(
@@ -276,6 +305,9 @@ final class BatchBuilder {
       return commit.recordsSchemaConflict()
           ? recordConflict(intent, e.getMessage())
           : discardAttempt(intent, Responses.createError(e.getCode(), e.getMessage()));
+    }
+    if (sizeLimit != null) {
+      sizeLimit.checkCommit(intent, editor.getSizeBytes());
     }
     return recordCommit(intent, commit, version);
   }

@@ -54,6 +54,7 @@ final class Publisher {
   private final IntentTable intents;
   private final OutcomeIndex outcomes;
   private final StandbyFeed standbyFeed;
+  private final PackSizeLimit sizeLimit;
   private final Signal changed;
   private final Deque<Pending> pipeline = new ArrayDeque<>();
 
@@ -76,7 +77,9 @@ final class Publisher {
       RootPointer start,
       IntentTable intents,
       OutcomeIndex outcomes,
-      StandbyFeed standbyFeed) {
+      StandbyFeed standbyFeed,
+      PackSizeLimit sizeLimit) {
+    this.sizeLimit = sizeLimit;
     this.standbyFeed = standbyFeed;
     this.context = context;
     this.fence = fence;
@@ -137,13 +140,24 @@ final class Publisher {
         "storing a pack",
         () -> {
           context.witnesses().sendDelta(previous, content.pack());
-          content.pack().encodeObjects().forEach(context.store()::putIfAbsent);
+          content.pack().encodeObjects().forEach((key, bytes) -> storeObject(batch, key, bytes));
           if (previous.head().pack().epoch() != fence.getEpoch()) {
             checkNotRestored();
           }
           pending.isStored().set(true);
           changed.wakeWaiters();
         });
+  }
+
+  private void storeObject(Batch batch, String key, byte[] content) {
+    try {
+      context.store().putIfAbsent(key, content);
+    } catch (LockstepException e) {
+      if (TermStore.isRefusal(e)) {
+        sizeLimit.recordRefusal(batch, content.length);
+      }
+      throw e;
+    }
   }
 
   private void storeMarker(SealedPack pack) {

@@ -44,6 +44,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
   private final Candidate candidate;
   private final FilterCache filterCache;
   private final StoreProbe storeProbe;
+  private final PackSizeLimit packSizeLimit;
   private final SequencerMonitor monitor;
   private final SequencerObserver observer;
   private final ResignationPolicy resignationPolicy;
@@ -81,6 +82,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     this.transport = transport;
     this.warmer = new StandbyWarmer(context, filterCache);
     this.storeProbe = new StoreProbe(context.store(), scheduler);
+    this.packSizeLimit = new PackSizeLimit(storeProbe);
     this.observer = new SequencerObserver(identity, locator, transport, scheduler);
     this.resignationPolicy = new ResignationPolicy(identity, candidate, transport, scheduler);
     this.monitor =
@@ -313,7 +315,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
   private Term startTerm(TermFence fence, TermStore store, StandbyFeed feed) {
     try {
       store.runWithRetries(context.hooks().termCheck());
-      Term started = Term.startTerm(context, fence, store, filterCache, feed);
+      Term started = Term.startTerm(context, fence, store, filterCache, feed, packSizeLimit);
       LOG.info("sequencer epoch={} started", fence.getEpoch());
       return started;
     } catch (RuntimeException e) {

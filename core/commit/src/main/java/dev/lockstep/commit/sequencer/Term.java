@@ -78,7 +78,8 @@ final class Term {
       TermFence fence,
       TermStore store,
       FilterCache filterCache,
-      StandbyFeed feed) {
+      StandbyFeed feed,
+      PackSizeLimit sizeLimit) {
     SequencerContext context = nodeContext.withStore(store);
     Scheduler scheduler = context.scheduler();
     NodeCache nodeCache = context.nodeCache();
@@ -115,7 +116,7 @@ final class Term {
     IndexWriter indexWriter =
         store.callWithRetries(() -> openIndexWriter(context, fence, adoption.root()));
     Publisher publisher =
-        new Publisher(context, fence, root, adoption.root(), intents, outcomes, feed);
+        new Publisher(context, fence, root, adoption.root(), intents, outcomes, feed, sizeLimit);
     BatchBuilder builder =
         new BatchBuilder(
             context,
@@ -137,6 +138,9 @@ final class Term {
     // The rest of the adopted ones, and any that a damaged catalog has brought back.
     intents.deleteAll(store.callWithRetries(intents::listFinished));
 
+    if (sizeLimit.confirmLimit()) {
+      builder.isolateCommits(sizeLimit);
+    }
     Admission admission = new Admission(scheduler);
     SerialSection serial =
         new SerialSection(fence, builder, publisher, reservations, admission, scheduler);

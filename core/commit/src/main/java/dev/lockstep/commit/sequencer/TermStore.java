@@ -52,7 +52,7 @@ final class TermStore extends ForwardingObjectStore {
               super.putIfAbsent(key, content);
             } catch (LockstepException e) {
               failingPutBytesByKey.put(key, content.length);
-              if (!e.getCode().isRetryable() && !(e instanceof ObjectAlreadyExistsException)) {
+              if (isRefusal(e)) {
                 hasRefusedPut = true;
               }
               throw e;
@@ -61,6 +61,11 @@ final class TermStore extends ForwardingObjectStore {
     } finally {
       failingPutBytesByKey.remove(key);
     }
+  }
+
+  /** Returns whether {@code putError} would recur if the same PUT were sent again. */
+  static boolean isRefusal(LockstepException putError) {
+    return !putError.getCode().isRetryable() && !(putError instanceof ObjectAlreadyExistsException);
   }
 
   /** Returns the size of the largest PUT that has failed and is being retried, or 0. */
