@@ -52,6 +52,9 @@ public final class AccessLog implements AutoCloseable {
    */
   private static final Duration REVOCATION_WRITE_TIMEOUT = Duration.ofSeconds(1);
 
+  /** After a slower catalog read, an issuer that this node did not know may be a later one. */
+  static final Duration MAX_REBASE_TIME = Duration.ofSeconds(1);
+
   /** One caller's part of a batch. A refusal fails only that caller. */
   private static final class Update {
     private final Function<AccessState, AccessChange> function;
@@ -198,7 +201,7 @@ public final class AccessLog implements AutoCloseable {
 
   /**
    * Like {@link #applyChange}, but takes effect even if the store is slow or fails. It never
-   * deletes an issuer that is created after this call has read the catalog.
+   * deletes an issuer that is created over {@link #MAX_REBASE_TIME} after this call.
    */
   void applyRevocation(PendingRevocation revocation) {
     CompletableFuture<PendingRevocation> latest = startRebase(revocation);
@@ -239,13 +242,24 @@ public final class AccessLog implements AutoCloseable {
 
   /** This node's state may lack an acknowledged issuer, and only the store could complete it. */
   private CompletableFuture<PendingRevocation> startRebase(PendingRevocation revocation) {
+    long startNanos = clock.getNanos();
     return revocation.isIssuer()
         ? CompletableFuture.supplyAsync(
-            () ->
-                revocation.withMinBaseSequence(
-                    AccessPointer.parseEntry(catalog.read(AccessPointer.PATH)).getSequence()),
-            Futures.VIRTUAL_THREADS)
+            () -> rebaseDeletion(revocation, startNanos), Futures.VIRTUAL_THREADS)
         : CompletableFuture.completedFuture(revocation);
+  }
+
+  private PendingRevocation rebaseDeletion(PendingRevocation deletion, long startNanos) {
+    long sequence = AccessPointer.parseEntry(catalog.read(AccessPointer.PATH)).getSequence();
+    if (sequence > deletion.baseSequence() && clock.hasElapsed(startNanos, MAX_REBASE_TIME)) {
+      AccessState latest = readLatest();
+      if (latest.issuersByName().containsKey(deletion.name()) && !deletion.appliesTo(latest)) {
+        throw new LockstepException(
+            ErrorCode.UNAVAILABLE,
+            "the issuer was not deleted, because it may have been created while this request waited for the catalog; repeat the request to delete it");
+      }
+    }
+    return deletion.withMinBaseSequence(sequence);
   }
 
   private void announceRevocations(List<PendingRevocation> revocations) {
@@ -416,10 +430,16 @@ public final class AccessLog implements AutoCloseable {
       }
       storeIdentity.checkWritable();
       // A copy that only lacks new tokens revives nothing.
+      boolean needsSentinel = !changes.stream().allMatch(AccessChange::hasToken);
       Optional<CopySentinel> sentinel =
-          changes.stream().allMatch(AccessChange::hasToken)
-              ? Optional.empty()
-              : Optional.of(sentinels.createSentinel(base.sequence() + 1));
+          needsSentinel ? sentinels.tryCreateSentinel(base.sequence() + 1) : Optional.empty();
+      if (needsSentinel && sentinel.isEmpty()) {
+        if (advanceState(objects.readLatest(getState())).sequence() == base.sequence()) {
+          throw new LockstepException(
+              ErrorCode.UNAVAILABLE, "the store does not list a new object of the access log");
+        }
+        continue;
+      }
       AccessEntry entry =
           AccessEntry.newBuilder()
               .setSequence(base.sequence() + 1)

@@ -32,17 +32,15 @@ public final class CopySentinels {
         .forEach(new CopySentinels(store)::deleteSentinel);
   }
 
-  /** Creates the sentinel for the entry with {@code sequence}. */
-  CopySentinel createSentinel(long sequence) {
+  /**
+   * Creates the sentinel for the entry with {@code sequence}. Returns empty if the store does not
+   * list it, as when another node has written that entry and has deleted the other sentinels.
+   */
+  Optional<CopySentinel> tryCreateSentinel(long sequence) {
     String key = PREFIX + sequence + SEQUENCE_SEPARATOR + UUID.randomUUID();
     store.putIfAbsent(key, new byte[0]);
-    String writeStamp =
-        findWriteStamp(key)
-            .orElseThrow(
-                () ->
-                    new LockstepException(
-                        ErrorCode.UNAVAILABLE, "the store does not list the new object " + key));
-    return CopySentinel.newBuilder().setKey(key).setWriteStamp(writeStamp).build();
+    return findWriteStamp(key)
+        .map(stamp -> CopySentinel.newBuilder().setKey(key).setWriteStamp(stamp).build());
   }
 
   boolean isOriginal(CopySentinel sentinel) {

@@ -1,5 +1,6 @@
 package dev.lockstep.server.auth;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -34,6 +35,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +53,7 @@ class AccessLogTest {
   private final AtomicBoolean losesPutResponse = new AtomicBoolean();
   private final AtomicBoolean failsGets = new AtomicBoolean();
   private final List<Thread> putThreads = new CopyOnWriteArrayList<>();
+  private final AtomicReference<Runnable> nextSentinelListener = new AtomicReference<>(() -> {});
   private final AtomicLong nanos = new AtomicLong();
   private final CountingObjectStore store =
       new CountingObjectStore(
@@ -60,6 +63,9 @@ class AccessLogTest {
               putThreads.add(Thread.currentThread());
               super.putIfAbsent(key, content);
               failIf(key.startsWith("access/log/") && losesPutResponse.getAndSet(false));
+              if (key.startsWith("access/sentinels/")) {
+                requireNonNull(nextSentinelListener.getAndSet(() -> {})).run();
+              }
             }
 
             @Override
@@ -325,6 +331,19 @@ class AccessLogTest {
             Futures.VIRTUAL_THREADS);
 
     assertThat(startNode().listTokens(ADMIN)).containsExactlyInAnyOrderElementsOf(kept);
+  }
+
+  @Test
+  void repeatsARevocationWhoseNewSentinelAnotherNodeDeletes() {
+    TokenStore node = startNode();
+    TokenStore otherNode = startNode();
+    String id = createToken(node).info().id();
+    String otherId = createToken(otherNode).info().id();
+    nextSentinelListener.set(() -> otherNode.revokeToken(ADMIN, otherId));
+
+    node.revokeToken(ADMIN, id);
+
+    assertThat(startNode().listTokens(ADMIN)).isEmpty();
   }
 
   @Test

@@ -45,17 +45,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JwtTest {
   private static final Principal ADMIN = new Principal("admin", Grants.ADMIN);
   private static final String NAME = "https://portal.example";
 
+  private final AtomicLong logNanos = new AtomicLong();
   private final InMemoryCatalog catalog = new InMemoryCatalog();
   private volatile boolean failsPuts;
   private volatile boolean failsAfterNextEntry;
@@ -382,9 +383,6 @@ class JwtTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/stalled-deletion-removes-later-issuer.md",
-      withExceptions = AssertionError.class)
   void keepsAnIssuerThatIsCreatedWhileADeletionWaitsForTheCatalog() throws JOSEException {
     AtomicReference<CountDownLatch> catalogGate = new AtomicReference<>(new CountDownLatch(0));
     AccessLog staleLog = loadGatedLog(catalogGate);
@@ -396,10 +394,32 @@ class JwtTest {
     issuers.deleteIssuer(ADMIN, NAME);
     issuers.createIssuer(ADMIN, defineIssuer("other", key.toPublicKey()));
 
+    logNanos.addAndGet(AccessLog.MAX_REBASE_TIME.plusSeconds(1).toNanos());
     outage.countDown();
     TestCluster.waitUntil(deletion::isDone);
 
     assertThat(issuers.listIssuers(ADMIN)).hasSize(1);
+    assertThatThrownBy(deletion::join).hasMessageContaining("the issuer was not deleted");
+    new IssuerStore(staleLog).deleteIssuer(ADMIN, NAME);
+    assertThat(issuers.listIssuers(ADMIN)).isEmpty();
+  }
+
+  @Test
+  void deletesAKnownIssuerAfterALongWaitForTheCatalog() throws JOSEException {
+    AtomicReference<CountDownLatch> catalogGate = new AtomicReference<>(new CountDownLatch(0));
+    AccessLog staleLog = loadGatedLog(catalogGate);
+    CountDownLatch outage = new CountDownLatch(1);
+    catalogGate.set(outage);
+    CompletableFuture<?> deletion = startDeletion(new IssuerStore(staleLog));
+    TestCluster.waitUntil(
+        () -> staleLog.getPendingRevocations().containsIssuer(staleLog.getState(), NAME));
+    issuers.replaceIssuer(ADMIN, defineIssuer("other", key.toPublicKey()));
+
+    logNanos.addAndGet(AccessLog.MAX_REBASE_TIME.plusSeconds(1).toNanos());
+    outage.countDown();
+    deletion.join();
+
+    assertThat(issuers.listIssuers(ADMIN)).isEmpty();
   }
 
   @Test
@@ -464,8 +484,8 @@ class JwtTest {
         new SecureRandom());
   }
 
-  private static AccessLog createLog(Catalog nodeCatalog, ObjectStore store, String address) {
-    return new AccessLog(nodeCatalog, store, new FixedStoreIdentity(address), () -> 0);
+  private AccessLog createLog(Catalog nodeCatalog, ObjectStore store, String address) {
+    return new AccessLog(nodeCatalog, store, new FixedStoreIdentity(address), logNanos::get);
   }
 
   /** Each catalog call of the log waits for the latch in {@code catalogGate}. */
