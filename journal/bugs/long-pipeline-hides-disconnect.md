@@ -16,4 +16,4 @@ From TCP's rules, not tested: while the window is closed, the client's host keep
 **Failed attempt.** `2b9e3e48` wrote to such a client four times a second, so that a reset would fail the next write: `100 Continue` over HTTP, and `ParameterStatus` on the PostgreSQL port.
 Both protocols allow these, but [they broke drivers](disconnect-probes-break-drivers.md). It also missed an HTTP stream that had started and then computed without output: an independent tester (a model) saw one run 10 s after the disconnect. It was reverted.
 
-**Test.** `AbandonedRequestTest.stopsQueryOfClientThatLeavesBehindALongPipeline` is expected to fail.
+**Tests.** `stopsQueryOfClientThatLeavesBehindALongPipeline` is expected to fail in `AbandonedRequestTest` and, for the PostgreSQL port, in `AbandonedSessionTest`.

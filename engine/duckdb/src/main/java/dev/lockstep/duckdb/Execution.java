@@ -188,6 +188,12 @@ public final class Execution implements AutoCloseable {
         sendPlanningRequest(createRequest(MessageType.DESCRIBE_COLUMNS, sql)));
   }
 
+  /** Like {@link #describeColumns}, for {@code sql} that reads temporary objects. */
+  public List<ResultColumn> describeSessionColumns(String sql) {
+    return RowCodec.decodeColumns(
+        getSession().sendRequest(createRequest(MessageType.DESCRIBE_COLUMNS, sql)));
+  }
+
   /** Returns the types of the parameters that {@code sql} contains. */
   public List<String> describeParameters(String sql) {
     return sendPlanningRequest(createRequest(MessageType.DESCRIBE_PARAMETERS, sql))

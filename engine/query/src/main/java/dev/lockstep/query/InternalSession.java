@@ -109,6 +109,9 @@ public interface InternalSession extends AutoCloseable {
   /** Runs a query. Close its result before the next call on this session. */
   QueryResult query(String sql);
 
+  /** Like {@link #query}, but only binds {@code sql}, so the result has no rows. */
+  QueryResult describeQuery(String sql);
+
   /** Runs a statement without a result. Temporary tables are private to the session. */
   void execute(String sql);
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session that ends at any stage leaves no permit, memory, statement, intent or file. */
 class AbandonedSessionTest extends EndpointTestBase {
@@ -94,6 +95,29 @@ class AbandonedSessionTest extends EndpointTestBase {
     }
     connection = connect("");
     assertThat(query("SELECT id FROM t")).containsExactly("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/long-pipeline-hides-disconnect.md",
+      withExceptions = AssertionError.class)
+  void stopsQueryOfClientThatLeavesBehindALongPipeline() throws Exception {
+    execute("CREATE TABLE t AS SELECT 1 AS id");
+    NodeServices services = endpoint.node().getServices();
+    try (RawClient client = new RawClient(endpoint).logIn(dataset)) {
+      client.send(
+          encodeMessage('Q', ENDLESS_SQL),
+          encodeMessage('Q', "SELECT length('%s')".formatted("x".repeat(50_000))));
+      waitUntil(() -> !hasZeroMetric(services, "running_queries"));
+    }
+
+    Thread.sleep(Duration.ofSeconds(3));
+
+    List<String> terminations =
+        query(
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE query LIKE 'SELECT max%'");
+    waitUntil(() -> hasZeroMetric(services, "running_queries"));
+    assertThat(terminations).isEmpty();
   }
 
   @Test

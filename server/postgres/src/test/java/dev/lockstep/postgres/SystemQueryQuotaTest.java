@@ -8,6 +8,7 @@ import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.auth.Quota;
 import dev.lockstep.server.auth.TokenStore;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Set;
@@ -80,17 +81,63 @@ class SystemQueryQuotaTest extends EndpointTestBase {
     }
   }
 
-  @Test
-  void admitsOnlyOneActivityQueryAboveTheQuota() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT range, pg_cancel_backend(0) FROM range(1000000)",
+        "SELECT pg_cancel_backend((SELECT count(*) FROM range(1000000))::int)",
+        "SELECT pg_cancel_backend(length(repeat('a', 1000000)))",
+        "SELECT count(*) FROM pg_stat_activity, range(1000000)",
+        "SELECT count(*) FROM pg_stat_activity AS a, pg_stat_activity AS b",
+        "SELECT pid FROM pg_stat_activity WHERE query LIKE '%_%_%_%x'",
+        "SELECT pid FROM pg_stat_activity WHERE query LIKE query",
+        "SELECT pid FROM pg_stat_activity WHERE pid > 0 UNION SELECT range FROM range(1000000)"
+      })
+  void refusesAnActivityQueryThatCanDoOtherWork(String sql) throws SQLException {
     String token = createToken(null, 1L);
-    String sql = "SELECT range, pg_cancel_backend(0) FROM range(1000000)";
-    try (Connection first = endpoint.connect(token, "");
-        Connection second = endpoint.connect(token, "");
-        Connection third = endpoint.connect(token, "")) {
-      suspendQuery(first, sql);
-      suspendQuery(second, sql);
+    try (Connection busy = endpoint.connect(token, "");
+        Connection other = endpoint.connect(token, "");
+        Connection debtor = endpoint.connect(createToken(0.001, null), "")) {
+      suspendQuery(busy, LARGE_QUERY);
+      execute(debtor, "SELECT sum(hash(range)), version() FROM range(30000000)");
 
-      assertSqlState("53000", () -> suspendQuery(third, sql));
+      assertSqlState("53000", () -> execute(other, sql));
+      assertSqlState("53000", () -> execute(debtor, sql));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM pg_catalog.pg_stat_activity ORDER BY query_start DESC LIMIT 10;",
+        "SELECT count(*) AS statement_count FROM pg_stat_activity WHERE state != 'idle'",
+        "SELECT pid, now() - query_start AS age, query FROM pg_stat_activity",
+        "SELECT pg_cancel_backend(pid) FROM pg_stat_activity"
+            + " WHERE query ILIKE '%no_such_table%' AND pid <> pg_backend_pid()",
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity"
+            + " WHERE query_start <= now() - interval '1 hour' OR pid IN (0, -1)"
+      })
+  void admitsAnActivityQueryWithBoundedWork(String sql) throws SQLException {
+    String token = createToken(null, 1L);
+    try (Connection busy = endpoint.connect(token, "");
+        Connection other = endpoint.connect(token, "");
+        Statement statement = other.createStatement()) {
+      suspendQuery(busy, LARGE_QUERY);
+
+      assertThat(statement.execute(sql)).isTrue();
+    }
+  }
+
+  @Test
+  void describesAQueryAboveTheQuotaWithoutRunningIt() throws SQLException {
+    String token = createToken(null, 1L);
+    try (Connection busy = endpoint.connect(token, "");
+        Connection other = endpoint.connect(token, "");
+        PreparedStatement failing =
+            other.prepareStatement("SELECT sum(('x' || range)::int), version() FROM range(9)")) {
+      suspendQuery(busy, LARGE_QUERY);
+
+      assertThat(failing.getMetaData().getColumnCount()).isEqualTo(2);
     }
   }
 

@@ -162,7 +162,16 @@ final class Session implements InternalSession {
 
   @Override
   public QueryResult query(String sql) {
-    RowBatch firstBatch = execution.startQuery(sql);
+    return createResult(execution.startQuery(sql));
+  }
+
+  @Override
+  public QueryResult describeQuery(String sql) {
+    return createResult(
+        new RowBatch(execution.describeSessionColumns(sql), List.of(), /* last= */ true));
+  }
+
+  private QueryResult createResult(RowBatch firstBatch) {
     QueryStats.Timings untimed =
         new QueryStats.Timings(
             Duration.ZERO,

@@ -36,13 +36,9 @@ public record CatalogQuery(
                         .anyMatch(token::matches));
   }
 
-  /** Returns whether the query lists or cancels running statements. */
-  public boolean accessesActivity() {
-    return Stream.of(
-            "pg_stat_activity",
-            Definitions.MACRO_PREFIX + "pg_cancel_backend",
-            Definitions.MACRO_PREFIX + "pg_terminate_backend")
-        .anyMatch(objectNames::contains);
+  /** Returns whether the query only lists or cancels running statements, with bounded work. */
+  public boolean onlyAccessesActivity() {
+    return ActivityQueries.isBounded(Lexer.tokenize(sql));
   }
 
   /** Creates the objects that the query needs in {@code session}, and exposes their names. */

@@ -35,6 +35,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +129,7 @@ record SystemQueryRunner(
       Consumer<QueryResult> scanRecorder) {
     // A tenant must be able to cancel the statements that fill its quota.
     Enforcement enforcement =
-        query.accessesActivity() ? Enforcement.CANCELLATION : Enforcement.STRICT;
+        query.onlyAccessesActivity() ? Enforcement.CANCELLATION : Enforcement.STRICT;
     return openCachedRows(query, statement, context, enforcement, scanRecorder);
   }
 
@@ -197,6 +198,7 @@ record SystemQueryRunner(
               context,
               session,
               admitted,
+              session::query,
               result -> readRecorder.accept(session, result)));
     } catch (RuntimeException e) {
       admitted.recordFailure(e);
@@ -219,6 +221,7 @@ record SystemQueryRunner(
       QueryContext context,
       InternalSession session,
       SessionQuery admitted,
+      Function<String, QueryResult> resultOpener,
       Consumer<QueryResult> scanRecorder) {
     Translation translation =
         dialect.translateInSession(
@@ -236,7 +239,7 @@ record SystemQueryRunner(
       if (session.readsNow()) {
         block.markStartTimeRead();
       }
-      QueryResult result = session.query(boundSql);
+      QueryResult result = resultOpener.apply(boundSql);
       scanRecorder.accept(result);
       AtomicLong rowCount = new AtomicLong();
       return new Rows(
@@ -289,11 +292,12 @@ record SystemQueryRunner(
   StatementDescription describeSystemQuery(
       ParsedStatement statement, CatalogQuery query, QueryContext context) {
     // The session's suspended portal counts toward the quota until the next Bind replaces it.
+    // A description does not run the query.
     return describeSystemQuery(
         statement,
         query,
         context,
-        query.accessesActivity() ? Enforcement.CANCELLATION : Enforcement.ONE_EXTRA_STATEMENT);
+        query.onlyAccessesActivity() ? Enforcement.CANCELLATION : Enforcement.ONE_EXTRA_STATEMENT);
   }
 
   private StatementDescription describeSystemQuery(
@@ -324,7 +328,15 @@ record SystemQueryRunner(
         }
       }
       Rows rows =
-          runSystemQuery(statement.getSql(), query, nulls, context, session, admitted, _ -> {});
+          runSystemQuery(
+              statement.getSql(),
+              query,
+              nulls,
+              context,
+              session,
+              admitted,
+              session::describeQuery,
+              _ -> {});
       admitted.recordSuccess(/* stats= */ null, /* rowCount= */ -1);
       rows.closer().run();
       return new StatementDescription(
