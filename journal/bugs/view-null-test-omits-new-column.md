@@ -1,14 +1,19 @@
-# The null test of a whole row in a view omits a later column
+# The null test of a whole row in a view omitted a later column
 
-- Status: open
+- Status: fixed for views that are created from now on
 - Ids: atksql2-2
 - Rank: 2
 - Found by: an independent tester (a model), testing the fixes of queries
 
-**Symptom.** After `ADD COLUMN`, a view of the PostgreSQL port with `WHERE o IS NOT NULL` or `o.* IS NOT NULL` still counts a row whose new column is NULL. Its query and PostgreSQL's view do not. Release 0.3.0 has this for `o IS NOT NULL`. Creating the view again corrects it.
+**Symptom.** After `ADD COLUMN`, a view of the PostgreSQL port with `WHERE o IS NOT NULL` or `o.* IS NOT NULL` still counted a row whose new column is NULL. Its query and PostgreSQL's view do not. Release 0.3.0 has this for `o IS NOT NULL`.
 
 **Cause.** `Comparisons.testNull` spells the test of each field, and a view stores only the translation.
 
-**Attempts.** None was built, for lack of time. Recognizing the translation, as for [JSON](view-json-omits-new-column.md), would also refuse an ordinary view that tests each column itself, since both have the same form. A fix needs a mark in the signature, or a translation without the field names.
+**Fix.** In a view, the test of a table's or view's row also counts the values of that row as a map, which names no column. So the view follows the table, as in PostgreSQL.
 
-**Test.** `ViewSignatureTest.failsIfItsNullTestOfAWholeRowLacksANewColumn`, expected to fail.
+**Rejected.** Failing after `ADD COLUMN`, as for [JSON](view-json-omits-new-column.md), would stop each anti-join that is written `LEFT JOIN u ... WHERE u IS NULL`. `struct_contains` compares the fields with each other's types, and fails beside a JSON column.
+
+**Cost.** Each value of a tested row is converted to text. A new materialized view with such a test is refused, since its stored aggregates could not follow.
+An older view must be created again: its text is also that of a view which tests each column itself, so nothing can recognize it.
+
+**Test.** `ViewSignatureTest.includesANewColumnInItsNullTestOfAWholeTableRow` failed without the fix. It replaces an expected failure that asked only for an error.

@@ -278,16 +278,24 @@ class ViewSignatureTest extends EndpointTestBase {
     assertThatThrownBy(() -> queryInEngine("FROM v")).hasMessageContaining(LOST_MEANING);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/view-null-test-omits-new-column.md",
-      withExceptions = AssertionError.class)
-  void failsIfItsNullTestOfAWholeRowLacksANewColumn() throws SQLException {
-    executeInEngine("CREATE TABLE r AS SELECT 1 AS k, 2 AS n");
-    execute("CREATE VIEW v AS SELECT count(*) FROM r WHERE r IS NOT NULL");
-    execute("ALTER TABLE r ADD COLUMN y integer");
+  @ParameterizedTest
+  @CsvSource({
+    "r WHERE r IS NOT NULL, 1",
+    "r WHERE r IS NULL, 1",
+    "(SELECT 1) s LEFT JOIN r e ON true WHERE e.* IS NOT NULL, 1",
+    "(SELECT 1) s LEFT JOIN r e ON true WHERE e IS NULL, 1",
+    "(SELECT 1) s LEFT JOIN r ON false WHERE r IS NULL, 1",
+    "(SELECT * FROM r) s WHERE s IS NOT NULL, 2"
+  })
+  void includesANewColumnInItsNullTestOfAWholeTableRow(String source, String expectedCount)
+      throws SQLException {
+    execute("CREATE TABLE r AS SELECT * FROM (VALUES (1, 2), (NULL, NULL)) v(k, n)");
+    execute("CREATE VIEW v AS SELECT count(*) FROM " + source);
+    execute("ALTER TABLE r ADD COLUMN y text");
+    execute("INSERT INTO r VALUES (3, 4, 'a'), (NULL, NULL, 'b')");
 
-    assertThatThrownBy(() -> query("TABLE v")).hasMessageContaining(LOST_MEANING);
+    assertThat(query("TABLE v")).containsExactly(expectedCount);
+    assertThat(queryInEngine("FROM v")).containsExactly(expectedCount);
   }
 
   @ParameterizedTest

@@ -1,8 +1,11 @@
 package dev.lockstep.sql.postgres;
 
 import com.google.common.base.Ascii;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -16,7 +19,8 @@ final class ColumnUsage {
   private final Set<List<String>> assumedUnusedColumns = new HashSet<>();
   private final Set<String> requestedMarkers = new HashSet<>();
   private final Set<Relation> renamedTables = new HashSet<>();
-  private final Set<String> wholeRows = new HashSet<>();
+  private final Set<Relation> storedRelations = new HashSet<>();
+  private final Map<String, Relation> relationsByRowSql = new HashMap<>();
   private Set<String> markedRelations = Set.of();
   private boolean isScaleRequested;
   private boolean tracksScales;
@@ -69,12 +73,22 @@ final class ColumnUsage {
     return renamedTables.contains(relation);
   }
 
-  void addWholeRow(String sql) {
-    wholeRows.add(sql);
+  /** Records a table or view, whose columns DDL can change. */
+  void addStoredRelation(Relation relation) {
+    storedRelations.add(relation);
+  }
+
+  void addWholeRow(String sql, Relation relation) {
+    relationsByRowSql.put(sql, relation);
+  }
+
+  /** Returns the table or view of the last whole row that has {@code rowSql}. */
+  Optional<Relation> findStoredRelation(String rowSql) {
+    return Optional.ofNullable(relationsByRowSql.get(rowSql)).filter(storedRelations::contains);
   }
 
   boolean mayHaveWholeRow(String sql) {
-    return wholeRows.stream().anyMatch(sql::contains);
+    return relationsByRowSql.keySet().stream().anyMatch(sql::contains);
   }
 
   /** Records a use of a column or a whole row. {@code sql} is its quoted name or path. */

@@ -145,12 +145,17 @@ final class Comparisons {
     return Expression.ofPredicate("NOT " + condition);
   }
 
-  static Expression testNull(Expression value, String test) {
-    return value.isRow() || value.isWholeRow()
-        ? joinConditions(
-            "AND",
-            Lists.transform(value.getElements(), field -> Expression.ofPredicate(field + test)))
-        : Expression.ofPredicate(value + test);
+  static Expression testNull(Context context, Expression value, boolean isNegated) {
+    String test = isNegated ? " IS NOT NULL" : " IS NULL";
+    if (!value.isRow() && !value.isWholeRow()) {
+      return Expression.ofPredicate(value + test);
+    }
+    return joinConditions(
+        "AND",
+        Stream.concat(
+                value.getElements().stream().map(field -> Expression.ofPredicate(field + test)),
+                RowValues.testLaterColumns(context, value, isNegated).stream())
+            .toList());
   }
 
   static Expression testRange(

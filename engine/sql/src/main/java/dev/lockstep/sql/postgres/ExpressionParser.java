@@ -268,13 +268,13 @@ final class ExpressionParser {
 
   private Expression readTest(Expression value) {
     if (cursor.accept("isnull") || cursor.accept("is", "null") || cursor.accept("is", "unknown")) {
-      return Comparisons.testNull(value, " IS NULL");
+      return Comparisons.testNull(context, value, /* isNegated= */ false);
     }
     if (cursor.accept("notnull")
         || cursor.accept("not", "null")
         || cursor.accept("is", "not", "null")
         || cursor.accept("is", "not", "unknown")) {
-      return Comparisons.testNull(value, " IS NOT NULL");
+      return Comparisons.testNull(context, value, /* isNegated= */ true);
     }
     cursor.expect("is");
     String test = "IS" + cursor.copyOptional("not");

@@ -377,6 +377,9 @@ final class FromParser {
     if (isRenamedTable) {
       context.getColumnUsage().addRenamedTable(qualified);
     }
+    if (!original.tablePath().isEmpty()) {
+      context.getColumnUsage().addStoredRelation(qualified);
+    }
     scope.addRelation(qualified);
     Source result = new Source(sql, qualified.columns());
     return isAtPivot() ? readPivot(result, scope.getRelationCount() - 1) : result;

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.Streams;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -39,10 +40,31 @@ public final class RowValues {
               : Cursor.quotePath(List.of(relation.name(), relation.matchMarker()));
       sql = "CASE WHEN " + isMatched + " THEN " + sql + " END";
     }
-    usage.addWholeRow(sql);
+    usage.addWholeRow(sql, relation);
     return Expression.of(sql, relation::getRowType)
         .withElements(relation.qualifyColumns().columns().get())
         .withLabel(relation.name());
+  }
+
+  /**
+   * Returns the part of a view's null test that covers the columns which the table of {@code row}
+   * gains later. It names no column, so it counts the values of the row as a map.
+   */
+  static Optional<Expression> testLaterColumns(Context context, Expression row, boolean isNegated) {
+    return context
+        .getColumnUsage()
+        .findStoredRelation(row.getSql())
+        .filter(relation -> context.isInView() && relation.scaledIndexes().isEmpty())
+        .map(
+            relation -> {
+              String map =
+                  "CAST(%s AS MAP(VARCHAR, VARCHAR))".formatted(Cursor.quoteName(relation.name()));
+              String valueCount = "coalesce(list_count(map_values(%s)), 0)".formatted(map);
+              return Expression.ofPredicate(
+                  isNegated
+                      ? valueCount + " = coalesce(cardinality(%s), 0)".formatted(map)
+                      : valueCount + " <= " + (relation.matchMarker().isEmpty() ? 0 : 1));
+            });
   }
 
   /** Returns whether {@code value} can be a row, or an array that has rows. */
