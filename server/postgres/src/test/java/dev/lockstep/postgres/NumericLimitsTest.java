@@ -63,16 +63,33 @@ class NumericLimitsTest extends EndpointTestBase {
     assertSqlState("22003", () -> execute("SELECT 1e-50, 1e999999999"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(DISTINCT x::numeric) FROM (VALUES ('%1$s1'), ('%1$s2')) v(x)",
+        "SELECT (x::jsonb ->> 0)::numeric + 1 FROM (VALUES ('[%1$s]')) v(x)",
+        "SELECT CAST('1e-300'::float8 AS numeric) + 7"
+      })
+  void refusesToRoundAConvertedTextOrFloatTo64Decimals(String sql) {
+    assertSqlState("0A000", () -> execute(sql.formatted("0." + "1".repeat(70))));
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/numeric-key-has-64-decimals.md",
-      withExceptions = AssertionError.class)
-  void groupsTextsThatDifferAfterThe64thDecimalApart() throws SQLException {
+  void usesALongTextWhereNoDecimalIsLost() throws SQLException {
     assertThat(
             query(
-                "SELECT count(DISTINCT x::numeric) FROM (VALUES ('%1$s1'), ('%1$s2')) v(x)"
-                    .formatted("0." + "1".repeat(70))))
-        .containsExactly("2");
+                "SELECT x::numeric > 7, x::numeric IN (7, 8), round(x::numeric, 1), y::numeric FROM (VALUES ('7.%1$s1', '2.5%1$s')) v(x, y)"
+                    .formatted("0".repeat(70))))
+        .containsExactly("t|f|7.0|2.5");
+  }
+
+  @Test
+  void multipliesFourQuotientsOfTexts() throws SQLException {
+    assertThat(
+            query(
+                "SELECT round(p, 6) FROM (SELECT %1$s * %1$s * %1$s * %1$s AS p FROM (VALUES ('1')) v(x)) s"
+                    .formatted("(x::numeric / 3)")))
+        .containsExactly("0.012346");
   }
 
   @Test

@@ -15,7 +15,11 @@ public enum NumericFunction implements TextFunction {
   TO_KEY(1),
   /** Moves the point to the left by a number of digits, and removes trailing zeros. */
   RESCALE(2),
-  /** Like {@link #RESCALE}, and keeps the trailing zeros. */
+  /**
+   * Like {@link #RESCALE}, and keeps the trailing zeros. A shift by {@code 0e-N} fails if the
+   * number needs more than N decimals. Nodes of release 0.3.0 would lack a separate function for
+   * that.
+   */
   SHIFT(2),
   /** Returns the first argument, and fails unless the second is an equal number. */
   REQUIRE_SAME_VALUE(2),
@@ -94,7 +98,10 @@ public enum NumericFunction implements TextFunction {
       case PARSE -> first;
       case TO_KEY -> NumericMath.toKey(first);
       case RESCALE -> NumericMath.trimScale(first.scaleByPowerOfTen(-last.intValueExact()));
-      case SHIFT -> NumericMath.checkRange(first).scaleByPowerOfTen(-last.intValueExact());
+      case SHIFT ->
+          last.scale() > 0
+              ? NumericMath.checkScale(first, last.scale())
+              : NumericMath.checkRange(first).scaleByPowerOfTen(-last.intValueExact());
       case REQUIRE_SAME_VALUE, REQUIRE_SAME_SCALE -> {
         if (first.compareTo(last) != 0
             || (this == REQUIRE_SAME_SCALE && first.scale() != last.scale())) {

@@ -71,6 +71,15 @@ final class NumericMath {
     return checkRange(value.stripTrailingZeros());
   }
 
+  static BigDecimal checkScale(BigDecimal value, int maxScale) {
+    if (value.scale() > maxScale && value.stripTrailingZeros().scale() > maxScale) {
+      throw new ArithmeticException(
+          "0A000: this use of a numeric keeps %d decimals, and a value has more; apply round(x, 18), or use double precision"
+              .formatted(maxScale));
+    }
+    return value;
+  }
+
   static BigDecimal toKey(BigDecimal value) {
     BigDecimal key = value.scaleByPowerOfTen(NumericFunction.KEY_SCALE);
     if (key.scale() <= 0) {

@@ -38,8 +38,10 @@ final class Comparisons {
             context, hasInteger ? OidAliases.convertToOids(context, operands) : operands);
     SqlType type = Coercions.findCommonType(values);
     checkComparable(type);
+    boolean hasOneKey = values.stream().filter(value -> value.getType().isUnscaled()).count() == 1;
     // PostgreSQL compares a real with any other number in double precision.
     return values.stream()
+        .map(value -> hasOneKey ? Numerics.allowRoundedKey(context, value) : value)
         .map(
             value ->
                 type.kind() == Kind.REAL

@@ -9,6 +9,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +28,15 @@ public final class Numerics {
 
   /** The argument of the SHIFT without an effect that {@link #requireExactKeys} adds. */
   private static final String EXACT_KEY_SHIFT = "'-0e-0'";
+
+  /** The argument of the SHIFT that fails for a number whose key would be rounded. */
+  private static final String CHECKED_SHIFT = "'0e-" + NumericFunction.KEY_SCALE + "'";
+
+  /**
+   * Matches the conversion of a computed text or a float, which can have any number of decimals.
+   */
+  private static final Pattern CONVERSION =
+      Pattern.compile(NumericFunction.PARSE.getSqlName() + "\\(|printf\\('%\\.(6|15)g'");
 
   private Numerics() {}
 
@@ -65,7 +75,30 @@ public final class Numerics {
   }
 
   static Expression fromText(Expression text) {
-    Expression checked = text.getSql().contains(EXACT_KEY_SHIFT) ? checkKeyScale(text) : text;
+    // A product of four quotients has 80 decimals, and must keep working with a rounded key.
+    String sql = text.getSql();
+    return createKey(text, CONVERSION.matcher(sql).find() && !Scales.mayBeRounded(sql));
+  }
+
+  /**
+   * Returns {@code value} for a comparison with numbers of a fixed scale, for which a rounded key
+   * gives the exact result.
+   */
+  static Expression allowRoundedKey(Context context, Expression value) {
+    return value.getType().isUnscaled()
+            && !value.getElements().isEmpty()
+            && value.getSql().endsWith(CHECKED_SHIFT + ")) AS BIGNUM)")
+            && !context.isGroupKey(value)
+        ? createKey(value.getElements().getFirst(), /* needsExactKey= */ false)
+        : value;
+  }
+
+  private static Expression createKey(Expression text, boolean needsExactKey) {
+    Expression checked =
+        needsExactKey || text.getSql().contains(EXACT_KEY_SHIFT)
+            ? renderCall(
+                NumericFunction.SHIFT, List.of(text, Expression.of(CHECKED_SHIFT, SqlType.TEXT)))
+            : text;
     return Casts.renderCast(
             renderCall(NumericFunction.TO_KEY, List.of(checked)), SqlType.UNSCALED_NUMERIC)
         .withElements(List.of(text));
@@ -75,17 +108,6 @@ public final class Numerics {
   static Expression requireExactKeys(Expression text) {
     return renderCall(
         NumericFunction.SHIFT, List.of(text, Expression.of(EXACT_KEY_SHIFT, SqlType.TEXT)));
-  }
-
-  private static Expression checkKeyScale(Expression text) {
-    return Templates.expandTemplate(
-        SqlType.TEXT,
-        Templates.failIf(
-            "length(split_part(%s(%%1$s), '.', 2)) > %d"
-                .formatted(NumericFunction.TRIM_SCALE.getSqlName(), NumericFunction.KEY_SCALE),
-            "0A000: this use of a numeric keeps 64 decimals, and a constant of the statement differs from another or from 0 only after those; round it",
-            "%1$s"),
-        text);
   }
 
   private static List<Expression> toTexts(Context context, List<Expression> values) {

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Passes the scale of a numeric through subqueries and aggregates, where its key has none; see
@@ -51,6 +52,12 @@ public final class Scales {
   static boolean isKnown(Context context, Expression value) {
     String sql = Numerics.toText(context, value).getSql();
     return keepTrailingZeros(sql, SCALE_BARRIERS).equals(sql) && !Templates.isVolatile(sql);
+  }
+
+  /** Returns whether the text {@code sql} may be computed from a quotient, a root or a power. */
+  static boolean mayBeRounded(String sql) {
+    return Stream.concat(ROUNDING_FUNCTIONS.stream(), Stream.of(NumericFunction.RESCALE))
+        .anyMatch(function -> sql.contains(function.getSqlName() + "("));
   }
 
   static Expression computeScale(Context context, Expression value) {
