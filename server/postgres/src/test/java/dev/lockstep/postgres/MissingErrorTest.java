@@ -4,22 +4,18 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** PostgreSQL refuses these statements. */
 class MissingErrorTest extends EndpointTestBase {
-  private static final String JOURNAL = "journal/bugs/postgres-errors-are-missing.md";
-
   @Test
-  @ExpectedToFail(value = JOURNAL, withExceptions = AssertionError.class)
   void refusesAConstantOutsideItsCastBesideAWiderColumn() throws SQLException {
     execute("CREATE TABLE t AS SELECT 2::bigint AS v");
 
     assertSqlState("22003", () -> execute("SELECT CAST((-2147483648) AS int2) - v FROM t"));
+    assertSqlState("22003", () -> execute("SELECT 99.95::numeric(3,1) + v::float8 FROM t"));
   }
 
   @Test
-  @ExpectedToFail(value = JOURNAL, withExceptions = AssertionError.class)
   void typesAParameterOfAnInListByItsLeftOperand() throws SQLException {
     execute("CREATE TABLE t AS SELECT 2.5::numeric(9,1) AS v");
     try (PreparedStatement statement = connection.prepareStatement("SELECT 10 IN (v, ?) FROM t")) {

@@ -171,11 +171,14 @@ final class Casts {
           target.isFloat()
               ? number.get()
               : number.get().setScale(target.getScale(), RoundingMode.HALF_UP);
-      return renderConstantCast(
+      Expression literal =
           target.isInteger()
               ? Numbers.parseLiteral(rounded.toPlainString())
-              : Expression.ofString(rounded.toPlainString()),
-          target);
+              : Expression.ofString(rounded.toPlainString());
+      // A later rule can replace a constant with its digits, which would drop a cast that fails.
+      return exceedsRange(rounded, target)
+          ? renderCast(literal, target)
+          : renderConstantCast(literal, target);
     }
     if (source.isFloat() && target.kind() == Kind.NUMERIC) {
       return renderCast(Numerics.toText(context, value), target);
@@ -193,6 +196,16 @@ final class Casts {
           value);
     }
     return target.kind() == Kind.DOUBLE ? context.getFloatArithmetic().markWidened(result) : result;
+  }
+
+  /** {@code number} must have the scale of an exact {@code type}. */
+  private static boolean exceedsRange(BigDecimal number, SqlType type) {
+    return switch (type.kind()) {
+      case SMALLINT -> number.unscaledValue().bitLength() >= Short.SIZE;
+      case INTEGER -> number.unscaledValue().bitLength() >= Integer.SIZE;
+      case BIGINT -> number.unscaledValue().bitLength() >= Long.SIZE;
+      default -> type.isDecimal() && number.precision() > type.getPrecision();
+    };
   }
 
   private static Expression castJson(Expression value, SqlType target) {

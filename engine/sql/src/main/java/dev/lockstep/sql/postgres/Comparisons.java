@@ -1,10 +1,13 @@
 package dev.lockstep.sql.postgres;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.collect.Lists;
 import dev.lockstep.sql.postgres.SqlType.Kind;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -176,17 +179,66 @@ final class Comparisons {
             first.getFirst() + " BETWEEN " + first.getLast() + " AND " + second.getLast());
   }
 
+  /** Translates {@code value IN (candidates)}. */
   static Expression testMembership(Context context, Expression value, List<Expression> candidates) {
-    return VolatileOperands.applyRepeatingRule(
-        context,
-        Stream.concat(Stream.of(value), candidates.stream()).toList(),
-        values -> renderMembership(context, values));
+    List<Expression> operands = Stream.concat(Stream.of(value), candidates.stream()).toList();
+    return testGroups(context, operands, groupCandidates(operands));
   }
 
-  /** The first of {@code values} is compared with the others. */
-  private static Expression renderMembership(Context context, List<Expression> values) {
-    Expression value = values.getFirst();
-    List<Expression> candidates = values.subList(1, values.size());
+  /**
+   * Compares the first of {@code operands} with the others, whose indexes are in {@code groups}.
+   */
+  private static Expression testGroups(
+      Context context, List<Expression> operands, List<List<Integer>> groups) {
+    return VolatileOperands.applyRepeatingRule(
+        context,
+        operands,
+        values -> {
+          List<Expression> tests =
+              groups.stream()
+                  .map(group -> group.stream().map(values::get).toList())
+                  .map(group -> renderMembership(context, values.getFirst(), group))
+                  .toList();
+          return tests.size() == 1 ? tests.getFirst() : joinConditions("OR", tests);
+        });
+  }
+
+  /**
+   * Returns the indexes of the {@code operands} after the first, in groups that each take a common
+   * type with the first. PostgreSQL compares a candidate that reads a column separately.
+   */
+  private static List<List<Integer>> groupCandidates(List<Expression> operands) {
+    List<Integer> indexes = IntStream.range(1, operands.size()).boxed().toList();
+    if (operands.getFirst().isRow()
+        || operands.stream()
+                .map(Expression::getKind)
+                .filter(kind -> kind != Kind.UNKNOWN)
+                .distinct()
+                .count()
+            <= 1) {
+      return List.of(indexes);
+    }
+    Map<Boolean, List<Integer>> indexesByColumnUse =
+        indexes.stream().collect(partitioningBy(index -> readsColumn(operands.get(index))));
+    List<Integer> constants = requireNonNull(indexesByColumnUse.get(false));
+    return constants.size() <= 1
+        ? Lists.partition(indexes, 1)
+        : Stream.concat(
+                Stream.of(constants),
+                requireNonNull(indexesByColumnUse.get(true)).stream().map(List::of))
+            .toList();
+  }
+
+  /** The columns of a subquery are assumed to be its own. */
+  private static boolean readsColumn(Expression value) {
+    return !value.isConstant()
+        && !Operators.isConstantExpression(value)
+        && !value.getSql().contains("(SELECT ");
+  }
+
+  private static Expression renderMembership(
+      Context context, Expression value, List<Expression> candidates) {
+    List<Expression> values = Stream.concat(Stream.of(value), candidates.stream()).toList();
     if (value.isRow() || candidates.size() == 1) {
       return joinConditions(
           "OR",
@@ -276,7 +328,10 @@ final class Comparisons {
     }
     if (!elements.isEmpty()) {
       return operator.equals("=") && !isAll && value.getKind() != Kind.REAL
-          ? testMembership(context, value, elements)
+          ? testGroups(
+              context,
+              Stream.concat(Stream.of(value), elements.stream()).toList(),
+              List.of(IntStream.rangeClosed(1, elements.size()).boxed().toList()))
           : joinConditions(
               isAll ? "AND" : "OR",
               Lists.transform(
