@@ -1,6 +1,6 @@
 # On the PostgreSQL port, a correlated subquery with a range check is quadratic
 
-- Status: open for arithmetic and casts; fixed for `sum` and `avg`
+- Status: open for checks of a domain or a format; fixed for the range checks of floats
 - Ids: atkduck-3
 - Rank: 2
 - Found by: an independent tester (a model), testing the fixes of queries
@@ -9,11 +9,11 @@
 
 **Cause.** The translator raises PostgreSQL's range errors with `error`, which is volatile. DuckDB runs a volatile subquery for each outer row, not for each distinct key.
 
-**Fix.** The check of `sum` and `avg` of doubles is a cast that fails with the message. Views that were created earlier keep their text.
+**Fix.** The check of `sum` and `avg` of doubles is a cast that fails with the message. Within a correlated subquery, so are those of float arithmetic, casts to `real`, `exp`, integer powers, variances and `percentile_cont`. Views that were created earlier keep their text.
 
-**Still open.** Every other check in a correlated subquery, as in `avg(salary) * 1.1` and `max(x * 2)`. Write `1.1 * (SELECT avg(salary) ...)`, or a join.
-The same change was not tried for those: they also occur in filters, which DuckDB could then move below a join, and fail on rows that the join drops.
+**Still open.** A check of a domain or a format, as in `sqrt(x)`, `ln(x)` and a cast of text to `integer`. Compute it outside the subquery, or write a join.
+Without `error`, DuckDB can evaluate the inner rows of all keys. A negative number or a word in a row that no outer row matches is ordinary data, so the same change would fail statements that work.
 
-**Cost.** Over HTTP, the overflow of such a view reads as a conversion error that quotes the message.
+**Cost.** An overflow or a NaN in such an unmatched row can now fail the statement. Over HTTP, the overflow of such a view reads as a conversion error that quotes the message.
 
-**Tests.** `TranslatorTest.runsASubqueryOfAFloatAggregateOnceForEachKey` failed without the fix, and `FloatAggregateTest` checks the errors. `runsASubqueryWithFloatArithmeticOnceForEachKey` is expected to fail.
+**Tests.** `TranslatorTest.runsASubqueryOfAFloatAggregateOnceForEachKey` and `runsASubqueryWithFloatArithmeticOnceForEachKey` failed without the fixes. `FloatAggregateTest` and `errors.sql` check the errors. `runsASubqueryWithADomainCheckOnceForEachKey` is expected to fail.

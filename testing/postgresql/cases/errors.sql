@@ -39,3 +39,7 @@ BEGIN ;; COPY events (id, n) FROM STDIN <<< 10
 rank() OVER (ORDER BY 1 / speed) FROM events
 count(*) OVER (PARTITION BY speed * 1e308) FROM events
 rank() OVER (ORDER BY code::int) FROM events
+-- A correlated subquery keeps the range checks of floats.
+(SELECT max(p.id::float8 * 1e308) FROM events p WHERE p.n = e.n) FROM events e
+(SELECT max(p.id::float8 * 1e-300 * 1e-300) FROM events p WHERE p.n = e.n) FROM events e
+(SELECT percentile_cont(ARRAY[0.5]) WITHIN GROUP (ORDER BY p.id::float8 * p.id) FROM events p WHERE p.n = e.n) FROM events e ORDER BY id

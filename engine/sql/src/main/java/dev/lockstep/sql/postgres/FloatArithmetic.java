@@ -3,6 +3,7 @@ package dev.lockstep.sql.postgres;
 import dev.lockstep.sql.postgres.function.Templates;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * Translates {@code + - * /} on floats, with PostgreSQL's errors for overflow and underflow. It
@@ -20,6 +21,11 @@ final class FloatArithmetic {
   /** The digits that a sum can lose to cancellation. */
   private static final int CANCELLED_DIGITS = 17;
 
+  /** Matches the errors in place of a scalar float, which only extreme values and NaN raise. */
+  private static final Pattern RANGE_ERROR =
+      Pattern.compile(
+          "\\berror\\('((?:22003: value out of range:|0A000: (?:a variance or regression of|percentile_cont next to)) [^']*+)'\\)");
+
   /**
    * What is known about a float.
    *
@@ -29,6 +35,15 @@ final class FloatArithmetic {
   private record Operand(Expression unchecked, int maxExponent) {}
 
   private final Map<String, Operand> operandsBySql = new HashMap<>();
+
+  /**
+   * Lets a cast raise the range errors in the SQL of a correlated subquery, since the volatile
+   * {@code error} makes DuckDB run it for each outer row. Other errors stay volatile: DuckDB may
+   * now also evaluate inner rows that match no outer row, and those can have any text or sign.
+   */
+  static String replaceVolatileChecks(String sql) {
+    return RANGE_ERROR.matcher(sql).replaceAll("CAST('SQLSTATE $1' AS INTEGER)");
+  }
 
   /** Records that {@code value} is a double that was cast from a type with a narrower range. */
   Expression markWidened(Expression value) {

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -180,17 +181,18 @@ record Query(
   }
 
   Query addText(String prefix, String suffix) {
-    return prefix.isEmpty() && suffix.isEmpty()
-        ? this
-        : new Query(
-            conversion -> prefix + renderer.apply(conversion) + suffix,
-            outputs,
-            isValues,
-            scales == null
-                ? null
-                : new ScaleOutputs(
-                    scales.isKnown(),
-                    scales.appender().andThen(query -> query.addText(prefix, suffix))));
+    return prefix.isEmpty() && suffix.isEmpty() ? this : rewriteText(sql -> prefix + sql + suffix);
+  }
+
+  Query rewriteText(UnaryOperator<String> rewriter) {
+    return new Query(
+        renderer.andThen(rewriter),
+        outputs,
+        isValues,
+        scales == null
+            ? null
+            : new ScaleOutputs(
+                scales.isKnown(), scales.appender().andThen(query -> query.rewriteText(rewriter))));
   }
 
   /** Returns the indexes of the keys whose scale an outer query can get. */

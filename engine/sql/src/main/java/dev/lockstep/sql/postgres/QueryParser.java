@@ -83,9 +83,12 @@ final class QueryParser {
   Query readQuery(Scope outer) {
     int start = cursor.getPosition();
     int referenceCount = outer.getReferenceCount();
-    Query query = readScopedQuery(outer).query();
+    Query body = readScopedQuery(outer).query();
     List<String> outerNames =
         Lists.transform(outer.listReferencedPaths(referenceCount), List::getLast);
+    boolean isCorrelated =
+        outerNames.stream().anyMatch(name -> !outer.listInputColumns(name).isEmpty());
+    Query query = isCorrelated ? body.rewriteText(FloatArithmetic::replaceVolatileChecks) : body;
     // An alias or a whole row can stand for any expression.
     outer
         .getGroupingSets()

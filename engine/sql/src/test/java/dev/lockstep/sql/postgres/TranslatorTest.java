@@ -72,12 +72,24 @@ class TranslatorTest {
     assertThat(numbersOuterRows(value)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "avg(p.n::float8) * 1.1",
+        "max(p.n::real * p.n::real)",
+        "stddev(p.n::float8)",
+        "percentile_cont(0.5) WITHIN GROUP (ORDER BY p.n::float8)"
+      })
+  void runsASubqueryWithFloatArithmeticOnceForEachKey(String value) throws SQLException {
+    assertThat(numbersOuterRows(value)).isFalse();
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bugs/checked-subquery-runs-for-each-row.md",
       withExceptions = AssertionError.class)
-  void runsASubqueryWithFloatArithmeticOnceForEachKey() throws SQLException {
-    assertThat(numbersOuterRows("avg(p.n::float8) * 1.1")).isFalse();
+  void runsASubqueryWithADomainCheckOnceForEachKey() throws SQLException {
+    assertThat(numbersOuterRows("avg(sqrt(p.n::float8))")).isFalse();
   }
 
   /** DuckDB joins a volatile subquery by the number of the outer row, which a window computes. */

@@ -329,15 +329,15 @@ final class AggregateRules {
     if (type.isNumber()) {
       result = result.withType(fraction.getKind() == Kind.ARRAY ? DOUBLE.toArrayType() : DOUBLE);
     }
+    String errorSuffix = " next to NaN or infinity is not supported; filter with isfinite";
     return type.isFloat()
         ? expandTemplate(
             result.getType(),
-            failIf(
-                fraction.getKind() == Kind.ARRAY
-                    ? "NOT isfinite(list_sum(%1$s))"
-                    : "NOT isfinite(%1$s)",
-                "0A000: percentile_cont next to NaN or infinity is not supported; filter with isfinite",
-                "%1$s"),
+            fraction.getKind() == Kind.ARRAY
+                ? failIf(
+                    "NOT isfinite(list_sum(%1$s))",
+                    "0A000: an array of percentile_cont" + errorSuffix, "%1$s")
+                : failIf("NOT isfinite(%1$s)", "0A000: percentile_cont" + errorSuffix, "%1$s"),
             result)
         : result;
   }
