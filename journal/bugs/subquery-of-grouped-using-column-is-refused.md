@@ -1,13 +1,17 @@
 # A subquery cannot always read a grouped column of `USING`
 
-- Status: open
+- Status: open with several grouping sets, after a `FULL JOIN`, in an aliased join, and for a `bigint` or `numeric` beside a float; otherwise fixed
 - Rank: 3
 - Found by: a developer (a model), comparing generated statements with PostgreSQL 15
 
 **Symptom.** With `JOIN ... USING (k) GROUP BY k`, a subquery that reads the unqualified `k` fails with `42803` if the sides differ in type, or if the subquery's own output is just `k`. Release 0.3.0 does the same. Qualifying the column everywhere works.
 
-**Cause.** DuckDB lets a subquery read a group key only if that is a plain column. With two types the key is a cast. The second form was not analyzed.
+**Cause.** DuckDB lets a subquery read a group key only if that is a plain column, and by its bare name only if no output has that name. With two types the key is a cast.
 
-**Not attempted.** The key would have to be the column of one side, which changes how [grouping sets match](grouping-sets-match-translation.md) their keys.
+**Fix.** After a `GROUP BY` with one grouping set, a subquery reads the qualified column of the side that the merged column equals. If the key is computed, that side becomes a further key, which forms the same groups.
 
-**Test.** `NameResolutionTest.readsAGroupedColumnOfUsingWithTwoTypesInASubquery` is expected to fail.
+**Still open.** With several sets, the further key would change how [grouping sets match](grouping-sets-match-translation.md) the qualified name. A `FULL JOIN` has no such side, and two `bigint` values can be one float.
+
+**Failed attempts and cost.** None.
+
+**Tests.** `NameResolutionTest.readsAGroupedColumnOfUsingWithTwoTypesInASubquery` and `namesAnOutputLikeTheGroupedColumnOfUsingThatItsSubqueryReads` failed without the fix. `readsARolledUpColumnOfUsingWithTwoTypesInASubquery` is expected to fail.

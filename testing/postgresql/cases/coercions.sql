@@ -71,3 +71,10 @@ CREATE TABLE scratch (a varchar(2), b varchar(2), c varchar(3)) ;; CREATE TABLE 
 CREATE TABLE scratch (a varchar(2), b varchar(2), c varchar(3)) ;; CREATE VIEW scratch_v (x, a) AS SELECT c, b FROM scratch
   ;; CREATE VIEW scratch_w AS SELECT a FROM scratch_v ;; CREATE TABLE scratch_copy AS TABLE scratch_w
   ;; INSERT INTO scratch_copy (a) VALUES ('ab     ') ;; SELECT length(a) FROM scratch_copy
+-- IN compares a candidate that reads a column separately from the others.
+id, 10 IN (price, $1), n IN (price, $2), n NOT IN (id::bigint, 7, 8) FROM events ORDER BY id <<< 10 <<< 7
+id, 0.1::real IN (n, 0.1), 0.1::real IN (n, 0.1, 0.2), 9007199254740993 IN (n::float8, 9007199254740992) FROM events ORDER BY id
+-- A subquery reads a grouped column of USING.
+n, (SELECT n), count(*) FROM events JOIN (SELECT 7::bigint AS n) b USING (n) GROUP BY 1
+n, (SELECT n + 1) FROM events RIGHT JOIN (SELECT 7 AS n) b USING (n) GROUP BY n HAVING 7 IN (SELECT n) ORDER BY (SELECT -n)
+k, count(*) FROM (VALUES (9007199254740992), (9007199254740993)) a (k) JOIN (SELECT 9007199254740992::float8 AS k) b USING (k) GROUP BY k

@@ -69,13 +69,27 @@ class NameResolutionTest extends EndpointTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/subquery-of-grouped-using-column-is-refused.md",
-      withExceptions = SQLException.class)
   void readsAGroupedColumnOfUsingWithTwoTypesInASubquery() throws SQLException {
     assertThat(
             query("SELECT (SELECT k + 1) FROM t JOIN (SELECT 2::bigint k) u USING (k) GROUP BY k"))
         .containsExactly("3");
+  }
+
+  @Test
+  void namesAnOutputLikeTheGroupedColumnOfUsingThatItsSubqueryReads() throws SQLException {
+    assertThat(query("SELECT (SELECT k) FROM t JOIN (SELECT 2 k) u USING (k) GROUP BY k"))
+        .containsExactly("2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/subquery-of-grouped-using-column-is-refused.md",
+      withExceptions = SQLException.class)
+  void readsARolledUpColumnOfUsingWithTwoTypesInASubquery() throws SQLException {
+    assertThat(
+            query(
+                "SELECT (SELECT k + 1) FROM t JOIN (SELECT 2::bigint k) u USING (k) GROUP BY ROLLUP (k)"))
+        .containsExactlyInAnyOrder("3", "null");
   }
 
   @Test

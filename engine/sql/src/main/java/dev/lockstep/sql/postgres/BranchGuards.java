@@ -115,6 +115,8 @@ final class BranchGuards {
   /** Whether the current expression is computed after GROUP BY. */
   private boolean isGrouped;
 
+  private boolean hasSets;
+
   /** Whether a grouping set may have the value of a condition without its columns. */
   private boolean hasComputedSetKey;
 
@@ -130,7 +132,6 @@ final class BranchGuards {
     isGrouped = true;
     int start = cursor.getPosition();
     cursor.copyUntil(QueryParser.CLAUSE_KEYWORDS);
-    boolean hasSets = false;
     boolean hasComputedKey = false;
     for (int distance = start - cursor.getPosition(); distance < 0; distance++) {
       String keyword = cursor.peekKeyword(distance);
@@ -143,6 +144,11 @@ final class BranchGuards {
       }
     }
     hasComputedSetKey = hasSets && hasComputedKey;
+  }
+
+  /** Returns whether the current expression is computed after a GROUP BY with one grouping set. */
+  boolean isAfterSingleGrouping() {
+    return isGrouped && !hasSets;
   }
 
   /** DuckDB cannot bind a grouped column in a subquery if an output has the same name. */

@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
 
@@ -22,21 +23,100 @@ final class MergedColumns {
   /** The SQL of each quoted name whose translation is not simply one side of its join. */
   private final Map<String, String> computedForms = new HashMap<>();
 
+  /** Has the column of a table that each merged column equals. A FULL JOIN has none. */
+  private final Map<Expression, Optional<Expression>> sidesByColumn = new HashMap<>();
+
+  /** Has the outermost merged column for each name. */
+  private final Map<String, Expression> columnsByName = new HashMap<>();
+
   /** Records the result of a join of {@code joinKind}, whose operands have {@code pair}. */
   void addColumn(Expression merged, String joinKind, List<Expression> pair) {
     String name = quoteLowerCase(merged.getLabel());
+    Expression side = joinKind.contains("right") ? pair.getLast() : pair.getFirst();
+    sidesByColumn.put(
+        merged,
+        joinKind.contains("full")
+            ? Optional.empty()
+            : sidesByColumn.getOrDefault(side, Optional.of(side)));
+    columnsByName.put(Ascii.toLowerCase(merged.getLabel()), merged);
     String source = "";
     // The type varchar is stored as text, and PostgreSQL converts the right one of such a pair.
-    if (pair.stream().map(side -> List.of(side.getType(), side.getMaxLength())).distinct().count()
+    if (pair.stream().map(each -> List.of(each.getType(), each.getMaxLength())).distinct().count()
             != 1
         || (joinKind.contains("right") && merged.getKind() == SqlType.Kind.TEXT)) {
       computedForms.putIfAbsent(name, name);
     } else if (!joinKind.contains("full")) {
-      Expression side = joinKind.contains("right") ? pair.getLast() : pair.getFirst();
       source = sourcesByColumn.getOrDefault(side, Ascii.toLowerCase(side.getSql()));
     }
     sourcesByColumn.put(merged, source);
     sourcesByName.put(name, source);
+  }
+
+  /** Returns {@code reference}, which is the unqualified {@code name}, as a column of USING. */
+  static Expression convertReference(Scope scope, String name, Expression reference) {
+    Expression value =
+        scope
+            .findOuterOwner(name)
+            .filter(owner -> owner.getBranchGuards().isAfterSingleGrouping())
+            .flatMap(owner -> findGroupableSide(owner, name))
+            .map(
+                side ->
+                    Expression.of(side.getSql(), reference::getType)
+                        .withLabel(name)
+                        .withCommonMaxLength(List.of(reference)))
+            .orElse(reference);
+    Optional<Expression> cast =
+        scope.findMergedType(name).map(type -> Casts.renderCast(value, type));
+    // The precision or length of one side does not bound a merged column.
+    return cast.isPresent() || (scope.hasMergedColumns() && scope.listLocalColumns(name).size() > 1)
+        ? cast.orElse(value)
+            .withElements(List.of())
+            .withLabel(name)
+            .withCommonMaxLength(scope.listLocalColumns(name))
+        : value;
+  }
+
+  /**
+   * Returns the keys to add to the only grouping set of {@code scope}, which has {@code keySqls}.
+   * DuckDB lets a subquery read only a key that is a column, so it reads one side of a merged one.
+   */
+  static List<String> listSideKeys(Scope scope, Context context, Set<String> keySqls) {
+    return scope.getGroupingSets().getMergedColumns().columnsByName.values().stream()
+        .map(Expression::getLabel)
+        .sorted()
+        .flatMap(
+            name ->
+                findGroupableSide(scope, name)
+                    .filter(
+                        _ -> {
+                          String sql = scope.createReference(List.of(name), context).getSql();
+                          return !sql.startsWith("\"") && keySqls.contains(sql);
+                        })
+                    .stream())
+        .map(Expression::getSql)
+        .toList();
+  }
+
+  /** Returns the side that forms the same groups as the merged column {@code name}. */
+  private static Optional<Expression> findGroupableSide(Scope scope, String name) {
+    MergedColumns merged = scope.getGroupingSets().getMergedColumns();
+    Expression column = merged.columnsByName.get(Ascii.toLowerCase(name));
+    if (column == null) {
+      return Optional.empty();
+    }
+    // Different values of a bigint or a numeric can convert to one float.
+    return merged
+        .sidesByColumn
+        .getOrDefault(column, Optional.empty())
+        .filter(
+            side ->
+                scope.listLocalColumns(name).stream()
+                    .anyMatch(local -> local.getSql().equals(side.getSql())))
+        .filter(
+            side ->
+                !column.getType().isFloat()
+                    || (side.getKind() != SqlType.Kind.BIGINT
+                        && side.getKind() != SqlType.Kind.NUMERIC));
   }
 
   /** Returns the value of the unqualified {@code name}, which matches all of {@code sides}. */

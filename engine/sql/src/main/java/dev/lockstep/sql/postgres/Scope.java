@@ -456,18 +456,17 @@ final class Scope {
       return shadowed.get();
     }
     Expression reference = resolvePath(path, context);
-    if (path.size() > 1) {
-      return reference;
+    return path.size() > 1
+        ? reference
+        : MergedColumns.convertReference(this, path.getFirst(), reference);
+  }
+
+  /** Returns the outer level that has the column {@code name}, unless this one may have it. */
+  Optional<Scope> findOuterOwner(String name) {
+    if (parent == null || findLocalColumn(name).isPresent()) {
+      return Optional.empty();
     }
-    String name = path.getFirst();
-    Optional<Expression> cast = findMergedType(name).map(type -> Casts.renderCast(reference, type));
-    // The precision or length of one side does not bound a merged column.
-    return cast.isPresent() || (hasMergedColumns && listLocalColumns(name).size() > 1)
-        ? cast.orElse(reference)
-            .withElements(List.of())
-            .withLabel(name)
-            .withCommonMaxLength(listLocalColumns(name))
-        : reference;
+    return parent.findOuterOwner(name).or(() -> Optional.of(parent));
   }
 
   /** Returns whether the innermost relation named {@code table} is a marked one of the dataset. */

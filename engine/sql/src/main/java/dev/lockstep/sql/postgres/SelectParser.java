@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -28,6 +29,7 @@ final class SelectParser {
   private final ExpressionParser expressions;
   private final KeyParser keys;
   private final List<Expression> setValues = new ArrayList<>();
+  private final Set<String> groupKeySqls = new HashSet<>();
   private List<Item> items = List.of();
 
   SelectParser(Cursor cursor, Context context, Scope scope) {
@@ -362,6 +364,10 @@ final class SelectParser {
               cursor.accept("all")
                   ? "ALL"
                   : String.join(", ", cursor.readList(this::readGroupingElement)));
+      if (scope.getBranchGuards().isAfterSingleGrouping()) {
+        MergedColumns.listSideKeys(scope, context, groupKeySqls)
+            .forEach(key -> sql.append(", ").append(key));
+      }
     }
     sql.append(scope.getGroupingSets().recordClause(this::readGroupedClauses));
     if (cursor.isAt("using", "sample")) {
@@ -417,13 +423,16 @@ final class SelectParser {
     }
     boolean isInputColumn =
         key.getSql().startsWith("\"") && !scope.listLocalColumns(key.getLabel()).isEmpty();
+    Optional<Expression> output =
+        isInputColumn ? Optional.empty() : Query.findOutput(listOutputs(), key);
+    groupKeySqls.add(output.orElse(key).getSql());
     return scope
         .getGroupingSets()
         .addKey(
             cursor,
             start,
             key,
-            isInputColumn ? Optional.empty() : Query.findOutput(listOutputs(), key),
+            output,
             name -> scope.hasMergedColumns() && scope.listLocalColumns(name).size() != 1);
   }
 
