@@ -20,6 +20,7 @@ No scale fits all rows: an average of 10^15 and this quotient need 40 digits in 
 A dashboard over HTTP would stop for a difference after the 16th digit, so the change was undone.
 
 A scale of 24 would hold every single quotient from 1e-8 on, but would fail over HTTP from 1e14 on, as for an average of microseconds, and still round products. The types cannot choose between the two scales, since a count and a time are both `bigint`. It was not built.
+Nor was a scale of 24 only where narrower types bound the quotient. That would pass the test, but leave each rate of two counts as it is, and change the documented type of the column.
 
 ## Test
 

@@ -103,6 +103,14 @@ class NumericLimitsTest extends EndpointTestBase {
   }
 
   @Test
+  void roundsBeyondTheFirstDigitOfTheType() throws SQLException {
+    assertThat(
+            query(
+                "SELECT round(v, -3), trunc(v, -2147483648) * 12 FROM (VALUES (999.9), (NULL)) t(v)"))
+        .containsExactlyInAnyOrder("1000|0", "null|null");
+  }
+
+  @Test
   void storesAQuotientInANewTable() throws SQLException {
     execute("CREATE TABLE halves AS SELECT avg(n) AS q FROM (VALUES (0), (1)) v(n)");
     execute("CREATE TABLE rates AS SELECT n / 3000000.0 AS q FROM (VALUES (1)) v(n)");

@@ -226,6 +226,10 @@ final class MathRules {
           isRoundedByCast ? value : Numerics.callFunction(context, function, value, scale),
           resultType);
     }
+    // DuckDB returns 0 if no digit of the type remains, also for NULL and where it should round up.
+    if (digits < 0 && digits <= value.getType().getScale() - value.getType().getPrecision()) {
+      return context.cast(Numerics.callFunction(context, function, value, scale), resultType);
+    }
     return digits >= value.getType().getScale()
         ? context.cast(value, resultType)
         : call.render(call.name(), value, ofInteger(digits));
