@@ -42,4 +42,3 @@ rank() OVER (ORDER BY code::int) FROM events
 -- A correlated subquery keeps the range checks of floats.
 (SELECT max(p.id::float8 * 1e308) FROM events p WHERE p.n = e.n) FROM events e
 (SELECT max(p.id::float8 * 1e-300 * 1e-300) FROM events p WHERE p.n = e.n) FROM events e
-(SELECT percentile_cont(ARRAY[0.5]) WITHIN GROUP (ORDER BY p.id::float8 * p.id) FROM events p WHERE p.n = e.n) FROM events e ORDER BY id

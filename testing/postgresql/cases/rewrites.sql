@@ -120,3 +120,5 @@ term::text, (SELECT count(*) FROM events WHERE day < date '2026-02-01' + term + 
 code, id, count(*) FROM events GROUP BY GROUPING SETS ((1), (events.code, id), (code)) ORDER BY 1, 2
 WITH RECURSIVE times AS (SELECT day AS v FROM events UNION ALL SELECT local_ts FROM events) SELECT v FROM times ORDER BY 1
 WITH RECURSIVE amounts AS (SELECT n AS v FROM events UNION ALL SELECT price FROM events) SELECT sum(v) FROM amounts
+-- The range check of an array in a correlated subquery.
+(SELECT percentile_cont(ARRAY[0.5]) WITHIN GROUP (ORDER BY p.id::float8 * p.id) FROM events p WHERE p.n = e.n) FROM events e ORDER BY id
