@@ -9,8 +9,10 @@
 
 **Cause.** `ViewLimits` counted only texts, and a signature lists every column of such a table.
 
-**Fix.** The serialized signature counts toward the dataset's total, and toward the 16 Ki from which a view is counted.
+**Fix.** Signatures have their own total of 16 MiB for each dataset, checked for a view whose signature has at least 16 KiB.
 
-**Test.** `StoredSizeTest.countsTheColumnsThatViewsRecord`.
+**Failed attempt.** The first fix counted a signature toward the 8 Mi of the texts. That refused views that 0.3.0 accepted, such as a short one with a star beside long ones.
 
-**Cost.** Creating a view over about 1,000 columns lists its dataset. Not measured.
+**Tests.** `StoredSizeTest.countsTheColumnsThatViewsRecord` and `limitsTextsWithoutTheColumnsThatViewsRecord`. The latter fails with the first fix.
+
+**Cost.** Creating a view over about 1,000 columns lists its dataset. A dataset holds about 250 views with a star over 2,000 columns with names of 20 characters, which 0.3.0 did not limit.

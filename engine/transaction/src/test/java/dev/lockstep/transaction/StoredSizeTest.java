@@ -49,22 +49,41 @@ class StoredSizeTest extends WarehouseTestBase {
   }
 
   @Test
-  void countsTheColumnsThatViewsRecord() {
-    for (int index = 0; index < 8; index++) {
-      warehouse.execute(createView(index, 1_040_000));
-    }
-    String columns =
-        IntStream.range(0, 400)
-            .mapToObj(index -> "%s%d INTEGER".formatted("c".repeat(100), index))
-            .collect(joining(", "));
-    warehouse.execute("CREATE TABLE fleet.wide (%s)".formatted(columns));
+  void limitsTextsWithoutTheColumnsThatViewsRecord() {
+    createWideTable(400, 100);
     warehouse.execute("CREATE VIEW fleet.first_star AS SELECT * FROM fleet.wide");
+    for (int index = 0; index < 8; index++) {
+      warehouse.execute(createView(index, 1_048_000) + " FROM (FROM fleet.wide)");
+    }
+    warehouse.execute(
+        createView(8, 16_000), "CREATE VIEW fleet.second_star AS SELECT * FROM fleet.wide");
+
+    assertThat(warehouse.query("SELECT count(*) FROM fleet.second_star")).containsExactly("0");
+    warehouse
+        .assertRefused(ErrorCode.LIMIT_EXCEEDED, () -> warehouse.execute(createView(9, 17_000)))
+        .contains("limit of 8388608");
+  }
+
+  @Test
+  void countsTheColumnsThatViewsRecord() {
+    createWideTable(2_000, 250);
+    String statement = "CREATE OR REPLACE VIEW fleet.star%d AS SELECT * FROM fleet.wide";
+    for (int index = 0; index < 31; index++) {
+      warehouse.execute(statement.formatted(index));
+    }
 
     warehouse
-        .assertRefused(
-            ErrorCode.LIMIT_EXCEEDED,
-            () -> warehouse.execute("CREATE VIEW fleet.second_star AS SELECT * FROM fleet.wide"))
-        .contains("limit of 8388608");
+        .assertRefused(ErrorCode.LIMIT_EXCEEDED, () -> warehouse.execute(statement.formatted(31)))
+        .contains("limit of 16777216");
+    warehouse.execute(statement.formatted(30), createView(0, 1_048_000));
+    assertThat(warehouse.query("FROM fleet.view0")).containsExactly("1048000");
+  }
+
+  private void createWideTable(int columnCount, int prefixLength) {
+    warehouse.execute(
+        IntStream.range(0, columnCount)
+            .mapToObj(index -> "%s%d INTEGER".formatted("c".repeat(prefixLength), index))
+            .collect(joining(", ", "CREATE TABLE fleet.wide (", ")")));
   }
 
   private static String createView(int index, int length) {

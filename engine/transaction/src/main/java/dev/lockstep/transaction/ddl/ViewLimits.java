@@ -16,7 +16,10 @@ final class ViewLimits {
   private static final int MAX_VIEW_LENGTH = 1 << 20;
   private static final int MAX_TOTAL_LENGTH = 8 << 20;
 
-  /** A shorter view is created without a listing of its dataset. */
+  /** In serialized bytes. A star over 2,000 columns with names of 20 characters takes 64 KiB. */
+  private static final int MAX_TOTAL_SIGNATURE_SIZE = 16 << 20;
+
+  /** A view with a shorter text and signature is created without a listing of its dataset. */
   private static final int MIN_COUNTED_LENGTH = 16 << 10;
 
   private ViewLimits() {}
@@ -34,25 +37,32 @@ final class ViewLimits {
   /** Throws {@code LIMIT_EXCEEDED} unless the dataset has room for the view {@code name}. */
   static void checkTotalLength(
       Snapshot snapshot, TableName name, String sql, ViewSignature signature) {
-    long totalLength = sql.length() + computeLength(signature);
-    if (totalLength < MIN_COUNTED_LENGTH) {
+    long totalLength = sql.length();
+    long totalSignatureSize = computeLength(signature);
+    boolean hasLongText = totalLength >= MIN_COUNTED_LENGTH;
+    boolean hasLongSignature = totalSignatureSize >= MIN_COUNTED_LENGTH;
+    if (!hasLongText && !hasLongSignature) {
       return;
     }
     for (Relation relation :
         snapshot.listRelations(snapshot.findDataset(name.dataset()).orElseThrow())) {
       if (relation instanceof Relation.View view
           && !name.equals(new TableName(name.dataset(), view.name()))) {
-        totalLength +=
-            view.sql().length()
-                + view.postgresTemplate().length()
-                + computeLength(view.signature());
+        totalLength += view.sql().length() + view.postgresTemplate().length();
+        totalSignatureSize += computeLength(view.signature());
       }
     }
-    if (totalLength > MAX_TOTAL_LENGTH) {
+    if (hasLongText && totalLength > MAX_TOTAL_LENGTH) {
       throw new LockstepException(
           ErrorCode.LIMIT_EXCEEDED,
-          "with view %s, the views of its dataset have %d characters in their texts and their sources' column lists, above the limit of %d"
+          "with view %s, the views of its dataset have %d characters, above the limit of %d"
               .formatted(name, totalLength, MAX_TOTAL_LENGTH));
+    }
+    if (hasLongSignature && totalSignatureSize > MAX_TOTAL_SIGNATURE_SIZE) {
+      throw new LockstepException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "with view %s, the names and types of the columns that the views of its dataset read take %d bytes, above the limit of %d; select fewer columns, or use another dataset"
+              .formatted(name, totalSignatureSize, MAX_TOTAL_SIGNATURE_SIZE));
     }
   }
 
