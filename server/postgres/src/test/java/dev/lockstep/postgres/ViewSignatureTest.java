@@ -267,9 +267,6 @@ class ViewSignatureTest extends EndpointTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/view-name-moves-to-renamed-star-column.md",
-      withExceptions = AssertionError.class)
   void failsIfARenamedStarColumnTakesTheNameOfADroppedColumn() {
     executeInEngine("CREATE TABLE r AS SELECT 1 AS z, 2 AS y");
     executeInEngine("CREATE VIEW v AS SELECT z FROM (SELECT * RENAME (y AS z) FROM r)");

@@ -70,8 +70,16 @@ final class ViewColumns {
   private record Difference(Source source, List<Field> current, Set<Field> changed) {
     /** Returns an empty relation with the columns of both times, but names only for one time. */
     String renderStub(boolean isOriginal, Function<Field, String> masker) {
-      Set<Field> all = new LinkedHashSet<>(current);
-      all.addAll(changed);
+      List<Field> all = new ArrayList<>(new LinkedHashSet<>(current));
+      // The first of two columns with one name wins, so a lost column keeps its original position.
+      int index = all.size();
+      for (Field field : source.columns().reversed()) {
+        if (all.contains(field)) {
+          index = all.indexOf(field);
+        } else if (changed.contains(field)) {
+          all.add(isRetyped(field) ? all.size() : index, field);
+        }
+      }
       return renderRelation(
           all.stream()
               .map(
