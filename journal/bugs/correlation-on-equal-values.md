@@ -32,7 +32,11 @@ Twelve positions of the volatile call were tried, to hide it from the checks of 
 
 ## Still open
 
-A subquery can read an outer `-0.0` as `0.0`, which equals it, or the reverse. A fix must keep the join by distinct values, for example with the sign as one more outer column. That was not tried.
+A subquery can read an outer `-0.0` as `0.0`, which equals it, or the reverse. A fix must keep the join by distinct values.
+
+The sign as one more outer column was tried in plain DuckDB, with rewritten statements. It gives the right answers, also for `unnest`, and the report above keeps its time (22 and 21 ms at 100,000 customers).
+But DuckDB correlates only columns, so `signbit(speed)` inside the subquery and an alias of the select list have no effect. The sign must become a column of the outer `FROM`. There, it appears in stars and whole rows, changes `DISTINCT *`, and must join `GROUP BY`; an outer aggregate or alias needs yet another form.
+The rewriter has no name resolution to tell which outer relation a name belongs to, and the rewrite would apply to every ordinary subquery of an outer float. It was not built.
 
 ## Cost
 
