@@ -1,17 +1,18 @@
 # `lag` and `lead` round their default to the type of their value
 
-- Status: open for a number; fixed for a string
+- Status: fixed, except for [a text column](union-in-recursive-list-is-rounded.md)
 - Ids: atkduck-review
 - Rank: 3
 - Found by: an independent tester (a model), testing the fixes of queries
 
-**Symptom.** Over HTTP, `lag(amount, 1, '0.005')` on a `DECIMAL(10,2)` gave 0.01. So does `lag(amount, 1, 0.005)`, as in plain DuckDB. The PostgreSQL port gives 0.005.
+**Symptom.** Over HTTP, `lag(amount, 1, '0.005')` on a `DECIMAL(10,2)` gave 0.01. So did `lag(amount, 1, 0.005)`, as in plain DuckDB. The PostgreSQL port gives 0.005.
 
 **Cause.** DuckDB casts the default to the type of the first argument, so [turning the string into a number](string-beside-decimal-is-rounded.md) had no effect.
 
 **Fix.** `NumericStrings` also gives the first argument the common type of both.
 
-**Still open.** A default that is a number or an expression. Cast the first argument to a type that holds it. Widening every call would change the column types of working statements and views, such as `lag(id, 1, 0.0)`.
-A fix must find the casts that round in the plan, and in the slots of cached Java plans. That was not tried.
+For a number or a time, `NarrowingCasts` finds the cast in the bound plan, and both arguments get a type that holds them. A constant counts by its value, so `lag(id, 1, 0.0)` keeps its type. A list or struct that would lose data is refused.
 
-**Tests.** The cases of `lag` and `lead` in `NumericStringTest.keepsTheDecimalsInAnExpression` failed without the fix. `keepsTheDecimalsOfANumericDefaultOfLag` is expected to fail.
+**Cost.** A call whose default can be rounded runs in DuckDB, unless that is an exact literal, since a cached Java plan could get another value. With a column as the default, the result has the wider type.
+
+**Tests.** The cases of `lag` and `lead` in `NumericStringTest.keepsTheDecimalsInAnExpression`, and `keepsTheDecimalsOfANumericDefaultOfLag`, failed without the fixes. `NarrowingCastTest` covers other types and parameters.

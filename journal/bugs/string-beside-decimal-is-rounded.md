@@ -21,6 +21,6 @@ A string that no `DECIMAL` holds, or whose literal does not bind, as in `round(x
 
 **Cost.** A statement with a fractional string is planned once more, as one with a decimal is. One that needs the literal runs in DuckDB, and cannot define a materialized view.
 
-**Not changed.** A `VARCHAR` column or expression that is compared with a number is [still cast to the number's type](text-beside-number-is-rounded.md), as in DuckDB; so is a string that spells a whole list.
+**Not changed.** A `VARCHAR` column or expression that is compared with a number had [its own fix](text-beside-number-is-rounded.md). A string that spells a whole list is still cast to the list's type, as in DuckDB.
 
 **Tests.** `CommonDecimalTypeTest.keepsTheDecimalsOfAString` failed without the fix. `NumericStringTest` compares queries with three forms of delete. The differential test now gives its reference the same literals.

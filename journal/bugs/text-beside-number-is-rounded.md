@@ -1,18 +1,28 @@
 # A text column that is compared with a number is rounded
 
-- Status: open
+- Status: fixed up to the 18th decimal; open beyond it, and for the rare forms below
 - Ids: a remainder of [the fix of rounded strings](string-beside-decimal-is-rounded.md)
 - Rank: 2
 - Found by: a developer (a model), fixing that bug
 
-**Symptom.** On both ports, `code = 2` finds the `VARCHAR` value `'1.5'`. Over HTTP, so do `IN`, `CASE code WHEN`, `nullif` and a join, and `'0.005'` equals the `DECIMAL(9,2)` 0.01. Plain DuckDB does the same, and PostgreSQL refuses the comparison. Write `code::DECIMAL(38,18) = 2` or `code = '2'`.
+**Symptom.** On both ports, `code = 2` found the `VARCHAR` value `'1.5'`. Over HTTP, so did `IN`, `CASE code WHEN`, `nullif` and a join, and `'0.005'` equaled the `DECIMAL(9,2)` 0.01. Plain DuckDB does the same, and PostgreSQL refuses the comparison.
 
-**Cause.** DuckDB casts the text to the number's type, which rounds. It refuses `<` and `BETWEEN` for these types.
+**Cause.** DuckDB casts the text to the number's type, which rounds. It refuses `<`, `BETWEEN`, list functions and `IN` with a subquery for these types, and compares rows as text.
 
-**Attempt.** `DecimalScales` looked for implicit casts of text to an exact number, and `CommonTypeOperands` cast the operands of such an equality or `IN` to `DECIMAL(38,18)`. That gave the right rows in queries, deletes and a materialized view. It was not kept:
+**Fix.** `ComparedText` finds such casts in the bound plan, and `CommonTypeOperands` casts the operands to `DECIMAL(38,18)`, or to up to 30 digits before the point beside a wider type. `nullif` gets the cast on its second operand only, which keeps its result type.
 
-- It failed 15 cases of `JsonComparisonTest`; those inspected assert that `'1.4'` equals 1. They need equally strict replacements, and the other suites had not finished.
-- It plans nearly every statement with a text column and an equality once more.
-- `USING` and `nullif` stayed wrong, as did digits after the 18th decimal.
+`USING` and `NATURAL` have no operand to cast. `TextJoinKeys` gives the side with the text a semi join, which adds no column, and drops the rows that would be rounded. If the join returns that side's unmatched rows, such a row is an error.
 
-**Test.** `NumericStringTest.comparesATextColumnByItsExactValue` is expected to fail.
+The Java executor already left text with a fraction to DuckDB when it needs an integer, so `code = 2` keeps its cached plan and its materialized views. A comparison with a `DECIMAL` runs in DuckDB.
+
+**Earlier attempt.** The same casts without `USING` and `nullif` were not kept, since cases of `JsonComparisonTest` asserted that `'1.4'` equals 1. They showed that plain text is neither refused nor compared as a `DOUBLE`, and now show that with `'1.0'` and `'1.00000000000000001'`.
+
+**Cost.** A statement with text and an equality is planned once more, unless its Java plan is cached. In DuckDB, comparing 3 million texts takes about 160 ms instead of 44 ms. Text in hexadecimal or above 30 digits is a conversion error in such a comparison. A new materialized view must cast text that it compares with a `DECIMAL`.
+
+**Still open.**
+
+- Decimals after the 18th, or the 8th beside a 38-digit type, are rounded, so `'1e-30'` equals 0. Telling that exactly needs the text several times or a lambda, in every such comparison.
+- A statement without decimals is not inspected above 1 Mi characters, or if its plan exceeds a limit; nor is one whose plan DuckDB cannot serialize. Refusing those would refuse statements that compare no text with a number.
+- By reading: the stored totals of a materialized view of 0.3.0 that compares text with a `DECIMAL` keep the rounding.
+
+**Tests.** `NumericStringTest.comparesATextColumnByItsExactValue` failed without the fix. `ComparedTextTest` covers the forms, in queries, deletes, updates and views; its `comparesTextBeyondTheEighteenthDecimal` is expected to fail. The differential test generates such comparisons.

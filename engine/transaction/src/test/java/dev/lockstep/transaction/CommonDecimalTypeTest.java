@@ -77,9 +77,6 @@ class CommonDecimalTypeTest extends WarehouseTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/union-in-recursive-list-is-rounded.md",
-      withExceptions = AssertionError.class)
   void keepsTheLargestScaleInAPlainUnionBesideARecursion() {
     assertResults(
         """
@@ -311,11 +308,16 @@ class CommonDecimalTypeTest extends WarehouseTestBase {
   }
 
   @Test
+  void keepsTheLargestScaleInTheDefaultOfLag() {
+    assertResults("SELECT lag(wide, 1, fine) OVER () FROM d.t WHERE id = 2 => [0.001]");
+  }
+
+  @Test
   void refusesWhatItCannotKeep() {
     Assertions.assertAll(
         """
         SELECT count(*) FROM d.t WHERE [wide] = [fine] => cast both to one DECIMAL type
-        SELECT lag(wide, 1, fine) OVER () FROM d.t => cast both to one DECIMAL type
+        SELECT lag([wide], 1, [fine]) OVER () FROM d.t => cast both to one type
         SELECT coalesce(repeat('9', 36)::DECIMAL(38,2), fine) FROM d.t => DECIMAL(38,3)
         """
             .lines()

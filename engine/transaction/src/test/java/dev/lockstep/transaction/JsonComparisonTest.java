@@ -64,8 +64,9 @@ class JsonComparisonTest extends WarehouseTestBase {
         EXISTS (FROM unnest(s ->> '$.*') u(x) WHERE x = 50) => []
         id IN (SELECT id FROM (SELECT id, s ->> '$.*' AS x FROM d.r) WHERE x[1] IN (9, 50)) => [3]
         id IN (SELECT id FROM (SELECT id, {a: s ->> 't'} AS x FROM d.r) WHERE x.a = 50) => []
-        (id || '.4') = 1 AND s.t > 0 => [1]
-        (id || '.4') IN (1, 3) AND (s ->> 't') <> 50 => [1, 3]
+        (id || '.0') = 1 AND s.t > 0 => [1]
+        (id || '.00000000000000001') = 1 AND s.t > 0 => []
+        (id || '.0') IN (1, 3) AND (s ->> 't') <> 50 => [1, 3]
         """
             .lines()
             .map(line -> line.split(" => ", 2))
@@ -151,10 +152,10 @@ class JsonComparisonTest extends WarehouseTestBase {
   }
 
   @Test
-  void comparesPlainTextAsDuckDbDoesBesideAColumnOfJsonText() {
+  void comparesPlainTextWithoutADoubleBesideAColumnOfJsonText() {
     assertThat(
             warehouse.query(
-                "SELECT id FROM (SELECT id, id || '.4' AS release, s ->> 't' AS t FROM d.r) WHERE release = 1"))
+                "SELECT id FROM (SELECT id, '1.0000000000000000' || (id - 1) AS release, s ->> 't' AS t FROM d.r) WHERE release = 1"))
         .containsExactly("1");
   }
 
@@ -177,7 +178,7 @@ class JsonComparisonTest extends WarehouseTestBase {
       })
   void tracesEachColumnOfText(String query) {
     String sql =
-        "WITH x AS (SELECT id, id || '.4' AS p, s ->> 't' AS t FROM d.r) SELECT id FROM (%s) WHERE "
+        "WITH x AS (SELECT id, id || '.0' AS p, s ->> 't' AS t FROM d.r) SELECT id FROM (%s) WHERE "
             .formatted(query);
 
     assertThat(warehouse.query(sql + "p = 1 AND t <> 50")).containsExactly("1");
@@ -188,7 +189,7 @@ class JsonComparisonTest extends WarehouseTestBase {
   @Test
   void tracesEachSideOfAJoin() {
     String sql =
-        "SELECT count(*) FROM d.r JOIN (SELECT id || '.4' AS p, s ->> 't' AS t FROM d.r) x ON ";
+        "SELECT count(*) FROM d.r JOIN (SELECT id || '.0' AS p, s ->> 't' AS t FROM d.r) x ON ";
 
     assertThat(warehouse.query(sql + "id = p")).containsExactly("3");
     assertRefused("equality", () -> warehouse.query(sql + "id = t"));

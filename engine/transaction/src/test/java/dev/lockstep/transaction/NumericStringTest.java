@@ -11,7 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** DuckDB would round a string to the scale of the number beside it. */
 class NumericStringTest extends WarehouseTestBase {
@@ -72,7 +71,6 @@ class NumericStringTest extends WarehouseTestBase {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/text-beside-number-is-rounded.md")
   void comparesATextColumnByItsExactValue() {
     assertThat(warehouse.query("SELECT id FROM fleet.t WHERE note = 0")).isEmpty();
   }
@@ -116,9 +114,6 @@ class NumericStringTest extends WarehouseTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/lag-rounds-its-default.md",
-      withExceptions = AssertionError.class)
   void keepsTheDecimalsOfANumericDefaultOfLag() {
     assertThat(warehouse.query("SELECT lag(amount, 1, 0.005) OVER () FROM fleet.t WHERE id = 1"))
         .containsExactly("0.005");

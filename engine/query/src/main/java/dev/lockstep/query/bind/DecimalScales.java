@@ -1,6 +1,7 @@
 package dev.lockstep.query.bind;
 
 import static dev.lockstep.query.bind.SerializedPlans.getName;
+import static dev.lockstep.query.bind.SerializedPlans.getScale;
 import static dev.lockstep.query.bind.SerializedPlans.getType;
 import static dev.lockstep.query.bind.SerializedPlans.listElementTypes;
 import static java.util.Objects.requireNonNull;
@@ -14,7 +15,9 @@ import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.query.sql.CommonTypeOperands;
 import dev.lockstep.query.sql.CommonTypeOperands.Column;
+import dev.lockstep.query.sql.CommonTypeOperands.Rule;
 import dev.lockstep.query.sql.NumericStrings;
+import dev.lockstep.query.sql.TextJoinKeys;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.math.BigInteger;
@@ -23,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -31,7 +35,8 @@ import java.util.regex.Pattern;
 /**
  * Keeps the decimals of values whose common type would need more than 38 digits. DuckDB gives up
  * the scale there, so that 0.001 beside a sum of cents becomes 0.00. With the largest scale, a
- * value is either exact or an overflow error. {@link RoundedStrings} get their own scale first.
+ * value is either exact or an overflow error. {@link RoundedStrings} get their own scale first, and
+ * {@link NarrowingCasts} and {@link ComparedText} get wider types.
  */
 final class DecimalScales {
   private static final int MAX_PRECISION = 38;
@@ -41,6 +46,9 @@ final class DecimalScales {
 
   /** Bounds the heap for the markers that a probe adds to the syntax tree. */
   private static final int MAX_OPERAND_COUNT = 100_000;
+
+  /** A longer statement holds data, and is planned only if it has decimals. */
+  private static final int MAX_PLANNED_LENGTH = 1 << 20;
 
   private static final Pattern DECIMAL_SYNTAX =
       Pattern.compile("(?i)dec|numeric|\\d\\.|\\.\\d|\\de-");
@@ -60,8 +68,11 @@ final class DecimalScales {
     this.exposedRelations = exposedRelations;
   }
 
-  /** Returns {@code statement} with casts, or empty if it rounds no value without them. */
-  static Optional<BoundStatement.Renderer> widenOperands(
+  /** {@code needsDuckDb} is whether the Java executor could round a value of the original. */
+  record Widened(BoundStatement.Renderer renderer, boolean needsDuckDb) {}
+
+  /** Returns {@code statement}, with casts if it would round a value without them. */
+  static Widened widenOperands(
       Execution execution, ExposedRelations exposedRelations, BoundStatement.Renderer statement) {
     return new DecimalScales(execution, exposedRelations).rewriteStatement(statement);
   }
@@ -70,73 +81,122 @@ final class DecimalScales {
   static boolean roundsValue(Execution execution, String sql) {
     DecimalScales scales = new DecimalScales(execution, new ExposedRelations(execution));
     JsonNode plans = scales.readPlans(_ -> sql);
-    return findLoss(plans).isPresent() || !scales.findRoundedStrings(sql, plans).isEmpty();
+    return findLoss(plans).isPresent()
+        || !scales.findRoundedStrings(sql, plans).isEmpty()
+        || !ComparedText.listTargetTypes(plans).isEmpty();
   }
 
-  private Optional<BoundStatement.Renderer> rewriteStatement(BoundStatement.Renderer statement) {
+  private Widened rewriteStatement(BoundStatement.Renderer statement) {
     JsonNode plans = readPlans(statement);
     if (plans.isEmpty()) {
-      return Optional.empty();
+      return new Widened(statement, false);
     }
-    String sql =
+    String original =
         exposedRelations.replaceRelations(
             statement.render(scan -> addRelation(subqueries -> subqueries.renderScan(scan))),
             relation -> addRelation(_ -> relation));
+    String sql = original;
     RoundedStrings strings = findRoundedStrings(sql, plans);
     if (!strings.isEmpty()) {
       sql = strings.convertStrings(execution);
       plans = readPlans(createRenderer(sql));
     }
+    boolean mayNarrow =
+        (NarrowingCasts.dependsOnValues(plans) || NarrowingCasts.occursIn(plans))
+            && Lexer.tokenize(sql).stream().anyMatch(NarrowingCasts::isSyntax);
+    if (mayNarrow && NarrowingCasts.occursIn(plans)) {
+      sql = castOperands(sql, Rule.FIRST).orElseThrow(NarrowingCasts::createError);
+      plans = readPlans(createRenderer(sql));
+    }
     Optional<String> loss = findLoss(plans);
     if (loss.isPresent()) {
-      return Optional.of(castOperands(sql, loss.get()));
+      sql =
+          castOperands(sql, Rule.WIDEST)
+              .filter(widened -> findLoss(readPlans(createRenderer(widened))).isEmpty())
+              .orElseThrow(() -> createError(loss.get()));
     }
-    return strings.isEmpty() ? Optional.empty() : Optional.of(createRenderer(sql));
+    List<JsonNode> textTargets = ComparedText.listTargetTypes(plans);
+    // The Java executor leaves text with a fraction to DuckDB only if it needs an integer.
+    boolean needsDuckDb =
+        mayNarrow
+            || !sql.equals(original)
+            || textTargets.stream().anyMatch(DecimalScales::isDecimal);
+    if (!textTargets.isEmpty()) {
+      sql = castOperands(sql, Rule.EQUALITY).orElse(sql);
+      Set<String> keyNames = ComparedText.listKeyNames(plans);
+      if (!keyNames.isEmpty()) {
+        sql = TextJoinKeys.guardKeys(execution, sql, keyNames, this::findTextKey);
+      }
+    }
+    return new Widened(sql.equals(original) ? statement : createRenderer(sql), needsDuckDb);
+  }
+
+  private Optional<TextJoinKeys.TextKey> findTextKey(String probe) {
+    Map<String, List<Column>> probed = new HashMap<>();
+    collectOperands(planProbe(probe), Rule.EQUALITY, probed);
+    return ComparedText.findTextKey(
+        TextJoinKeys.MARKERS.stream()
+            .flatMap(marker -> probed.getOrDefault(marker, List.of()).stream().limit(1))
+            .map(Column::type)
+            .toList());
   }
 
   private RoundedStrings findRoundedStrings(String sql, JsonNode plans) {
-    return RoundedStrings.findStrings(
-        sql,
-        plans,
-        probe -> serializePlans(Lexer.tokenize(renderWithStubs(createRenderer(probe)))));
+    return RoundedStrings.findStrings(sql, plans, this::planProbe);
   }
 
-  private BoundStatement.Renderer castOperands(String sql, String loss) {
+  /** Returns {@code sql} with casts, unchanged if it needs none, or empty if they do not bind. */
+  private Optional<String> castOperands(String sql, Rule rule) {
+    Function<List<JsonNode>, String> typeChooser =
+        switch (rule) {
+          case WIDEST -> DecimalScales::chooseType;
+          case FIRST -> NarrowingCasts::chooseType;
+          case EQUALITY -> ComparedText::chooseType;
+        };
     Map<String, List<Column>> columnsByMarker = Map.of();
     for (int pass = 0; pass < MAX_PASS_COUNT; pass++) {
-      CommonTypeOperands operands = new CommonTypeOperands(execution, sql);
+      CommonTypeOperands operands = new CommonTypeOperands(execution, sql, rule);
+      if (operands.countOperands() == 0) {
+        return Optional.of(sql);
+      }
       if (operands.countOperands() > MAX_OPERAND_COUNT) {
         break;
       }
-      Map<String, List<Column>> probed = new HashMap<>();
-      collectOperands(readPlans(addCasts(operands, columnsByMarker, /* isProbe= */ true)), probed);
-      // Until the types are stable, a cast can have the scale of an operand that was rounded.
-      if (probed.equals(columnsByMarker)) {
-        BoundStatement.Renderer widened =
-            addCasts(new CommonTypeOperands(execution, sql), probed, /* isProbe= */ false);
-        JsonNode plans = readPlans(widened);
-        if (!plans.isEmpty() && findLoss(plans).isEmpty()) {
-          return widened;
-        }
+      JsonNode plans =
+          planProbe(operands.renderCasts(columnsByMarker, typeChooser, /* isProbe= */ true));
+      if (plans.isEmpty()) {
         break;
+      }
+      Map<String, List<Column>> probed = new HashMap<>();
+      collectOperands(plans, rule, probed);
+      // Until the types are stable, a cast can have the scale of an operand that was rounded. A
+      // comparison has the same type with and without casts.
+      if (rule == Rule.EQUALITY || probed.equals(columnsByMarker)) {
+        operands = new CommonTypeOperands(execution, sql, rule);
+        String widened = operands.renderCasts(probed, typeChooser, /* isProbe= */ false);
+        return operands.hasCasts()
+            ? Optional.of(widened).filter(_ -> !planProbe(widened).isEmpty())
+            : Optional.of(sql);
       }
       columnsByMarker = probed;
     }
-    throw new LockstepException(
+    return Optional.empty();
+  }
+
+  private static LockstepException createError(String loss) {
+    return new LockstepException(
         ErrorCode.INVALID_SQL,
         "the statement would round %s, its common type with another value; cast both to one DECIMAL type"
             .formatted(loss));
   }
 
+  private JsonNode planProbe(String sql) {
+    return serializePlans(Lexer.tokenize(renderWithStubs(createRenderer(sql))));
+  }
+
   private String addRelation(BoundStatement.Renderer relation) {
     relations.add(relation);
     return RELATION_PREFIX + (relations.size() - 1);
-  }
-
-  private BoundStatement.Renderer addCasts(
-      CommonTypeOperands operands, Map<String, List<Column>> columnsByMarker, boolean isProbe) {
-    return createRenderer(
-        operands.renderCasts(columnsByMarker, DecimalScales::chooseType, isProbe));
   }
 
   private BoundStatement.Renderer createRenderer(String sql) {
@@ -150,13 +210,21 @@ final class DecimalScales {
     };
   }
 
-  /** Returns no plans for a statement without decimals. Execution reports a statement's errors. */
+  /** Returns no plans for a statement that can round nothing. Execution reports its errors. */
   private JsonNode readPlans(BoundStatement.Renderer statement) {
     String sql = renderWithStubs(statement);
-    List<Token> tokens = DECIMAL_SYNTAX.matcher(sql).find() ? Lexer.tokenize(sql) : List.of();
-    if (tokens.stream().noneMatch(DecimalScales::isDecimalSyntax)
-        || SerializedPlans.hasParameter(tokens)) {
+    boolean isShort = sql.length() <= MAX_PLANNED_LENGTH;
+    List<Token> tokens =
+        isShort || DECIMAL_SYNTAX.matcher(sql).find() ? Lexer.tokenize(sql) : List.of();
+    if (SerializedPlans.hasParameter(tokens)) {
       return MissingNode.getInstance();
+    }
+    if (tokens.stream().noneMatch(DecimalScales::isDecimalSyntax)) {
+      return isShort
+              && (ComparedText.mayOccurIn(tokens)
+                  || tokens.stream().anyMatch(NarrowingCasts::isSyntax))
+          ? serializePlansWithinLimits(tokens)
+          : MissingNode.getInstance();
     }
     if (RecursionKeys.removeKeys(tokens).mayChangeTypes()) {
       throw new LockstepException(
@@ -177,6 +245,18 @@ final class DecimalScales {
       // DuckDB can run statements whose plan it cannot serialize.
       execution.checkActive();
       if (e.getCode() != ErrorCode.INVALID_SQL) {
+        throw e;
+      }
+      return MissingNode.getInstance();
+    }
+  }
+
+  /** Almost any statement has text and an equality, so a plan that is too large refuses none. */
+  private JsonNode serializePlansWithinLimits(List<Token> tokens) {
+    try {
+      return serializePlans(tokens);
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.LIMIT_EXCEEDED) {
         throw e;
       }
       return MissingNode.getInstance();
@@ -226,22 +306,27 @@ final class DecimalScales {
         && digits.bigIntegerValue().mod(BigInteger.TEN.pow(lostDigitCount)).signum() == 0;
   }
 
-  private static void collectOperands(JsonNode node, Map<String, List<Column>> columnsByMarker) {
+  private static void collectOperands(
+      JsonNode node, Rule rule, Map<String, List<Column>> columnsByMarker) {
     String marker = node.at("/case_checks/0/when_expr/children/0/children/0/value/value").asText();
     if (getName(node).equals("CASE_EXPR") && marker.startsWith(CommonTypeOperands.MARKER_PREFIX)) {
       List<Column> columns = columnsByMarker.computeIfAbsent(marker, _ -> new ArrayList<>());
-      Column column = new Column(node.at("/else_expr/alias").asText(), getType(node));
+      JsonNode operand = node.path("else_expr");
+      Column column =
+          new Column(
+              operand.path("alias").asText(),
+              rule == Rule.FIRST ? NarrowingCasts.getValueType(operand) : getType(node));
       if (!columns.contains(column)) {
         columns.add(column);
       }
     }
-    node.forEach(child -> collectOperands(child, columnsByMarker));
+    node.forEach(child -> collectOperands(child, rule, columnsByMarker));
   }
 
   /** Returns "" if DuckDB's own common type of {@code types} keeps every decimal. */
   private static String chooseType(List<JsonNode> types) {
     List<JsonNode> decimals = types.stream().filter(DecimalScales::isDecimal).toList();
-    int scale = decimals.stream().mapToInt(DecimalScales::getScale).max().orElse(0);
+    int scale = decimals.stream().mapToInt(SerializedPlans::getScale).max().orElse(0);
     boolean isExact =
         types.stream()
             .allMatch(type -> type.path("id").asText().matches("DECIMAL|NULL|.*INT|U?INTEGER"));
@@ -258,10 +343,6 @@ final class DecimalScales {
 
   private static int getPrecision(JsonNode type) {
     return type.at("/type_info/width").asInt();
-  }
-
-  private static int getScale(JsonNode type) {
-    return type.at("/type_info/scale").asInt();
   }
 
   private static String formatType(JsonNode type) {

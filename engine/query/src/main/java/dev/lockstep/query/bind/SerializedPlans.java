@@ -89,6 +89,23 @@ final class SerializedPlans {
     return type.path("id").asText().matches("DECIMAL|.*INT|U?INTEGER|BIGNUM");
   }
 
+  static int getScale(JsonNode type) {
+    return type.at("/type_info/scale").asInt();
+  }
+
+  /** Returns the digits before the point that hold any value of the exact number {@code type}. */
+  static int countIntegerDigits(JsonNode type) {
+    return switch (type.path("id").asText()) {
+      case "DECIMAL" -> type.at("/type_info/width").asInt() - getScale(type);
+      case "TINYINT", "UTINYINT" -> 3;
+      case "SMALLINT", "USMALLINT" -> 5;
+      case "INTEGER", "UINTEGER", "NULL" -> 10;
+      case "BIGINT" -> 19;
+      case "UBIGINT" -> 20;
+      default -> 39;
+    };
+  }
+
   static List<JsonNode> listElementTypes(JsonNode type) {
     JsonNode info = type.path("type_info");
     return info.has("child_type")

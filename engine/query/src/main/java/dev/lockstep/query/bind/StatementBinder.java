@@ -108,10 +108,10 @@ public final class StatementBinder {
   /** Binds a statement to {@code parameters}, which are SQL literals. */
   public BoundStatement bind(StatementParser.Parsed parsed, List<String> parameters) {
     BoundStatement statement = bindValues(parsed, parameters);
-    Optional<BoundStatement.Renderer> widened =
+    DecimalScales.Widened widened =
         DecimalScales.widenOperands(execution, exposedRelations, statement.renderer());
-    hasWidenedDecimals = widened.isPresent();
-    return widened.map(statement::withRenderer).orElse(statement);
+    hasWidenedDecimals = widened.needsDuckDb();
+    return statement.withRenderer(widened.renderer());
   }
 
   /** Returns whether the last statement needed {@link DecimalScales}. */
@@ -532,7 +532,7 @@ public final class StatementBinder {
     BoundStatement.Renderer query =
         selectAll(bindView(name, view, FilterBinder.Restriction.NONE, outer.createProbe()));
     return describeQuery(
-        DecimalScales.widenOperands(execution, exposedRelations, query).orElse(query));
+        DecimalScales.widenOperands(execution, exposedRelations, query).renderer());
   }
 
   private List<ResultColumn> describeSubquery(BoundStatement.Renderer subquery) {

@@ -31,13 +31,21 @@ public final class CommonTypeOperands {
   private static final Set<String> MEMBERSHIP_FUNCTIONS =
       Set.of("contains", "list_contains", "list_has", "array_contains", "array_has");
 
-  /** These take their type from the other operands, which a marker would prevent. */
-  private static final Set<String> UNTYPED_LITERALS = Set.of("STRING", "INTEGER");
+  /** How DuckDB chooses the type of the operands. */
+  public enum Rule {
+    /** The type that holds all of them, as in a CASE. */
+    WIDEST,
+    /** That of the first of two, as for the value and the default of lag. */
+    FIRST,
+    /** That of the number, if an equality has one beside text. */
+    EQUALITY
+  }
 
   /** An expression, which has an empty name, or a column of a query. */
   public record Column(String name, JsonNode type) {}
 
-  private record Operand(ObjectNode node, String marker, boolean isQuery, boolean isList) {}
+  private record Operand(
+      ObjectNode node, String marker, boolean isQuery, boolean isList, boolean keepsType) {}
 
   /**
    * @param castsAll whether an operand is cast even without a single known type, as the rows that a
@@ -46,14 +54,17 @@ public final class CommonTypeOperands {
   private record Group(List<Operand> operands, boolean isByName, boolean castsAll) {}
 
   private final Execution execution;
+  private final Rule rule;
   private final ObjectNode query;
   private final List<Group> groups = new ArrayList<>();
   private final Map<List<Object>, Integer> groupIds = new HashMap<>();
   private final Map<String, JsonNode> templates = new HashMap<>();
+  private boolean hasCasts;
 
   /** {@code sql} must have its values inline. An instance renders one statement. */
-  public CommonTypeOperands(Execution execution, String sql) {
+  public CommonTypeOperands(Execution execution, String sql, Rule rule) {
     this.execution = execution;
+    this.rule = rule;
     this.query = Ast.parse(execution, sql);
     Ast.listNodes(query).forEach(SetOperationKeys::replaceWithOrdinals);
     collectGroups(query, 0, Map.of());
@@ -63,13 +74,23 @@ public final class CommonTypeOperands {
     return groups.stream().mapToInt(group -> group.operands.size()).sum();
   }
 
+  /** Returns whether {@link #renderCasts} added a cast. */
+  public boolean hasCasts() {
+    return hasCasts;
+  }
+
   private void collectGroups(JsonNode node, int outerQueryId, Map<String, String> outerQualifiers) {
     int queryId = node.has("cte_map") ? getGroupId(List.of(groupIds.size())) : outerQueryId;
     Map<String, String> qualifiers =
         node.has("cte_map") ? findSoleQualifiers(node) : outerQualifiers;
     node.forEach(child -> collectGroups(child, queryId, qualifiers));
     for (List<JsonNode> operands :
-        listOperandLists(node).stream().flatMap(CommonTypeOperands::addFieldLists).toList()) {
+        switch (rule) {
+          case WIDEST ->
+              listOperandLists(node).stream().flatMap(CommonTypeOperands::addFieldLists).toList();
+          case FIRST -> ConvertedOperands.listFirstTypeOperands(node);
+          case EQUALITY -> ConvertedOperands.listEqualityOperands(node);
+        }) {
       // An expression that GROUP BY repeats must stay equal to it.
       int id =
           getGroupId(
@@ -92,7 +113,9 @@ public final class CommonTypeOperands {
                               MARKER_PREFIX + id + "_" + index,
                               !operands.get(index).has("class"),
                               index == 0
-                                  && MEMBERSHIP_FUNCTIONS.contains(Ast.getFunctionName(node))))
+                                  && MEMBERSHIP_FUNCTIONS.contains(Ast.getFunctionName(node)),
+                              // It is also the result.
+                              index == 0 && Ast.getFunctionName(node).equals("nullif")))
                   .toList(),
               Ast.getText(node, "setop_type").equals("UNION_BY_NAME"),
               Set.of("EXPRESSION_LIST", "ARRAY_CONSTRUCTOR", "PIVOT")
@@ -173,8 +196,7 @@ public final class CommonTypeOperands {
   }
 
   private static List<List<JsonNode>> listOperandLists(JsonNode node) {
-    List<JsonNode> arguments =
-        node.path("arguments").valueStream().map(argument -> argument.path("expression")).toList();
+    List<JsonNode> arguments = ConvertedOperands.listArguments(node);
     JsonNode rows = node.path("values");
     return switch (Ast.getText(node, "type")) {
       case "OPERATOR_COALESCE", "ARRAY_CONSTRUCTOR", "SET_OPERATION_NODE" ->
@@ -230,10 +252,15 @@ public final class CommonTypeOperands {
     ObjectNode node = operand.node;
     if (operand.isQuery) {
       markExpression((ObjectNode) wrapQuery(node, "COLUMNS(*)").at("/select_list/0"), operand);
-    } else if (!UNTYPED_LITERALS.contains(node.at("/literal/kind").asText())
-        && !Ast.getFunctionName(node).equals("row")) {
+    } else if (!isUntypedLiteral(node) && !Ast.getFunctionName(node).equals("row")) {
       markExpression(node, operand);
     }
+  }
+
+  /** Such a literal takes its type from the other operands, which a marker would prevent. */
+  private boolean isUntypedLiteral(JsonNode node) {
+    String kind = node.at("/literal/kind").asText();
+    return kind.equals("STRING") || (kind.equals("INTEGER") && rule == Rule.WIDEST);
   }
 
   private void markExpression(ObjectNode node, Operand operand) {
@@ -281,6 +308,7 @@ public final class CommonTypeOperands {
       Map<Object, String> targets = new HashMap<>();
       typesByKey.forEach((key, types) -> targets.put(key, typeChooser.apply(types)));
       targets.values().removeIf(String::isEmpty);
+      hasCasts |= !targets.isEmpty();
       for (Operand operand : group.operands) {
         if (isProbe) {
           markOperand(operand);
@@ -316,7 +344,7 @@ public final class CommonTypeOperands {
   private void castOperand(
       Operand operand, Map<Object, Column> columns, Map<Object, String> targets) {
     List<Object> keys = columns.keySet().stream().filter(targets::containsKey).toList();
-    if (keys.isEmpty()) {
+    if (keys.isEmpty() || operand.keepsType) {
       return;
     }
     if (!operand.isQuery) {

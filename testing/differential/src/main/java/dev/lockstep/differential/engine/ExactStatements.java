@@ -25,7 +25,8 @@ final class ExactStatements {
   private ExactStatements() {}
 
   static String addCasts(Connection connection, String sql) throws SQLException {
-    return castOperands(connection, unquoteStrings(connection, sql));
+    String withExactText = sql.replace(DecimalOperands.TEXT_MARK, "::DECIMAL(38,1)");
+    return castOperands(connection, unquoteStrings(connection, withExactText));
   }
 
   /** Turns each string that has more decimals than its bound type into a numeric literal. */

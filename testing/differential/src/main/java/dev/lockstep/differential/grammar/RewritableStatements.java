@@ -1,5 +1,6 @@
 package dev.lockstep.differential.grammar;
 
+import dev.lockstep.differential.history.DecimalOperands;
 import dev.lockstep.differential.history.Query;
 import dev.lockstep.differential.history.Step;
 import java.util.List;
@@ -86,12 +87,29 @@ record RewritableStatements(Choices choices, Schema schema, Features features) {
       return expressions.generateComparison(
           "date_trunc('%s', %s)".formatted(unit, choices.pickOne(dates).sql()), TypeFamily.DATE);
     }
+    List<Field> integers =
+        scope.stream().filter(field -> field.family() == TypeFamily.INTEGER).toList();
+    if (!integers.isEmpty() && choices.drawBoolean(15)) {
+      return generateTextEquality(integers);
+    }
     return depth == 0
         ? expressions.generatePredicate(scope, 0)
         : combineOperands(
             expressions,
             generateCondition(expressions, scope, depth - 1),
             generateCondition(expressions, scope, depth - 1));
+  }
+
+  /** Compares text with a number, to which plain DuckDB would round it. */
+  private String generateTextEquality(List<Field> integers) {
+    return "(%s::VARCHAR || '%s')%s %s"
+        .formatted(
+            choices.pickOne(integers).sql(),
+            choices.pickOne("", ".0", ".4", ".5"),
+            DecimalOperands.TEXT_MARK,
+            choices
+                .pickOne("= %s", "<> %s", "IN (%s, 1, 2)", "IS DISTINCT FROM %s")
+                .formatted(choices.pickOne(choices.pickOne(integers).sql(), "1", "3.0")));
   }
 
   private String combineOperands(ExpressionGenerator expressions, String first, String second) {

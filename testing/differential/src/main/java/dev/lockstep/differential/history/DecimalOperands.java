@@ -14,6 +14,9 @@ public final class DecimalOperands {
   /** Each operand has its group's id, and a column name if it is a select item without an alias. */
   private static final Pattern MARK = Pattern.compile("/\\*(begin|end) (\\d+) ?(\\w*)\\*/");
 
+  /** Follows text that is compared with a number. */
+  public static final String TEXT_MARK = "/*text*/";
+
   /** The text before and after an operand. */
   public record Wrapper(String prefix, String suffix) {
     public static final Wrapper NONE = new Wrapper("", "");

@@ -1,0 +1,58 @@
+package dev.lockstep.query.sql;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Lists the operands of which DuckDB converts one to the type of another, even a narrower one. */
+final class ConvertedOperands {
+  private ConvertedOperands() {}
+
+  static List<JsonNode> listArguments(JsonNode call) {
+    return call.path("arguments")
+        .valueStream()
+        .map(argument -> argument.path("expression"))
+        .toList();
+  }
+
+  /** Returns the operands of {@code node} for {@link CommonTypeOperands.Rule#FIRST}. */
+  static List<List<JsonNode>> listFirstTypeOperands(JsonNode node) {
+    List<JsonNode> arguments = listArguments(node);
+    if (Ast.getFunctionName(node).matches("lag|lead") && arguments.size() == 3) {
+      return List.of(List.of(arguments.getFirst(), arguments.getLast()));
+    }
+    // DuckDB parses every union in a WITH RECURSIVE list as a recursion.
+    return Ast.hasType(node, "RECURSIVE_CTE_NODE")
+            && !Ast.containsNode(
+                node.path("right"), table -> table.path("table_name").equals(node.path("cte_name")))
+        ? List.of(List.of(node.path("left"), node.path("right")))
+        : List.of();
+  }
+
+  /** Returns the operands of {@code node} for {@link CommonTypeOperands.Rule#EQUALITY}. */
+  static List<List<JsonNode>> listEqualityOperands(JsonNode node) {
+    return switch (Ast.getText(node, "type")) {
+      case "COMPARE_EQUAL",
+          "COMPARE_NOTEQUAL",
+          "COMPARE_DISTINCT_FROM",
+          "COMPARE_NOT_DISTINCT_FROM" ->
+          List.of(List.of(node.path("left"), node.path("right")));
+      case "COMPARE_IN", "COMPARE_NOT_IN" -> List.of(removeRepeatedTypes(node.path("children")));
+      default ->
+          Ast.getFunctionName(node).equals("nullif") ? List.of(listArguments(node)) : List.of();
+    };
+  }
+
+  /** One integer of each length is enough in a long list, since DuckDB widens the others. */
+  private static List<JsonNode> removeRepeatedTypes(JsonNode operands) {
+    Set<Integer> lengths = new HashSet<>();
+    return operands
+        .valueStream()
+        .filter(
+            operand ->
+                !operand.at("/literal/kind").asText().equals("INTEGER")
+                    || lengths.add(operand.at("/literal/text").asText().length()))
+        .toList();
+  }
+}
