@@ -1,5 +1,6 @@
 """Runs statements through libpq, so that no driver converts a parameter or a result."""
 
+import select
 from dataclasses import dataclass
 
 import psycopg
@@ -95,6 +96,10 @@ class Session:
         if result.status == pq.ExecStatus.COPY_IN:
             connection.put_copy_data(statement.copy_data.encode())
             connection.put_copy_end()
+            # get_result holds the GIL, which the session with a conflicting row lock needs.
+            while connection.is_busy():
+                select.select([connection.socket], [], [])
+                connection.consume_input()
             while (next_result := connection.get_result()) is not None:
                 result = next_result
         if result.status == pq.ExecStatus.FATAL_ERROR:
