@@ -52,9 +52,10 @@ public final class ChildMain {
   private void acceptConnections() throws IOException, SQLException {
     Thread.ofPlatform().name("commands").daemon().start(this::readCommands);
     loadNativeLibraries();
-    // It needs ELF and /proc. A failure here would fail every statement.
+    // Both need Linux's library, and one needs /proc. A failure here would fail every statement.
     if ("Linux".equals(System.getProperty("os.name"))) {
       SpillTags.interceptFileAccess();
+      ClusteredAggregation.disableClustering();
     }
     Thread.ofPlatform()
         .name("memory")
