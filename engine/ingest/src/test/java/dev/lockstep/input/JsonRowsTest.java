@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.HashCode;
+import com.sun.management.ThreadMXBean;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.input.reader.NamedRow;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.staging.RowSource;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Collections;
@@ -16,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonRowsTest {
   private static final TableSchema SCHEMA =
@@ -67,6 +71,50 @@ class JsonRowsTest {
     assertThatThrownBy(() -> TestInput.readRows(JsonRows.parse("[{}, " + row + "]"), SCHEMA))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageStartingWith("row 2: " + expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "é", "a😀", "€\n"})
+  void keepsALongStringAndItsFingerprint(String unit) {
+    String value = unit.repeat(200_000);
+    String row = "{\"name\":\"%s\"}".formatted(value.replace("\n", "\\n"));
+    RowSource rows = JsonRows.parse("[{\"name\":\"first\"}," + row + "]");
+    RowSource expectedRows =
+        new MemoryRows(
+            Stream.of("first", value)
+                .map(name -> new NamedRow(List.of("name"), new Object[] {name}))
+                .toList());
+
+    assertThat(TestInput.readRows(rows, TestInput.createSchema("name VARCHAR")))
+        .containsExactly(List.of("first"), List.of(value));
+    assertThat(TestInput.computeFingerprint(rows))
+        .isEqualTo(TestInput.computeFingerprint(expectedRows));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\\ud800", "\\ud800a", "\\udc00a"})
+  void refusesALongStringWithAnUnpairedSurrogate(String ending) {
+    String json = "[{\"name\":\"%s%s\"}]".formatted("a".repeat(200_000), ending);
+
+    assertThatThrownBy(() -> TestInput.readRows(JsonRows.parse(json), SCHEMA))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageStartingWith("row 1: column 'name'");
+  }
+
+  /** A long string is also in the parser's buffer, and a page is copied once as it grows. */
+  @ParameterizedTest
+  @CsvSource({"1, €, 8000000, 4", "8000, a, 1000, 2.5"})
+  void allocatesLittleBesideTheText(int rowCount, String prefix, int length, double maxRatio) {
+    String row = "{\"name\":\"%s%s\"}".formatted(prefix, "a".repeat(length));
+    String json = "[" + String.join(",", Collections.nCopies(rowCount, row)) + "]";
+    var _ = JsonRows.parse(json);
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    var _ = JsonRows.parse(json);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan((long) (maxRatio * json.length()));
   }
 
   @Test

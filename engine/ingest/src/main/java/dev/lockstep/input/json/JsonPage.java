@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.util.ByteBufferBackedOutputStream;
+import com.google.common.io.CountingOutputStream;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.input.reader.RowFingerprint;
@@ -13,6 +15,11 @@ import dev.lockstep.input.value.JsonText;
 import dev.lockstep.input.value.ValueConverter;
 import dev.lockstep.parquet.ColumnBuffer;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -167,7 +174,10 @@ final class JsonPage implements RowFingerprint.Values {
 
   private void reserveText(int length) {
     if (length > text.length - textSize) {
-      text = Arrays.copyOf(text, Math.max(textSize + length, 2 * text.length));
+      // A request is charged the size of its text, and a page's last row usually overflows it.
+      int increase = Math.max(text.length, MAX_TEXT_BYTES) / 8;
+      int capacity = text.length + Math.min(text.length, increase);
+      text = Arrays.copyOf(text, Math.max(textSize + length, capacity));
     }
   }
 
@@ -197,6 +207,9 @@ final class JsonPage implements RowFingerprint.Values {
     if (!isString && token != JsonToken.VALUE_NUMBER_FLOAT) {
       return false;
     }
+    if (isString && parser.getTextLength() > MAX_TEXT_BYTES) {
+      return tryAddLongString(parser);
+    }
     char[] characters = parser.getTextCharacters();
     int offset = parser.getTextOffset();
     int length = parser.getTextLength();
@@ -211,6 +224,30 @@ final class JsonPage implements RowFingerprint.Values {
     }
     addTextSlot(isString ? STRING : NUMBER_TEXT, length);
     return true;
+  }
+
+  /**
+   * Encodes the parser's segments directly, because an array or a String of them would take up to
+   * five more bytes for each character. Returns false for an unpaired surrogate.
+   */
+  private boolean tryAddLongString(JsonParser parser) throws IOException {
+    CountingOutputStream counter = new CountingOutputStream(OutputStream.nullOutputStream());
+    try {
+      writeUtf8(parser, counter);
+    } catch (CharacterCodingException _) {
+      return false;
+    }
+    int length = Math.toIntExact(counter.getCount());
+    reserveText(length);
+    writeUtf8(parser, new ByteBufferBackedOutputStream(ByteBuffer.wrap(text, textSize, length)));
+    addTextSlot(STRING, length);
+    return true;
+  }
+
+  private static void writeUtf8(JsonParser parser, OutputStream output) throws IOException {
+    try (Writer writer = new OutputStreamWriter(output, UTF_8.newEncoder())) {
+      var _ = parser.getText(writer);
+    }
   }
 
   private void addSlot(byte kind, long slot) {

@@ -110,9 +110,16 @@ public final class Exchange {
 
   /** Parses a JSON part of the body. Its bytes count toward the node's memory budget. */
   public <T> T parseJson(InputStream input, JsonReader.ValueParser<T> valueParser) {
-    return Json.parseDocument(
-        new BudgetedJsonStream(new LimitedInputStream(input, Limits.MAX_JSON_BODY_BYTES), memory),
-        valueParser);
+    BudgetedJsonStream stream =
+        new BudgetedJsonStream(new LimitedInputStream(input, Limits.MAX_JSON_BODY_BYTES), memory);
+    try (MemoryBudget.Lease tokenMemory = budget.openUnlimitedLease()) {
+      return Json.parseDocument(
+          stream,
+          reader -> {
+            stream.chargeLongTokens(reader.getParser(), tokenMemory);
+            return valueParser.parseValue(reader);
+          });
+    }
   }
 
   /** Returns the body. A declared length above {@code limit} is refused before it is read. */

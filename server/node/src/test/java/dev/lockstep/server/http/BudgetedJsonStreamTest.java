@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.MemoryBudget;
+import dev.lockstep.input.JsonRows;
+import dev.lockstep.server.json.Json;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BudgetedJsonStreamTest {
   private static void readWithBudget(String json, long maxBytes) throws IOException {
@@ -23,6 +28,28 @@ class BudgetedJsonStreamTest {
 
     assertThatThrownBy(() -> readWithBudget("[" + "{},".repeat(1000) + "{}]", 10_000))
         .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 4000000, 7500000, 8000000", "4000, 1000, 0, 0"})
+  void chargesTheParsersBufferOnlyForALongToken(
+      int valueCount, int length, long minBytes, long maxBytes) {
+    String row = "{\"v\":\"%s\"}".formatted("x".repeat(length));
+    String json = "[" + String.join(",", Collections.nCopies(valueCount, row)) + "]";
+    MemoryBudget tokenBudget = new MemoryBudget(1 << 30);
+    BudgetedJsonStream stream =
+        new BudgetedJsonStream(
+            new ByteArrayInputStream(json.getBytes(UTF_8)), new MemoryBudget(1 << 30).openLease());
+
+    var _ =
+        Json.parseDocument(
+            stream,
+            reader -> {
+              stream.chargeLongTokens(reader.getParser(), tokenBudget.openUnlimitedLease());
+              return JsonRows.read(reader.getParser());
+            });
+
+    assertThat(tokenBudget.getUsedBytes()).isBetween(minBytes, maxBytes);
   }
 
   @Test
