@@ -19,7 +19,7 @@ A node's writes and deletes pass through `IdentityCheckingStore`. It reads the p
 need a read from the last 10 s. `RestoreWatch` makes one every 5 s, and stops the node if the id is another. During a restore, the id is that of the claim.
 A missing or damaged id stops deletes, but not the node.
 
-[A later fix](old-node-commits-during-restore-in-place.md) closed the 5 s in which it could still commit. [A delete that was paused](old-node-acts-during-restore-in-place.md) is still sent.
+[A later fix](old-node-commits-during-restore-in-place.md) closed the 5 s in which it could still commit. [A delete that was paused](old-node-acts-during-restore-in-place.md) is still sent, unless the restore detects its node.
 
 ## Failed attempts
 

@@ -123,10 +123,12 @@ public final class Maintenance implements AutoCloseable {
       BackupLocations locations,
       Supplier<ByteString> accessReader,
       Supplier<Optional<String>> copyIdReader,
+      Supplier<List<String>> nodeAddressReader,
       Path scratchDirectory,
       BooleanSupplier isDuty) {
     BackupService backups =
-        new BackupService(context, locations, accessReader, copyIdReader, scratchDirectory);
+        new BackupService(
+            context, locations, accessReader, copyIdReader, nodeAddressReader, scratchDirectory);
     if (!locations.prefixes().isEmpty()) {
       startLoop("backup", () -> BackupService.POLL_INTERVAL, isDuty, backups::runSchedule);
     }

@@ -318,6 +318,10 @@ final class NodeAssembly {
             backends.backupLocations(),
             tokens::readSnapshot,
             tokens::readCopyId,
+            () ->
+                Membership.listRegisteredMembers(backends.catalog()).stream()
+                    .map(member -> member.url().getAuthority())
+                    .toList(),
             createEmptyDirectory("backups"),
             () -> duties.ownsDataset(""));
     metrics.addGauge(

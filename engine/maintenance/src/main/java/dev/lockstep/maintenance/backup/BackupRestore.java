@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.backup;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import dev.lockstep.catalog.Catalog;
@@ -14,7 +15,6 @@ import dev.lockstep.commit.warehouse.WarehouseFork;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.NodeFetcher;
-import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.maintenance.expiry.ConfirmedClock;
@@ -27,7 +27,9 @@ import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.RestoredImports;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,13 +65,25 @@ public final class BackupRestore {
   private final Catalog catalog;
   private final ObjectStore target;
   private final Scheduler scheduler;
+  private final PausedNodeCheck pausedNodeCheck;
 
   public BackupRestore(
       BackupRepository repository, Catalog catalog, ObjectStore target, Scheduler scheduler) {
+    this(repository, catalog, target, scheduler, PausedNodeCheck.DEFAULT_RESPONSE_TIMEOUT);
+  }
+
+  @VisibleForTesting
+  BackupRestore(
+      BackupRepository repository,
+      Catalog catalog,
+      ObjectStore target,
+      Scheduler scheduler,
+      Duration nodeResponseTimeout) {
     this.repository = repository;
     this.catalog = catalog;
     this.target = target;
     this.scheduler = scheduler;
+    this.pausedNodeCheck = new PausedNodeCheck(scheduler, nodeResponseTimeout);
   }
 
   /**
@@ -161,7 +175,14 @@ public final class BackupRestore {
 
   private WarehouseFork claimTarget(IndexedBackup backup, List<IndexedBackup> backups) {
     IndexedBackup newest = Collections.max(backups, BackupRepository.VERSION_ORDER);
-    RootPointer base = readSupportedBackup(backup).getPointer();
+    Backup selected = readSupportedBackup(backup);
+    // A node that was paused before the newest backup is not registered in it.
+    List<BackupManifest> manifests = new ArrayList<>(List.of(selected.manifest()));
+    if (!newest.equals(backup)) {
+      BackupRepository.findReadable(() -> repository.readBackup(newest).manifest())
+          .ifPresent(manifests::add);
+    }
+    pausedNodeCheck.checkNodes(manifests, target.getLocation());
     // Only a listing reveals the store's clock.
     var _ = target.listObjects(Warehouse.MARKER_KEY, null);
     Instant now = Warehouse.chooseEarlierTime(target, scheduler);
@@ -170,7 +191,8 @@ public final class BackupRestore {
             + VERSION_GAP
             + VERSION_GAP_PER_MILLISECOND
                 * Math.max(0, now.toEpochMilli() - newest.getCreatedAtMillis());
-    return WarehouseFork.claimStore(target, backup.getManifestKey(), base, version, now);
+    return WarehouseFork.claimStore(
+        target, backup.getManifestKey(), selected.getPointer(), version, now);
   }
 
   private IndexedBackup requireClaimedBackup(

@@ -38,6 +38,7 @@ public final class BackupService {
   private final BackupLocations locations;
   private final Supplier<ByteString> accessReader;
   private final Supplier<Optional<String>> copyIdReader;
+  private final Supplier<List<String>> nodeAddressReader;
   private final Path scratchDirectory;
   private final StoredSchedule storedSchedule;
   private volatile @Nullable BackupSchedule lastSchedule;
@@ -45,19 +46,22 @@ public final class BackupService {
   private volatile long lastPruneCheckMillis;
 
   /**
-   * {@code accessReader} returns a snapshot of the access log, and {@code copyIdReader} the id that
-   * tells the warehouse from its copies, if it has one.
+   * {@code accessReader} returns a snapshot of the access log, {@code copyIdReader} the id that
+   * tells the warehouse from its copies, if it has one, and {@code nodeAddressReader} the HOST:PORT
+   * of each node's HTTP endpoint.
    */
   public BackupService(
       MaintenanceContext context,
       BackupLocations locations,
       Supplier<ByteString> accessReader,
       Supplier<Optional<String>> copyIdReader,
+      Supplier<List<String>> nodeAddressReader,
       Path scratchDirectory) {
     this.context = context;
     this.locations = locations;
     this.accessReader = accessReader;
     this.copyIdReader = copyIdReader;
+    this.nodeAddressReader = nodeAddressReader;
     this.scratchDirectory = scratchDirectory;
     this.storedSchedule = new StoredSchedule(context.store());
   }
@@ -65,7 +69,8 @@ public final class BackupService {
   public BackupProgress createBackup(String uri, Consumer<BackupProgress> progressListener) {
     try (BackupRepository repository = openRepository(uri)) {
       return new BackupWriter(context, repository, bindRepository(repository))
-          .writeBackup(accessReader.get(), scratchDirectory, progressListener);
+          .writeBackup(
+              accessReader.get(), nodeAddressReader.get(), scratchDirectory, progressListener);
     }
   }
 

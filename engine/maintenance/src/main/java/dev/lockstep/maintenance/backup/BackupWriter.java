@@ -68,7 +68,10 @@ final class BackupWriter {
   }
 
   BackupProgress writeBackup(
-      ByteString accessSnapshot, Path scratchDirectory, Consumer<BackupProgress> progressListener) {
+      ByteString accessSnapshot,
+      List<String> nodeAddresses,
+      Path scratchDirectory,
+      Consumer<BackupProgress> progressListener) {
     // In this order, no tag is newer than the pointer.
     Map<String, Long> tags = context.retention().listTags();
     RootPointer pointer = context.heads().readFromCatalog();
@@ -76,7 +79,9 @@ final class BackupWriter {
         BackupManifest.newBuilder()
             .setRootPointer(pointer.toBytes())
             .putAllTags(tags)
-            .setAccessSnapshot(accessSnapshot);
+            .setAccessSnapshot(accessSnapshot)
+            .setWarehouseUri(context.store().getLocation().toString())
+            .addAllNodeAddresses(nodeAddresses);
     ConfirmedClock.findStoredTime(context.catalog())
         .ifPresent(time -> manifest.setConfirmedTimeMicros(Timestamps.toMicros(time)));
     Backup backup = new Backup(manifest.build());

@@ -198,6 +198,7 @@ class BackupDamageTest extends BackupFixture {
               new BackupLocations(List.of(StoreLocation.parse(LOCATION)), _ -> nextLocation),
               () -> accessSnapshot,
               Optional::empty,
+              List::of,
               directory);
       service.createBackup(LOCATION, _ -> {});
       assertThat(service.verifyBackups(LOCATION, _ -> {}).problems()).isEmpty();

@@ -50,6 +50,7 @@ abstract class BackupFixture {
   @TempDir Path directory;
   volatile Consumer<String> putListener = _ -> {};
   ByteString accessSnapshot = ByteString.EMPTY;
+  List<String> nodeAddresses = List.of();
   MaintainedWarehouse warehouse;
   BackupService backups;
   TableName table;
@@ -86,6 +87,7 @@ abstract class BackupFixture {
             location -> decorator.apply(openStore(location))),
         () -> accessSnapshot,
         Optional::empty,
+        () -> nodeAddresses,
         directory);
   }
 

@@ -175,6 +175,7 @@ class OldImportTest {
             new BackupLocations(List.of(StoreLocation.parse(uri)), _ -> location),
             () -> ByteString.EMPTY,
             Optional::empty,
+            List::of,
             directory);
     backups.createBackup(uri, _ -> {});
     warehouse.context.retention().createTag("before", warehouse.getLatest().getVersion());
