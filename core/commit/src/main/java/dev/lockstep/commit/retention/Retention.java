@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -48,6 +49,7 @@ public final class Retention {
   private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
   private static final int MAX_SWAP_ATTEMPTS = 32;
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(1), Duration.ofMillis(200));
+  private static final Duration READ_PIN_TIMEOUT = Duration.ofSeconds(1);
 
   /** The part of a generation's duration that a restart of the rotating node can lose. */
   private static final Duration MAX_UNRECORDED_DURATION =
@@ -185,9 +187,37 @@ public final class Retention {
    * Keeps {@code versions} readable for the retention period, or throws {@code VERSION_EXPIRED}.
    */
   void pin(VersionSet versions) {
-    if (!isConfirmed(record -> record.isPinned(versions) && record.uses().isRecorded(versions))) {
-      update(record -> record.pin(versions).recordUse(versions));
+    var _ = addPin(versions);
+  }
+
+  /**
+   * Like {@link #pin}, and stores a new pin at once. A cached read must not need the store, so it
+   * waits only for {@link #READ_PIN_TIMEOUT}.
+   */
+  void pinForRead(VersionSet versions) {
+    Optional<RetentionRecord> extended = addPin(versions);
+    if (extended.isPresent()) {
+      scheduler.waitFor(
+          CompletableFuture.runAsync(() -> tryStorePin(extended.get(), versions), scheduler),
+          READ_PIN_TIMEOUT);
     }
+  }
+
+  /** Returns the new record if the open generation lacked {@code versions}. */
+  private Optional<RetentionRecord> addPin(VersionSet versions) {
+    if (isConfirmed(record -> record.isPinned(versions) && record.uses().isRecorded(versions))) {
+      return Optional.empty();
+    }
+    AtomicBoolean isNew = new AtomicBoolean();
+    RetentionRecord pinned =
+        update(
+            record -> {
+              if (!record.isPinned(versions)) {
+                isNew.set(true);
+              }
+              return record.pin(versions).recordUse(versions);
+            });
+    return isNew.get() ? Optional.of(pinned) : Optional.empty();
   }
 
   /**
@@ -207,10 +237,13 @@ public final class Retention {
 
   /**
    * Like {@link #pin}, and stores the pin at once if the store accepts it. Otherwise {@link
-   * #rotateIfDue} stores it, like that of a read.
+   * #rotateIfDue} stores it, like that of a lease.
    */
   void pinDurably(VersionSet versions) {
-    RetentionRecord record = update(current -> current.pin(versions));
+    tryStorePin(update(current -> current.pin(versions)), versions);
+  }
+
+  private void tryStorePin(RetentionRecord record, VersionSet versions) {
     try {
       PinBackups.writeBackups(store, record.rotationCount(), versions);
     } catch (LockstepException e) {
@@ -389,7 +422,7 @@ public final class Retention {
             });
   }
 
-  /** Stores the pins of reads and leases, which must not wait for the store themselves. */
+  /** Stores the pins of leases and base versions, and those that the store has refused. */
   private void backUpPins(RetentionRecord record) {
     // An only generation holds every retained version.
     if (record.generations().size() > 1) {

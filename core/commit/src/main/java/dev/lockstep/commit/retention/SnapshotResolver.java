@@ -238,7 +238,7 @@ public final class SnapshotResolver implements AutoCloseable {
   private SnapshotLease openVersion(long version) {
     RootPointer pointer = getRecentPointer(version);
     VersionSet versions = VersionSet.of(version);
-    retention.pin(versions);
+    retention.pinForRead(versions);
     return new SnapshotLease(openAt(pointer, version), createLease(versions));
   }
 

@@ -446,7 +446,7 @@ class RetentionTest {
     loseCatalogWrites(
         () -> {
           Retention collector = startCollector(hasCollectorRun);
-          readOldVersionOnLostNode();
+          readOldVersionOnLostNode(openWithFailingPuts());
           collector.rotateIfDue();
         });
 
@@ -455,7 +455,19 @@ class RetentionTest {
 
   @Test
   void keepsTheVersionOfAReadJustBeforeTheCatalogIsLost() {
-    loseCatalogWrites(this::readOldVersion);
+    loseCatalogWrites(
+        () -> {
+          readOldVersion();
+          // Only the node's memory remains, as if the store had refused the pin.
+          warehouse.objects.deleteObjects(warehouse.listKeys("pins/"));
+        });
+
+    assertThat(isRetained(oldVersion)).isTrue();
+  }
+
+  @Test
+  void keepsTheVersionOfAReadJustBeforeTheCatalogAndItsNodeAreLost() {
+    loseCatalogWrites(() -> readOldVersionOnLostNode(startNode(null)));
 
     assertThat(isRetained(oldVersion)).isTrue();
   }
@@ -464,8 +476,8 @@ class RetentionTest {
   @ExpectedToFail(
       value = "journal/bugs/old-catalog-loses-pins.md",
       withExceptions = AssertionError.class)
-  void keepsTheVersionOfAReadJustBeforeTheCatalogAndItsNodeAreLost() {
-    loseCatalogWrites(this::readOldVersionOnLostNode);
+  void keepsTheVersionOfAnUnstoredReadIfTheCatalogAndItsNodeAreLost() {
+    loseCatalogWrites(() -> readOldVersionOnLostNode(openWithFailingPuts()));
 
     assertThat(isRetained(oldVersion)).isTrue();
   }
@@ -497,8 +509,8 @@ class RetentionTest {
   }
 
   /** No node that runs afterwards remembers this read. */
-  private void readOldVersionOnLostNode() {
-    try (SnapshotResolver resolver = warehouse.startResolver(startNode(null))) {
+  private void readOldVersionOnLostNode(Retention node) {
+    try (SnapshotResolver resolver = warehouse.startResolver(node)) {
       resolver.openSnapshot(new VersionSelector.Exact(oldVersion)).close();
     }
   }
