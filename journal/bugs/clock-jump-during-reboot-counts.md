@@ -18,4 +18,6 @@ After N such reboots, N × 14 minutes have passed in the first, and none in the 
 
 **Failed attempt.** `ConfirmedClock` counted only the uptime of the new boot. The test below then passed, but each reboot of ten minutes delayed all later expiry by another ten, and `accumulatesNoDelayOverShortReboots` and two other tests failed. It was reverted.
 
+A bounded lag, which holds back the first 15 minutes of all gaps, would not accumulate. But it only moves the limit: the second such jump counts again, and a TTL of a minute would be late for good after one ordinary reboot. It was not built.
+
 **Test.** `ConfirmedClockTest.acceptsNoShortJumpDuringAReboot` is expected to fail.

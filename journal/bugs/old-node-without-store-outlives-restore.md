@@ -26,6 +26,8 @@ None is possible for a node that does not. Its catalog runs, and it has cached t
 The node and its catalog receive the same messages in both. A latest read must give V in the first, where only commits and uncached reads may fail (O9), and must not in the second (P4).
 The restore cannot tell the second from a lost catalog, so it cannot wait for the old one either. A lease from the store would fail all latest reads in each of its outages, and make safety depend on clocks.
 
+The restore could reach an old catalog that is not cut off, if the store recorded its address. But a copy of the prefix has the same record, so fencing that catalog would let a drill stop the original, and refusing while it runs would forbid drills.
+
 ## Failed attempts
 
 A wait after the restore's own pack was dropped in review: a second run that started during it would fence the epoch that the first then published.

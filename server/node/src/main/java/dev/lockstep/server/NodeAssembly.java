@@ -1,5 +1,7 @@
 package dev.lockstep.server;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lockstep.catalog.Catalog;
@@ -320,7 +322,7 @@ final class NodeAssembly {
             tokens::readCopyId,
             () ->
                 Membership.listRegisteredMembers(backends.catalog()).stream()
-                    .map(member -> member.url().getAuthority())
+                    .map(member -> requireNonNull(member.url().getAuthority()))
                     .toList(),
             createEmptyDirectory("backups"),
             () -> duties.ownsDataset(""));

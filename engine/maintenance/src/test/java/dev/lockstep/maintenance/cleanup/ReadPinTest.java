@@ -27,8 +27,8 @@ class ReadPinTest {
     try (MaintainedWarehouse warehouse = new MaintainedWarehouse(directory)) {
       long oldVersion = warehouse.getLatest().getVersion();
       warehouse.createTable("events", /* keyed= */ false);
-      long recentVersion = warehouse.getLatest().getVersion();
       warehouse.passTime(RETENTION.dividedBy(2));
+      long recentVersion = warehouse.getLatest().getVersion();
       ObjectStore hangingStore =
           new ForwardingObjectStore(warehouse.objects) {
             @Override
