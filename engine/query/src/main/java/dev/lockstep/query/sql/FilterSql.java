@@ -19,10 +19,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Renders the filter of a predicate as equivalent SQL over physical column names. */
 public final class FilterSql {
+  /** DuckDB plans a correlated subquery as a join with the distinct values of its input. */
+  public static final int JOINS_PER_SUBQUERY = 2;
+
+  /** DuckDB plans an IN list of this size as a join, and a few hundred joins crash it. */
+  private static final int MIN_JOINED_LIST_SIZE = 5;
+
+  private static final int MAX_JOINED_LIST_COUNT = 32;
+  private static final Pattern IN_KEYWORD = Pattern.compile("\\bIN\\b", Pattern.CASE_INSENSITIVE);
   private static final int UUID_BYTES = 16;
 
   /** Years 1 to 9999; outside them, Java and DuckDB spell dates differently. */
@@ -32,6 +41,7 @@ public final class FilterSql {
   private static final long MICROS_PER_DAY = 86_400_000_000L;
 
   private final Map<Integer, ColumnType> columnTypes;
+  private int joinedListCount;
 
   private FilterSql(RowPredicate predicate) {
     this.columnTypes = predicate.columnTypes();
@@ -59,6 +69,24 @@ public final class FilterSql {
       case RowPredicate.TransientSql(String sql) -> guarded.formatted(filter, sql);
       case RowPredicate.LegacySql(String sql) ->
           guarded.formatted(filter, LegacyPredicates.renderCondition(sql, predicate.columnTypes()));
+    };
+  }
+
+  /** Returns at least the number of joins that DuckDB plans for {@link #renderCondition}. */
+  public static int countJoins(RowPredicate predicate) {
+    int listCount = Math.min(countLongLists(predicate.filter()), MAX_JOINED_LIST_COUNT);
+    return predicate.residual() instanceof RowPredicate.TransientSql(String sql)
+        ? listCount + JOINS_PER_SUBQUERY + (int) IN_KEYWORD.matcher(sql).results().count()
+        : listCount;
+  }
+
+  private static int countLongLists(Filter filter) {
+    return switch (filter) {
+      case Filter.Or(var operands) when isValueList(operands) ->
+          operands.size() >= MIN_JOINED_LIST_SIZE ? 1 : 0;
+      case Filter.Or(var operands) -> operands.stream().mapToInt(FilterSql::countLongLists).sum();
+      case Filter.And(var operands) -> operands.stream().mapToInt(FilterSql::countLongLists).sum();
+      case Filter.Range _, Filter.IsNull _ -> 0;
     };
   }
 
@@ -125,9 +153,13 @@ public final class FilterSql {
   private String renderValueList(List<Filter> operands) {
     List<Filter.Range> ranges = operands.stream().map(Filter.Range.class::cast).toList();
     String name = Column.getPhysicalName(ranges.getFirst().columnId());
-    return ranges.stream()
-        .map(range -> renderLiteral(range, requireNonNull(range.lower())))
-        .collect(joining(", ", "(" + name + " IN (", "))"));
+    String literals =
+        ranges.stream()
+            .map(range -> renderLiteral(range, requireNonNull(range.lower())))
+            .collect(joining(", "));
+    return ranges.size() >= MIN_JOINED_LIST_SIZE && ++joinedListCount > MAX_JOINED_LIST_COUNT
+        ? "list_contains([" + literals + "], " + name + ")"
+        : "(" + name + " IN (" + literals + "))";
   }
 
   private String renderRange(Filter.Range range) {

@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -101,6 +102,50 @@ class StoredPredicateTest extends EngineTestBase {
       }
     }
     assertThat(storedCount).isGreaterThan(CONDITION_COUNT / 4);
+  }
+
+  /** Only the first lists of a condition are rendered with IN. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SMALLINT       | 0; -1; 2; -32768; 32767; 5
+          BIGINT         | 9223372036854775807; 9007199254740993; 0; 1; 2; 9007199254740992
+          DECIMAL(38,10) | 1.23; -7; 0; 9999999999999999999999999999.9999999999; 100; 1.2300000001
+          FLOAT          | 0.1; '-0.0'; 'NaN'; 'inf'; 16777216; 0.2
+          DOUBLE         | 0.1; 0; 'NaN'; '-inf'; 1e300; 0.2
+          VARCHAR        | ''; 'a'; 'it''s'; '😀'; chr(0); 'A'
+          BLOB           | ''; 'a'; unhex('ff'); unhex('00'); 'b'; 'A'
+          UUID           | repeat('f', 32); repeat('1', 32); repeat('2', 32); repeat('8', 32); repeat('0', 32); repeat('7', 32)
+          DATE           | '2027-01-07'; '1969-12-31'; '1500-01-01'; '1970-01-01'; '2000-02-29'; '2027-01-08'
+          TIMESTAMP      | '2027-01-07'; '1969-12-31'; '1500-01-01'; '1970-01-01'; '2000-02-29'; '2027-01-07 00:00:00.000001'
+          TIMESTAMPTZ    | '2027-01-07'; '1969-12-31'; '1900-01-01'; '1970-01-01'; '2000-02-29'; '2027-01-07 00:00:00+02'
+          """)
+  void matchesTheSameRowsInTheLastOfManyLists(String type, String values) {
+    warehouse.createTable("f.t", "v %s, n INTEGER".formatted(type));
+    List<String> constants =
+        Stream.of(values.split("; "))
+            .map(value -> "CAST(%s AS %s)".formatted(value, type))
+            .toList();
+    String list = String.join(", ", constants.subList(0, 5));
+    List<String> terms =
+        IntStream.range(0, 40).mapToObj(n -> "(n = %d AND v IN (%s))".formatted(n, list)).toList();
+    try (InternalSession session = engine.openSession(createContext())) {
+      RowPredicate predicate =
+          session
+              .bindPredicate(
+                  new TableName("f", "t"),
+                  warehouse.getTable("f.t").getSchema(),
+                  String.join(" OR ", terms))
+              .orElseThrow();
+      String count =
+          "SELECT count(*) FROM unnest([%s, NULL]) v(c1), range(50) n(c2) WHERE %s"
+              .formatted(String.join(", ", constants), session.renderPredicate(predicate));
+
+      assertThat(session.query(count).readAllRows()).containsExactly(List.of(5 * 40L));
+    }
   }
 
   private static String pickElement(Random random, List<String> elements) {

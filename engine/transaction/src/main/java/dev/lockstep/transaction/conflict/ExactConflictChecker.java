@@ -22,7 +22,6 @@ import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableChange;
 import dev.lockstep.query.AccessPolicy;
-import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import java.time.Duration;
@@ -165,8 +164,10 @@ public final class ExactConflictChecker implements ConflictChecker {
     QueryContext context =
         QueryContext.of(snapshot, AccessPolicy.ALLOW_ALL)
             .withLocalFiles(location -> Optional.ofNullable(ownFiles.get(location)));
-    try (InternalSession session = engine.openSession(context)) {
-      TableCheck check = new TableCheck(session, table.getSchema(), read, changeSet, laterEntries);
+    try {
+      TableCheck check =
+          new TableCheck(
+              () -> engine.openSession(context), table.getSchema(), read, changeSet, laterEntries);
       return check
           .findConflictInFiles()
           .or(() -> checkRemovedRows(check, read, validatedVersion))

@@ -18,6 +18,7 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.InternalSession;
+import dev.lockstep.query.sql.FilterSql;
 import dev.lockstep.transaction.sql.SqlText;
 import dev.lockstep.transaction.sql.TrustedQueries;
 import java.util.ArrayList;
@@ -26,6 +27,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Checks the read of one table against the entries that later commits added to it.
@@ -33,15 +37,21 @@ import java.util.Optional;
  * <p>The first commit that conflicts either added a row that the read covers, which its files show,
  * or removed one. No earlier commit touched that row, so it is still as it was at the validated
  * version. One scan of that version therefore suffices, however many commits followed.
+ *
+ * <p>Each statement has one of the {@link ConditionGroups}, and its own session, which releases its
+ * scans.
  */
 final class TableCheck {
 
   /** How the commit of {@code version} conflicts. */
   record Conflict(long version, String description) {}
 
-  private final InternalSession session;
+  /** Binds the relation of a statement in its session. */
+  private interface Relation extends Function<InternalSession, String> {}
+
+  private final Supplier<InternalSession> sessions;
   private final TableSchema schema;
-  private final List<RowPredicate> predicates;
+  private final List<List<RowPredicate>> predicateGroups;
 
   /** The commit can have widened them, and written keys that the published types cannot hold. */
   private final List<Column> ownKeyColumns;
@@ -54,14 +64,14 @@ final class TableCheck {
   private final Map<List<Column>, List<FileEntry>> laterRemovals = new LinkedHashMap<>();
 
   TableCheck(
-      InternalSession session,
+      Supplier<InternalSession> sessions,
       TableSchema currentSchema,
       TableRead read,
       ChangeSet changeSet,
       List<FileEntry> laterEntries) {
-    this.session = session;
-    this.predicates = read.predicates();
-    this.schema = addPendingColumns(currentSchema, predicates);
+    this.sessions = sessions;
+    this.schema = addPendingColumns(currentSchema, read.predicates());
+    this.predicateGroups = ConditionGroups.splitConditions(read.predicates(), this::countJoins);
     long tableId = read.target().tableId();
     this.ownKeyColumns = findLastSchema(changeSet, tableId).orElse(schema).getKeyColumns();
     if (read.readsWrittenKeys() && schema.hasPrimaryKey()) {
@@ -81,6 +91,7 @@ final class TableCheck {
         case EntryContent.PredicateDelete _ -> laterTombstones.add(entry);
       }
     }
+    laterTombstones.sort(Comparator.comparingLong(FileEntry::sequence));
   }
 
   private static Optional<TableSchema> findLastSchema(ChangeSet changeSet, long tableId) {
@@ -119,17 +130,29 @@ final class TableCheck {
         keyWrites == null || ownKeyFiles.isEmpty()
             ? Optional.empty()
             : findConflict(
-                keepOwnKeys(session.bindFiles(schema.getKeyColumns(), keyWrites)), "changed", true);
+                session ->
+                    keepOwnKeys(session, session.bindFiles(schema.getKeyColumns(), keyWrites)),
+                "changed",
+                true);
+    return keyConflict.or(() -> findInGroups(this::findAddedRow));
+  }
+
+  private Optional<Conflict> findAddedRow(List<RowPredicate> predicates) {
+    Filter filter = getUnionFilter(predicates);
     List<FileEntry> candidates =
-        laterRows.stream().filter(entry -> entry.content().mayMatch(getPredicateFilter())).toList();
-    return keyConflict.isPresent() || candidates.isEmpty()
-        ? keyConflict
+        laterRows.stream().filter(entry -> entry.content().mayMatch(filter)).toList();
+    return candidates.isEmpty()
+        ? Optional.empty()
         : findConflict(
-            keepMatchingRows(session.bindFiles(schema.columns(), candidates)), "added", false);
+            session ->
+                keepMatchingRows(
+                    session, session.bindFiles(schema.columns(), candidates), predicates),
+            "added",
+            false);
   }
 
   boolean mayHaveRemovedRows() {
-    return !laterTombstones.isEmpty() || (!predicates.isEmpty() && !laterRemovals.isEmpty());
+    return !laterTombstones.isEmpty() || (!predicateGroups.isEmpty() && !laterRemovals.isEmpty());
   }
 
   /**
@@ -138,59 +161,116 @@ final class TableCheck {
    */
   Optional<Conflict> findRemovedRow(Table validatedTable) {
     List<Optional<Conflict>> matches = new ArrayList<>();
-    if (!predicates.isEmpty()) {
-      laterRemovals.forEach(
-          (columns, entries) -> matches.add(findEqualRow(validatedTable, columns, entries)));
-    }
-    if (!laterTombstones.isEmpty() && !ownKeyFiles.isEmpty()) {
-      Filter keyFilter = getBoundsFilter(ownKeyFiles, schema.getKeyColumns());
-      matches.add(findDeletedRow(keepOwnKeys(bindDeletableRows(validatedTable, keyFilter)), true));
-    }
-    if (!laterTombstones.isEmpty() && !predicates.isEmpty()) {
+    laterRemovals.forEach(
+        (columns, entries) ->
+            matches.add(
+                findInGroups(group -> findEqualRow(validatedTable, group, columns, entries))));
+    if (!laterTombstones.isEmpty()) {
+      List<List<FileEntry>> tombstoneGroups =
+          ConditionGroups.splitConditions(
+              laterTombstones, entry -> FilterSql.countJoins(getPredicate(entry)));
+      if (!ownKeyFiles.isEmpty()) {
+        Filter keyFilter = getBoundsFilter(ownKeyFiles, schema.getKeyColumns());
+        matches.add(
+            findDeletedRow(
+                tombstoneGroups,
+                (session, filter) ->
+                    keepOwnKeys(
+                        session,
+                        bindLiveRows(
+                            session, validatedTable, Filter.and(List.of(keyFilter, filter)))),
+                true));
+      }
       matches.add(
-          findDeletedRow(
-              keepMatchingRows(bindDeletableRows(validatedTable, getPredicateFilter())), false));
+          findInGroups(
+              group ->
+                  findDeletedRow(
+                      tombstoneGroups,
+                      (session, filter) -> bindReadRows(session, validatedTable, group, filter),
+                      false)));
     }
+    return findEarliest(matches);
+  }
+
+  private Optional<Conflict> findInGroups(Function<List<RowPredicate>, Optional<Conflict>> check) {
+    return findEarliest(predicateGroups.stream().map(check).toList());
+  }
+
+  private static Optional<Conflict> findEarliest(List<Optional<Conflict>> matches) {
     return matches.stream()
         .flatMap(Optional::stream)
         .min(Comparator.comparingLong(Conflict::version));
   }
 
   private Optional<Conflict> findEqualRow(
-      Table table, List<Column> columns, List<FileEntry> entries) {
-    Filter filter = Filter.and(List.of(getPredicateFilter(), getBoundsFilter(entries, columns)));
+      Table table, List<RowPredicate> predicates, List<Column> columns, List<FileEntry> entries) {
     return findConflict(
-        SqlText.renderSemiJoin(
-            session.bindFiles(columns, entries),
-            keepMatchingRows(bindLiveRows(table, filter)),
-            columns),
+        session ->
+            SqlText.renderSemiJoin(
+                session.bindFiles(columns, entries),
+                bindReadRows(session, table, predicates, getBoundsFilter(entries, columns)),
+                columns),
         "replaced or deleted",
         false);
   }
 
-  private String bindDeletableRows(Table table, Filter filter) {
-    Filter tombstoneFilter =
-        Filter.or(laterTombstones.stream().map(entry -> getPredicate(entry).filter()).toList());
-    return bindLiveRows(table, Filter.and(List.of(filter, tombstoneFilter)));
+  /**
+   * Finds the earliest tombstone that matches a covered row, by bisection of {@code groups}.
+   *
+   * @param coveredRows binds at least those covered rows that satisfy a filter
+   */
+  private Optional<Conflict> findDeletedRow(
+      List<List<FileEntry>> groups,
+      BiFunction<InternalSession, Filter, String> coveredRows,
+      boolean isOwnKey) {
+    Filter filter =
+        getUnionFilter(
+            groups.stream().flatMap(List::stream).map(TableCheck::getPredicate).toList());
+    Relation candidates = session -> coveredRows.apply(session, filter);
+    if (groups.size() == 1) {
+      return findConflict(
+          session -> keepDeletedRows(session, candidates.apply(session), groups.getFirst()),
+          "deleted",
+          isOwnKey);
+    }
+    // The scan applies the filter, so one statement usually rules out all groups.
+    if (!hasRows(candidates)) {
+      return Optional.empty();
+    }
+    int middle = groups.size() / 2;
+    return findDeletedRow(groups.subList(0, middle), coveredRows, isOwnKey)
+        .or(() -> findDeletedRow(groups.subList(middle, groups.size()), coveredRows, isOwnKey));
   }
 
-  private Optional<Conflict> findDeletedRow(String rows, boolean isOwnKey) {
+  private boolean hasRows(Relation rows) {
+    try (InternalSession session = sessions.get()) {
+      return TrustedQueries.findFirstRow(session, "SELECT 1 FROM " + rows.apply(session))
+          .isPresent();
+    }
+  }
+
+  private static String keepDeletedRows(
+      InternalSession session, String rows, List<FileEntry> tombstones) {
     String firstTombstone =
-        laterTombstones.stream()
+        tombstones.stream()
             .map(
                 entry ->
                     "WHEN %s THEN %d"
                         .formatted(session.renderPredicate(getPredicate(entry)), entry.sequence()))
             .collect(joining(" ", "CASE ", " END"));
-    return findConflict(
-        "(FROM (SELECT *, %s AS %s FROM %s) WHERE %s IS NOT NULL)"
-            .formatted(firstTombstone, SEQUENCE_COLUMN, rows, SEQUENCE_COLUMN),
-        "deleted",
-        isOwnKey);
+    return "(FROM (SELECT *, %s AS %s FROM %s) WHERE %s IS NOT NULL)"
+        .formatted(firstTombstone, SEQUENCE_COLUMN, rows, SEQUENCE_COLUMN);
+  }
+
+  /** Binds live rows that match {@code predicates}, at least those that satisfy {@code filter}. */
+  private String bindReadRows(
+      InternalSession session, Table table, List<RowPredicate> predicates, Filter filter) {
+    Filter scanFilter = Filter.and(List.of(getUnionFilter(predicates), filter));
+    return keepMatchingRows(session, bindLiveRows(session, table, scanFilter), predicates);
   }
 
   /** Binds the rows of an older version with the columns of the current schema. */
-  private String bindLiveRows(Table table, Filter filter) {
+  private String bindLiveRows(InternalSession session, Table table, Filter filter) {
     List<Integer> oldColumnIds = table.getSchema().getColumnIds();
     return "(%s FROM %s)"
         .formatted(
@@ -198,20 +278,33 @@ final class TableCheck {
             session.bindTable(table, filter.restrictTo(oldColumnIds)));
   }
 
-  private String keepOwnKeys(String rows) {
+  private String keepOwnKeys(InternalSession session, String rows) {
     return SqlText.renderSemiJoin(
         rows, session.bindFiles(ownKeyColumns, ownKeyFiles), ownKeyColumns);
   }
 
-  private String keepMatchingRows(String rows) {
+  private String keepMatchingRows(
+      InternalSession session, String rows, List<RowPredicate> predicates) {
     return predicates.stream()
-        .map(this::renderMatch)
+        .map(predicate -> renderMatch(session, predicate))
         .collect(joining(" OR ", "(FROM " + rows + " AS candidate WHERE ", ")"));
   }
 
-  /** The commit can have widened a column, and SQL such as {@code v * 10} depends on the type. */
-  private String renderMatch(RowPredicate predicate) {
+  private String renderMatch(InternalSession session, RowPredicate predicate) {
     String condition = session.renderPredicate(predicate);
+    List<String> casts = listCasts(predicate);
+    return casts.isEmpty()
+        ? condition
+        : "(SELECT %s FROM (SELECT %s))".formatted(condition, String.join(", ", casts));
+  }
+
+  private int countJoins(RowPredicate predicate) {
+    return FilterSql.countJoins(predicate)
+        + (listCasts(predicate).isEmpty() ? 0 : FilterSql.JOINS_PER_SUBQUERY);
+  }
+
+  /** The commit can have widened a column, and SQL such as {@code v * 10} depends on the type. */
+  private List<String> listCasts(RowPredicate predicate) {
     List<String> casts = new ArrayList<>();
     predicate
         .columnTypes()
@@ -224,27 +317,29 @@ final class TableCheck {
                         .formatted(column.getPhysicalName(), type));
               }
             });
-    return casts.isEmpty()
-        ? condition
-        : "(SELECT %s FROM (SELECT %s))".formatted(condition, String.join(", ", casts));
+    return casts;
   }
 
   /**
    * Describes the earliest of {@code rows}, which carry the sequence of the conflicting entry. Only
    * a key that the commit writes is named, because its writer may lack the right to read others.
    */
-  private Optional<Conflict> findConflict(String rows, String verb, boolean isOwnKey) {
+  private Optional<Conflict> findConflict(Relation rows, String verb, boolean isOwnKey) {
     String key = isOwnKey ? SqlText.renderDescription(schema.getKeyColumns()) : "NULL";
-    return TrustedQueries.findFirstRow(
-            session, "SELECT %s, %s FROM %s ORDER BY 1".formatted(SEQUENCE_COLUMN, key, rows))
-        .map(
-            row ->
-                new Conflict(
-                    Sequences.getVersion(((Number) requireNonNull(row.get(0))).longValue()),
-                    verb + " " + (isOwnKey ? "key (" + row.get(1) + ")" : READ_ROW)));
+    try (InternalSession session = sessions.get()) {
+      return TrustedQueries.findFirstRow(
+              session,
+              "SELECT %s, %s FROM %s ORDER BY 1"
+                  .formatted(SEQUENCE_COLUMN, key, rows.apply(session)))
+          .map(
+              row ->
+                  new Conflict(
+                      Sequences.getVersion(((Number) requireNonNull(row.get(0))).longValue()),
+                      verb + " " + (isOwnKey ? "key (" + row.get(1) + ")" : READ_ROW)));
+    }
   }
 
-  private Filter getPredicateFilter() {
+  private static Filter getUnionFilter(List<RowPredicate> predicates) {
     return Filter.or(predicates.stream().map(RowPredicate::filter).toList());
   }
 
