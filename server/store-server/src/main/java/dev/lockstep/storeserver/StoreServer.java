@@ -58,7 +58,8 @@ public final class StoreServer implements AutoCloseable {
     Disk disk = Disk.open(config.dataDirectory(), topology.describeMember(topology.selfIndex()));
     resources.register(disk::close);
     var _ = disk.getFatalError().thenAccept(termination::completeExceptionally);
-    PeerProtocol peerProtocol = new PeerProtocol(config.secretAccessKey(), topology);
+    PeerProtocol peerProtocol =
+        new PeerProtocol(config.accessKeyId(), config.secretAccessKey(), topology);
     member =
         new LocalMember(
             topology,

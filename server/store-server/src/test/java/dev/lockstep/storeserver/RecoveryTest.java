@@ -10,6 +10,9 @@ import com.google.common.io.MoreFiles;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
+import dev.lockstep.storage.S3Config;
+import dev.lockstep.storage.S3Credentials;
+import dev.lockstep.storage.s3.S3ObjectStore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -24,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -108,6 +112,30 @@ class RecoveryTest {
     store = cluster.openStore("s3://bucket");
 
     assertStoreHoldsExpectedObjects();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"test-key,other-secret", "other-key,test-secret"})
+  void keepsWorkingWhileAMemberHasOtherCredentials(String accessKeyId, String secret)
+      throws IOException {
+    startCluster(3);
+    putObjects("before");
+    cluster.stopMember(1);
+    var credentials = new S3Credentials(accessKeyId, secret);
+    StoreServer member = cluster.startMember(1, credentials);
+    store.close();
+    store = cluster.openStore("s3://bucket");
+
+    putObjects("during");
+
+    assertStoreHoldsExpectedObjects();
+    assertThat(member.isReady()).isFalse();
+    // The healthy members still refuse a client's wrong credentials for good.
+    var config = S3Config.forEndpoints("s3://bucket", cluster.getUrls(), credentials);
+    try (ObjectStore deniedStore = S3ObjectStore.open(config)) {
+      assertThatThrownBy(() -> deniedStore.getObject("before/1"))
+          .hasMessageContaining("check the store credentials");
+    }
   }
 
   @Test

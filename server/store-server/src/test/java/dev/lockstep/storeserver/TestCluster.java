@@ -74,6 +74,10 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public StoreServer startMember(int index) {
+    return startMember(index, CREDENTIALS);
+  }
+
+  public StoreServer startMember(int index, S3Credentials credentials) {
     URI url = urls.get(index);
     StoreServer server =
         StoreServer.start(
@@ -83,8 +87,8 @@ public final class TestCluster implements AutoCloseable {
                 urls,
                 getDataDirectory(index),
                 StoreProfile.NONE,
-                CREDENTIALS.accessKeyId(),
-                CREDENTIALS.secretAccessKey(),
+                credentials.accessKeyId(),
+                credentials.secretAccessKey(),
                 tls));
     serversByIndex.put(index, server);
     return server;

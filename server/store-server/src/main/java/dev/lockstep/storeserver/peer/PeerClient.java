@@ -114,6 +114,7 @@ public final class PeerClient implements Member, Closeable {
     byte[] body = message.toByteArray();
     HttpPost post = new HttpPost(path);
     post.setHeader(PeerProtocol.SIGNATURE_HEADER, protocol.signRequest(memberIndex, path, body));
+    post.setHeader(PeerProtocol.KEY_ID_HEADER, protocol.getKeyIdHash());
     post.setEntity(new ByteArrayEntity(body, ContentType.APPLICATION_OCTET_STREAM));
     post.setConfig(
         RequestConfig.custom()
@@ -136,7 +137,7 @@ public final class PeerClient implements Member, Closeable {
     response.close();
     throw new IOException(
         response.getCode() == HttpStatus.SC_FORBIDDEN
-            ? "%s has a different secret access key or member list".formatted(host)
+            ? "%s has a different access key id, secret access key or member list".formatted(host)
             : "%s answered with status=%d".formatted(host, response.getCode()));
   }
 }

@@ -44,7 +44,9 @@ public final class PeerHandler extends Handler.Abstract {
       byte[] body = Content.Source.asInputStream(request).readNBytes(MAX_BODY_BYTES);
       String signature = String.valueOf(request.getHeaders().get(PeerProtocol.SIGNATURE_HEADER));
       String expected = protocol.signRequest(selfIndex, path, body);
-      if (!MessageDigest.isEqual(signature.getBytes(UTF_8), expected.getBytes(UTF_8))) {
+      String keyIdHash = request.getHeaders().get(PeerProtocol.KEY_ID_HEADER);
+      if (!MessageDigest.isEqual(signature.getBytes(UTF_8), expected.getBytes(UTF_8))
+          || (keyIdHash != null && !keyIdHash.equals(protocol.getKeyIdHash()))) {
         response.setStatus(HttpStatus.FORBIDDEN_403);
       } else if (path.equals(PeerProtocol.REPLICA_PATH)) {
         byte[] reply = member.sendRequest(ReplicaRequest.parseFrom(body)).toByteArray();

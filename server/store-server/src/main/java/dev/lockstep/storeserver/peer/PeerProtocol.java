@@ -16,12 +16,21 @@ public final class PeerProtocol {
   static final String CONTENT_PATH = "/-/peer/content";
   static final String SIGNATURE_HEADER = "X-Lockstep-Signature";
 
+  /** Separate from the signature, so that members of releases without it can still be upgraded. */
+  static final String KEY_ID_HEADER = "X-Lockstep-Key-Id-Hash";
+
   private final HashFunction hmac;
+  private final String keyIdHash;
   private final Topology topology;
 
-  public PeerProtocol(String secret, Topology topology) {
+  public PeerProtocol(String accessKeyId, String secret, Topology topology) {
     this.hmac = Hashing.hmacSha256(("peer " + secret).getBytes(UTF_8));
+    this.keyIdHash = Hashing.sha256().hashString(accessKeyId, UTF_8).toString();
     this.topology = topology;
+  }
+
+  String getKeyIdHash() {
+    return keyIdHash;
   }
 
   String signRequest(int receiverIndex, String path, byte[] body) {

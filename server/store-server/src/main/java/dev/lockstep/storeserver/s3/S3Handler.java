@@ -8,6 +8,7 @@ import dev.lockstep.storeserver.replication.Keyspace;
 import dev.lockstep.storeserver.request.S3Error;
 import dev.lockstep.storeserver.request.S3Error.Code;
 import dev.lockstep.storeserver.request.S3Request;
+import dev.lockstep.storeserver.request.SignatureChain;
 import dev.lockstep.storeserver.request.SignatureVerifier;
 import dev.lockstep.storeserver.traffic.RequestCounters;
 import dev.lockstep.storeserver.traffic.TrafficShaper;
@@ -96,7 +97,7 @@ public final class S3Handler extends Handler.Abstract {
 
   private void serveRequest(Request httpRequest, Response response) throws IOException {
     S3Request request = S3Request.parse(httpRequest);
-    Exchange exchange = new Exchange(request, verifier.verifyRequest(request), response);
+    Exchange exchange = new Exchange(request, authenticateRequest(request), response);
     matcher.checkRequest(request);
     matcher.addHeaders(response);
     Operation operation = Operation.classifyRequest(request);
@@ -127,6 +128,15 @@ public final class S3Handler extends Handler.Abstract {
     if (!response.isCommitted()) {
       // The write position now includes this request.
       matcher.addHeaders(response);
+    }
+  }
+
+  private SignatureChain authenticateRequest(S3Request request) {
+    try {
+      return verifier.verifyRequest(request);
+    } catch (S3Error e) {
+      matcher.checkMayDeny();
+      throw e;
     }
   }
 

@@ -44,6 +44,18 @@ public final class StoreMatcher {
     }
   }
 
+  /**
+   * Clients take a denial as final, so only a member whose peers have accepted its credentials may
+   * send one. Catching up proves that.
+   */
+  void checkMayDeny() {
+    if (!member.isCaughtUp()) {
+      throw new S3Error(
+          Code.SERVICE_UNAVAILABLE,
+          "this member cannot authenticate the request, and has not caught up; check that its access-key-id and secret-access-key are those of the client and the other members");
+    }
+  }
+
   void addHeaders(Response response) {
     response.getHeaders().put(MEMBER_COUNT_HEADER, memberCount);
     findPosition()
