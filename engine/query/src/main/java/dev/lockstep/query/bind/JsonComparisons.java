@@ -90,7 +90,7 @@ final class JsonComparisons extends ColumnTracer {
         .checkPlans(plans);
   }
 
-  /** Execution reports errors. The condition on a stored row has columns that only it can bind. */
+  /** Execution reports errors. */
   private static boolean isValid(Execution execution, String sql) {
     try {
       var _ = execution.describeColumns(sql);

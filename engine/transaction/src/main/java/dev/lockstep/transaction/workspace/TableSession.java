@@ -44,6 +44,9 @@ public final class TableSession implements AutoCloseable {
   public static final int ROW_GROUP_ROW_COUNT = 122_880;
   public static final int MAX_FILE_ROW_COUNT = 16 * ROW_GROUP_ROW_COUNT;
 
+  private static final String TYPED_ROW_PREFIX = " FROM (SELECT ";
+  private static final String TYPED_ROW_SUFFIX = ") AS lockstep_typed_row";
+
   private final Workspace workspace;
   private final InternalSession session;
   private final BoundTable table;
@@ -92,16 +95,34 @@ public final class TableSession implements AutoCloseable {
       return Optional.empty();
     }
     List<Column> columns = table.schema().columns();
+    // The statement's rewrites need the column types, so the condition is bound on a typed row.
+    String typedRow =
+        joinColumns(
+            columns,
+            column -> SqlLiterals.cast("NULL", column.type()) + " AS " + column.getPhysicalName());
     String sql =
         bindSelect(
-            "SELECT CAST((%s) AS BOOLEAN) FROM (SELECT %s) AS %s (%s)"
+            "SELECT CAST((%s) AS BOOLEAN) FROM (SELECT %s%s) AS %s (%s)"
                 .formatted(
                     removeDataset(condition, alias),
                     listPhysicalNames(columns),
+                    TYPED_ROW_PREFIX + typedRow + TYPED_ROW_SUFFIX,
                     Identifiers.quote(alias),
                     joinColumns(columns, column -> Identifiers.quote(column.name()))));
-    return Optional.of(new RowPredicate.TransientSql(sql))
+    return removeTypedRow(sql)
+        .map(RowPredicate.TransientSql::new)
         .filter(_ -> isDeterministic() && getScans().isEmpty());
+  }
+
+  /** Leaves the physical names free, so that they read the stored row. Empty if ambiguous. */
+  private static Optional<String> removeTypedRow(String sql) {
+    int suffixIndex = sql.indexOf(TYPED_ROW_SUFFIX);
+    if (suffixIndex < 0 || suffixIndex != sql.lastIndexOf(TYPED_ROW_SUFFIX)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        sql.substring(0, sql.lastIndexOf(TYPED_ROW_PREFIX, suffixIndex))
+            + sql.substring(suffixIndex + TYPED_ROW_SUFFIX.length()));
   }
 
   /** The row has no dataset, so {@code dataset.table.column} must become {@code table.column}. */
