@@ -44,7 +44,7 @@ Found by: an independent tester (a model), testing the fixes of the core.
   During its backoff, a node now waits 2 s before it replaces a live sequencer. That is the cost if it is the only standby. A dead sequencer is replaced as fast as before.
   Test: `UnreachableSequencerTest.givesOtherStandbysTimeToReplaceItsFaultySuccessor`.
 - **No node resigned if PUTs took over 0.5 s** (atkcore-1, rank 3). A standby now has 3 s to confirm a write. The sequencer still waits at most 1 s, and uses a later answer at its next attempt within 10 s.
-  With such a store, a standby still does not replace a live successor that has lost the store. Test: `UnreachableSequencerTest.resignsToAStandbyWhoseWritesAreSlow`.
+  [Takeovers](slow-store-prevents-takeover.md) had the same bug. Test: `UnreachableSequencerTest.resignsToAStandbyWhoseWritesAreSlow`.
 
 ## Tests
 

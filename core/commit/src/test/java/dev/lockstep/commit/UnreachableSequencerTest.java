@@ -195,6 +195,16 @@ class UnreachableSequencerTest {
   }
 
   @Test
+  void replacesSequencerWithoutStoreAlthoughTheStandbysWritesAreSlow() {
+    startNodes(Set.of());
+    standbyPutLatency = Duration.ofMillis(600);
+    namesWithoutStore.add(FIRST);
+
+    assertThat(startLargeCommit()).succeedsWithin(Duration.ofSeconds(60));
+    assertThat(Lease.readLatest(catalog).holder().name()).isEqualTo(STANDBY);
+  }
+
+  @Test
   void givesOtherStandbysTimeToReplaceItsFaultySuccessor() {
     startNodes(Set.of());
     isFirstUnreachableForPeers = true;

@@ -40,6 +40,9 @@ final class SequencerMonitor {
   /** Longer than the heartbeat timeout, which handles a paused sequencer or a lost machine. */
   static final Duration UNREACHABLE_TIMEOUT = Duration.ofSeconds(2);
 
+  /** After so many failed probes in a row, a standby's slow write is no longer a lucky one. */
+  private static final Duration LASTING_FAILURE_TIMEOUT = Duration.ofSeconds(6);
+
   private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(1);
 
   /**
@@ -76,6 +79,9 @@ final class SequencerMonitor {
 
   private @Nullable Outage outage;
   private volatile long suspectedEpoch;
+
+  /** Present while every probe has given a reason to replace the sequencer. */
+  private @Nullable Outage failure;
 
   /** The epoch whose holder answered the previous probe, or 0. */
   private long connectedEpoch;
@@ -124,7 +130,11 @@ final class SequencerMonitor {
         putComparison.isFaultOfSequencer(lease.epoch(), response.failingPutBytes())
             || ownVote == Vote.REPLACE;
     boolean isFailing = hasLostStore || (suspectedEpoch == lease.epoch() && hasMajority(lease));
-    if (!isFailing || !storeProbe.isStoreResponsive()) {
+    failure = continueOutage(failure, isFailing, lease.epoch(), LASTING_FAILURE_TIMEOUT);
+    if (failure == null
+        || !(failure.timeout().hasPassed()
+            ? storeProbe.isStoreWritable()
+            : storeProbe.isStoreResponsive())) {
       return Optional.empty();
     }
     if (resignationPolicy.isInBackoff()) {
@@ -152,12 +162,19 @@ final class SequencerMonitor {
   }
 
   private void updateOutage(long epoch, Vote vote) {
-    if (vote == Vote.KEEP || vote == Vote.REPLACE) {
-      outage = null;
-    } else if (outage == null || outage.epoch() != epoch) {
-      outage = new Outage(epoch, Deadline.createAfter(scheduler, UNREACHABLE_TIMEOUT));
-    }
+    boolean isSilent = vote != Vote.KEEP && vote != Vote.REPLACE;
+    outage = continueOutage(outage, isSilent, epoch, UNREACHABLE_TIMEOUT);
     suspectedEpoch = outage != null && outage.timeout().hasPassed() ? epoch : 0;
+  }
+
+  private @Nullable Outage continueOutage(
+      @Nullable Outage current, boolean isFailing, long epoch, Duration timeout) {
+    if (!isFailing) {
+      return null;
+    }
+    return current != null && current.epoch() == epoch
+        ? current
+        : new Outage(epoch, Deadline.createAfter(scheduler, timeout));
   }
 
   /**

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 record StoreProbe(ObjectStore store, Scheduler scheduler) {
   private static final Duration REQUEST_INTERVAL = Duration.ofMillis(500);
   private static final int UNREACHABLE_REQUEST_COUNT = 4;
+  private static final Duration SLOW_WRITE_TIMEOUT = Duration.ofMillis(1_500);
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(3);
 
   /** Several packets, because a path may lose only the large ones. */
@@ -24,11 +25,20 @@ record StoreProbe(ObjectStore store, Scheduler scheduler) {
     return sendRequests(() -> writeObject(WRITE_BYTES), 1);
   }
 
+  /** Returns whether one write succeeds within 1.5 s, which is nearer to the opposite verdict. */
+  boolean isStoreWritable() {
+    return writeWithin(SLOW_WRITE_TIMEOUT);
+  }
+
   /** Returns whether one write succeeds within 3 s, which is below the timeout of a probe's RPC. */
   boolean isWriteConfirmed() {
+    return writeWithin(CONFIRMATION_TIMEOUT);
+  }
+
+  private boolean writeWithin(Duration timeout) {
     CompletableFuture<?> write =
         CompletableFuture.runAsync(() -> writeObject(WRITE_BYTES), scheduler);
-    return scheduler.waitFor(write, CONFIRMATION_TIMEOUT) && !write.isCompletedExceptionally();
+    return scheduler.waitFor(write, timeout) && !write.isCompletedExceptionally();
   }
 
   /** Returns whether none of four reads succeeds within 2 s. */
