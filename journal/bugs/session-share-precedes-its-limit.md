@@ -11,7 +11,7 @@ That error says to retry later and names a quarter of the heap, but a retry fail
 
 **Fix.** A refused session that needs more than half of the sessions' memory gets `54000`, since only its own `DEALLOCATE` can be expected to help. A smaller one gets `53000`, which now names the sessions' memory. The shares are unchanged.
 
-A short `COMMIT`, `ROLLBACK`, `DEALLOCATE` or other cleanup takes none of that memory.
+A short `COMMIT`, `ROLLBACK`, `DEALLOCATE` or other cleanup [is admitted](short-prepared-statements-fill-heap.md) when that memory is full.
 
 **Failed attempts.** An independent tester (a model) found that the extended protocol refused the very `DEALLOCATE` that the error asked for. A threshold at the tenant's two thirds was rejected without a run: any statement of another session lowers the point of refusal below it.
 

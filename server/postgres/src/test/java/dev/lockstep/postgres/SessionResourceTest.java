@@ -131,6 +131,30 @@ class SessionResourceTest extends EndpointTestBase {
     assertThat(query("SELECT * FROM t")).hasSize(1);
   }
 
+  @Test
+  void boundsPreparedCleanupStatementsWhileSessionMemoryIsFull() throws SQLException {
+    try (Connection session = connect("prepareThreshold=1");
+        PreparedStatement large = session.prepareStatement("SELECT 1 -- " + "x".repeat(100_000));
+        MemoryBudget.Lease others =
+            getServices().admission().getMemoryBudget().openSessionLease()) {
+      // The budget never refuses a small lease.
+      large.execute();
+      for (long byteCount = 1 << 30; byteCount > 0; byteCount /= 2) {
+        var _ = others.tryRetainBytes(byteCount);
+      }
+
+      assertSqlState(
+          "53000",
+          () -> {
+            for (int index = 0; index < 100; index++) {
+              try (PreparedStatement rollback = session.prepareStatement("ROLLBACK -- " + index)) {
+                rollback.execute();
+              }
+            }
+          });
+    }
+  }
+
   private NodeServices getServices() {
     return endpoint.node().getServices();
   }

@@ -16,6 +16,12 @@ final class NamedObjects {
   static final int MAX_STATEMENTS = 10_000;
   static final int MAX_PORTALS = 64;
 
+  /** The objects around a statement's text, which outweigh a short one tenfold. */
+  static final int STATEMENT_OVERHEAD_BYTES = 256;
+
+  /** Enough for the named COMMIT and ROLLBACK statements that drivers cache. */
+  private static final int MAX_UNCHARGED_STATEMENTS = 16;
+
   /** Entries are numbered in the order of their creation. */
   private record Entry<T>(T value, int sizeBytes, long number) {}
 
@@ -31,8 +37,12 @@ final class NamedObjects {
     this.memory = memory;
   }
 
-  /** Adds a statement. Only the unnamed one is replaced implicitly. */
-  void addStatement(String name, ParsedStatement statement, int sizeBytes) {
+  /**
+   * Adds a statement. Only the unnamed one is replaced implicitly.
+   *
+   * @param freesMemory whether it is short, and needed most when the sessions' memory is full
+   */
+  void addStatement(String name, ParsedStatement statement, int sizeBytes, boolean freesMemory) {
     if (!name.isEmpty() && statements.containsKey(name)) {
       throw SqlState.DUPLICATE_PREPARED_STATEMENT.createError(
           "prepared statement \"%s\" already exists", name);
@@ -42,7 +52,18 @@ final class NamedObjects {
       throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
           "the session has MAX_STATEMENTS=%d prepared statements; deallocate some", MAX_STATEMENTS);
     }
-    statements.put(name, createEntry(statement, sizeBytes));
+    int chargedBytes = sizeBytes + STATEMENT_OVERHEAD_BYTES;
+    if (memory.tryRetainBytes(chargedBytes)) {
+      statements.put(name, new Entry<>(statement, chargedBytes, ++lastEntryNumber));
+    } else {
+      boolean isExempt =
+          freesMemory && (name.isEmpty() || countUnchargedStatements() < MAX_UNCHARGED_STATEMENTS);
+      statements.put(name, createEntry(statement, isExempt ? 0 : chargedBytes));
+    }
+  }
+
+  private long countUnchargedStatements() {
+    return statements.values().stream().filter(entry -> entry.sizeBytes() == 0).count();
   }
 
   ParsedStatement getStatement(String name) {

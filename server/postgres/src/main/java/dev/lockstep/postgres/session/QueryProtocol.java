@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Handles the messages of the simple and the extended query protocol. */
 final class QueryProtocol {
-  private static final int MAX_UNCHARGED_BYTES = 256;
+  private static final int MAX_CLEANUP_BYTES = 256;
   private static final char STATEMENT_TARGET = 'S';
   private static final char PORTAL_TARGET = 'P';
 
@@ -136,22 +136,24 @@ final class QueryProtocol {
     }
     block.checkAllowed(statement.getCommand());
     int sizeBytes = message.getLength() + statement.getParameterCount() * Integer.BYTES;
-    objects.addStatement(name, statement, countChargedBytes(statement.getCommand(), sizeBytes));
+    objects.addStatement(
+        name, statement, sizeBytes, freesMemory(statement.getCommand(), sizeBytes));
     writer.sendEmptyMessage(MessageWriter.PARSE_COMPLETE);
   }
 
   void handleBind(Message message) {
     String portalName = message.readString();
     Portal portal = readPortal(message, /* infersTypes= */ true);
+    int sizeBytes = message.getLength();
     objects.addPortal(
-        portalName, portal, countChargedBytes(portal.getCommand(), message.getLength()));
+        portalName, portal, freesMemory(portal.getCommand(), sizeBytes) ? 0 : sizeBytes);
     writer.sendEmptyMessage(MessageWriter.BIND_COMPLETE);
   }
 
   /** A session without memory must be able to end its transaction, and to free some. */
-  private static int countChargedBytes(Command command, int sizeBytes) {
-    boolean freesMemory = command.isCleanup() || command instanceof Command.Commit;
-    return freesMemory && sizeBytes <= MAX_UNCHARGED_BYTES ? 0 : sizeBytes;
+  private static boolean freesMemory(Command command, int sizeBytes) {
+    return (command.isCleanup() || command instanceof Command.Commit)
+        && sizeBytes <= MAX_CLEANUP_BYTES;
   }
 
   /** Reads a Bind message after the name of its portal. */

@@ -38,13 +38,17 @@ class NamedObjectsTest {
     assertThatThrownBy(
             () ->
                 IntStream.range(0, 2_000)
-                    .forEach(index -> objects.addStatement("s" + index, null, 60_000)))
+                    .forEach(
+                        index ->
+                            objects.addStatement(
+                                "s" + index, null, 60_000, /* freesMemory= */ false)))
         .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
 
     long usedBytes = budget.getUsedBytes();
     assertThat(usedBytes).isBetween(HEAP_BYTES / 16, HEAP_BYTES / 2);
     objects.removeStatement("s0");
-    assertThat(budget.getUsedBytes()).isEqualTo(usedBytes - 60_000);
+    assertThat(budget.getUsedBytes())
+        .isEqualTo(usedBytes - 60_000 - NamedObjects.STATEMENT_OVERHEAD_BYTES);
     objects.removeAllStatements();
     assertThat(budget.getUsedBytes()).isZero();
   }
