@@ -28,6 +28,13 @@ public final class ReferencePlan {
   /** The plan of such a statement lacks its query. */
   private static final Pattern CREATE_AS = Pattern.compile("^CREATE .*? AS (?=SELECT|WITH|FROM)");
 
+  /** DuckDB cannot serialize such a MERGE. An UPDATE binds the same expressions. */
+  private static final Pattern CONDITIONAL_MERGE =
+      Pattern.compile(
+          "^MERGE INTO (.*?) USING (.*?) ON (.*?) WHEN MATCHED AND (.*?) THEN DELETE"
+              + " WHEN MATCHED THEN UPDATE SET (.*) WHEN NOT MATCHED THEN INSERT$",
+          Pattern.DOTALL);
+
   private static final Pattern ORDERS_FIRST_ARGUMENT =
       Pattern.compile("[<>]=?|min|max|least|greatest|median|quantile(_disc)?");
   private static final Pattern ORDERS_SECOND_ARGUMENT =
@@ -42,7 +49,9 @@ public final class ReferencePlan {
   private ReferencePlan() {}
 
   public static ReferencePlan readPlan(Connection connection, String sql) throws SQLException {
-    String literal = CREATE_AS.matcher(sql).replaceFirst("").replace("'", "''");
+    String serializableSql =
+        CONDITIONAL_MERGE.matcher(sql).replaceFirst("UPDATE $1 SET $5 FROM $2 WHERE $3 AND ($4)");
+    String literal = CREATE_AS.matcher(serializableSql).replaceFirst("").replace("'", "''");
     try (PreparedStatement statement =
             connection.prepareStatement(
                 "SELECT json_serialize_plan('%s', optimize := false, skip_default := true)::VARCHAR"
