@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The results of the statements of one query, which all read {@code version}. */
@@ -15,8 +16,8 @@ public record QueryResult(long version, List<StatementResult> results) {
 
   /**
    * The rows of one statement. Integers are {@code Long} ({@code BigInteger} beyond its range) and
-   * floating-point numbers are {@code Double}; decimals, UUIDs, dates and timestamps have their JDK
-   * classes, and a BLOB is a {@code byte[]}.
+   * floating-point numbers are {@code Double}, which holds a FLOAT exactly; decimals, UUIDs, dates
+   * and timestamps have their JDK classes, and a BLOB is a {@code byte[]}.
    */
   public record StatementResult(List<ResultColumn> columns, List<List<@Nullable Object>> rows) {}
 
@@ -46,11 +47,14 @@ public record QueryResult(long version, List<StatementResult> results) {
                     new ResultColumn(
                         column.required("name").asText(), column.required("type").asText()))
             .toList();
+    List<UnaryOperator<JsonNode>> wideners =
+        columns.stream().map(column -> FloatValues.createWidener(column.type())).toList();
     List<List<@Nullable Object>> rows = new ArrayList<>();
     for (JsonNode row : result.required("rows")) {
       List<@Nullable Object> values = new ArrayList<>(columns.size());
       for (ResultColumn column : columns) {
-        values.add(JsonValues.decodeValue(row.required(values.size()), column.type()));
+        JsonNode value = wideners.get(values.size()).apply(row.required(values.size()));
+        values.add(JsonValues.decodeValue(value, column.type()));
       }
       rows.add(Collections.unmodifiableList(values));
     }

@@ -17,6 +17,7 @@ import java.sql.Timestamp;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,8 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpOnlyClientTest extends JavaClientTestBase {
   @AutoClose
@@ -57,6 +60,54 @@ class HttpOnlyClientTest extends JavaClientTestBase {
     assertThat(table.primaryKey()).containsExactly("a");
     assertThat(table.columns())
         .startsWith(new Column("a", "VARCHAR", false), new Column("b", "DECIMAL(30,2)", true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      floats = {0.1f, 7.038531e-26f, 3e10f, -0f, Float.MAX_VALUE, Float.MIN_VALUE, Float.NaN})
+  void returnsTheExactValueOfAFloat(float value) {
+    String table = createTable("a FLOAT");
+    http.commitChanges(table, new Changes().appendRows(table, List.of(Map.of("a", value))));
+
+    Object result = http.query(Query.of("FROM " + table)).getRows().get(0).get(0);
+
+    assertThat(result).isEqualTo((double) value);
+    http.commitChanges(
+        table + "-copies",
+        new Changes()
+            .appendRows(table, List.of(Map.of("a", result)))
+            .executeSql("INSERT INTO " + table + " VALUES ($1)", result));
+    client.runTransaction(
+        table + "-staged",
+        transaction -> transaction.append(table, MemoryRows.of(List.of(Map.of("a", result)))));
+    assertThat(client.query(Query.of("FROM " + table + " WHERE a = $1", result)).getRows())
+        .hasSize(4);
+  }
+
+  @Test
+  void returnsTheExactValueOfANestedFloat() {
+    String sql =
+        """
+        SELECT [[f, NULL]], {'a, FLOAT)': d, 'b "c': [f], 'FLOAT': MAP {'k': f}, 'time': f},
+            MAP([f], [d]), [{'x': 1.5::DECIMAL(4,1), 'y': f}]
+        FROM (SELECT 0.1::FLOAT AS f, 0.1::DOUBLE AS d)
+        """;
+    double exact = 0.1f;
+
+    assertThat(http.query(Query.of(sql)).getRows().get(0))
+        .containsExactly(
+            List.of(Arrays.asList(exact, null)),
+            Map.of(
+                "a, FLOAT)",
+                0.1,
+                "b \"c",
+                List.of(exact),
+                "FLOAT",
+                Map.of("k", exact),
+                "time",
+                exact),
+            Map.of("0.1", 0.1),
+            List.of(Map.of("x", "1.5", "y", exact)));
   }
 
   @Test
