@@ -203,6 +203,27 @@ def test_sends_nanoseconds_beside_an_out_of_range_year(zone: str | None, suffix:
     assert pa.ipc.open_stream(stream).read_all()["at"].to_pylist() == expected
 
 
+@pytest.mark.parametrize("year", ["12000", "0000", "-0100"])
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_rejects_timestamp_object_outside_datetime_range(year: str, is_nested: bool) -> None:
+    value = pd.Timestamp(np.datetime64(f"{year}-01-01", "s"))
+    frame = pd.DataFrame({"at": pd.Series([{"a": [value]} if is_nested else value], dtype=object)})
+
+    with pytest.raises(ValueError, match=r"column 'at' .* year"):
+        encode_commit({}, [lockstep.Append("d.t", frame)])
+
+
+@pytest.mark.parametrize("parameters", [{"1": 7}, {7}, "7", b"7"])
+def test_rejects_parameters_that_are_no_list_of_values(node: ScriptedNode, parameters: Any) -> None:
+    client = lockstep.Client(node.url, "t", retry_timeout_s=0)
+
+    for reader in (client, lockstep.Snapshot(client, 1)):
+        with pytest.raises(TypeError, match="parameters must be a list or tuple"):
+            reader.query("SELECT $1", parameters)
+
+    assert node.requests == []
+
+
 def test_rejects_truncated_result(node: ScriptedNode) -> None:
     node.responses.append((200, encode_table(pa.table({"id": [1]}))[:-8]))
 

@@ -9,7 +9,7 @@ import re
 import ssl
 import time
 import uuid
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal, Self
@@ -85,7 +85,7 @@ class Snapshot:
     def query(self, sql: str, parameters: Sequence[object] = ()) -> pa.Table:
         """In ``run_transaction``, a concurrent change to what it reads is a conflict."""
         self._check_owner()
-        read = _QueryRead(sql, list(map(_encode_parameter, parameters)))
+        read = _QueryRead(sql, _encode_parameters(parameters))
         try:
             table = self.client.query(sql, parameters, version=self.version).table
             read.failed = False
@@ -328,7 +328,7 @@ class Client:
         if timestamp is not None and timestamp.utcoffset() is None:
             raise ValueError(f"timestamp={timestamp} has no time zone")
         request = {
-            "statements": [{"sql": sql, "parameters": list(map(_encode_parameter, parameters))}],
+            "statements": [{"sql": sql, "parameters": _encode_parameters(parameters)}],
             "version": version,
             "min_version": min_version,
             "tag": tag,
@@ -359,6 +359,16 @@ def _encode_request(
 
 def _drop_none_values(fields: dict[str, Any]) -> dict[str, Any]:
     return {name: value for name, value in fields.items() if value is not None}
+
+
+def _encode_parameters(parameters: Sequence[object]) -> list[object]:
+    """Rejects the containers whose iteration yields keys, characters or an arbitrary order."""
+    if isinstance(parameters, Mapping | Set | str | bytes | bytearray) and parameters:
+        raise TypeError(
+            "parameters must be a list or tuple of the values of $1, $2 and so on, "
+            f"got a {type(parameters).__name__}"
+        )
+    return list(map(_encode_parameter, parameters))
 
 
 def _encode_parameter(value: object) -> object:

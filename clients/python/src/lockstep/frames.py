@@ -118,6 +118,16 @@ def _convert_to_float(value: Any) -> float:
     return number
 
 
+def _check_years(values: list[Any]) -> None:
+    """pyarrow reads a Timestamp as a datetime, in which pandas replaces such a year with 1972."""
+    for value in values:
+        if not datetime.MINYEAR <= value.year <= datetime.MAXYEAR:
+            raise ValueError(
+                f"a Timestamp object has year={value.year}, outside 1 to 9999; "
+                "use a datetime64 column, or text"
+            )
+
+
 def _convert_dates(values: list[Any], classes: set[type]) -> pa.Array:
     """Values that share no Arrow type become ISO 8601 text, which the node converts singly."""
     if classes == {datetime.date}:
@@ -127,6 +137,8 @@ def _convert_dates(values: list[Any], classes: set[type]) -> pa.Array:
         and all(value.tzinfo == values[0].tzinfo for value in values)
         and not (pd.Timestamp in classes and any(getattr(v, "nanosecond", 0) for v in values))
     ):
+        if pd.Timestamp in classes:
+            _check_years(values)
         return pa.array(values)
     return pa.array(
         str(value) if isinstance(value, np.datetime64) else value.isoformat() for value in values
