@@ -86,10 +86,8 @@ final class HistoryApi {
       // No limit bounds the positions, so they are streamed. Only success closes the stream.
       JsonGenerator body =
           Json.MAPPER.createGenerator(
-              exchange.openStream(
-                  Exchange.JSON_MEDIA_TYPE,
-                  WriteTimeouts.getPauseTimeout(null),
-                  new Cancellation()));
+              exchange.openRevocableStream(
+                  Exchange.JSON_MEDIA_TYPE, WriteTimeouts.getPauseTimeout(null)));
       body.writeStartObject();
       body.writeNumberField("version", snapshot.getVersion());
       body.writeArrayFieldStart("positions");

@@ -139,9 +139,11 @@ public final class Exchange {
     return request.getBody().getEndNanos();
   }
 
-  /** The client decides how long after the headers its body ends. */
+  /** The client decides how long the request's body and the response take. */
   private void checkNotRevoked() {
-    tokens.checkNotRevoked(getPrincipal());
+    if (principal != null) {
+      tokens.checkNotRevoked(principal);
+    }
   }
 
   public void setHeader(String name, String value) {
@@ -165,7 +167,7 @@ public final class Exchange {
   }
 
   public void sendBytes(String mediaType, byte[] body) {
-    response.sendContent(mediaType, body, budget);
+    response.sendContent(mediaType, body, this::checkNotRevoked, budget);
   }
 
   public void sendNoContent() {
@@ -182,6 +184,12 @@ public final class Exchange {
    */
   public OutputStream openStream(
       String mediaType, Duration pauseTimeout, Cancellation cancellation) {
-    return response.openStream(mediaType, pauseTimeout, cancellation, budget);
+    return response.openStream(mediaType, pauseTimeout, cancellation, () -> {}, budget);
+  }
+
+  /** Opens a stream that no running statement covers, and that ends if the token is revoked. */
+  public OutputStream openRevocableStream(String mediaType, Duration pauseTimeout) {
+    return response.openStream(
+        mediaType, pauseTimeout, new Cancellation(), this::checkNotRevoked, budget);
   }
 }

@@ -72,7 +72,7 @@ final class Response {
   }
 
   /** Like {@link #setContent}, but waits until the client has read most of a large body. */
-  void sendContent(String mediaType, byte[] body, MemoryBudget budget) {
+  void sendContent(String mediaType, byte[] body, Runnable accessCheck, MemoryBudget budget) {
     // Until the client reads it, a whole response is on the heap and in a direct buffer.
     if (body.length <= ResponseOutput.UNRESERVED_CHUNK_BYTES
         || (body.length <= ResponseOutput.CHUNK_BYTES
@@ -82,7 +82,8 @@ final class Response {
     }
     try {
       headers.setInt(CONTENT_LENGTH, body.length);
-      OutputStream stream = openOutput(mediaType, WRITE_TIMEOUT, new Cancellation(), budget);
+      OutputStream stream =
+          openOutput(mediaType, WRITE_TIMEOUT, new Cancellation(), accessCheck, budget);
       stream.write(body);
       stream.close();
     } catch (IOException e) {
@@ -92,14 +93,18 @@ final class Response {
 
   /** See {@link Exchange#openStream}. */
   OutputStream openStream(
-      String mediaType, Duration pauseTimeout, Cancellation cancellation, MemoryBudget budget) {
+      String mediaType,
+      Duration pauseTimeout,
+      Cancellation cancellation,
+      Runnable accessCheck,
+      MemoryBudget budget) {
     if (!request.getHead().protocolVersion().equals(HttpVersion.HTTP_1_1)) {
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST,
           "a streamed response requires HTTP/1.1, which can tell its end from a failure");
     }
     headers.set(TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
-    return openOutput(mediaType, pauseTimeout, cancellation, budget);
+    return openOutput(mediaType, pauseTimeout, cancellation, accessCheck, budget);
   }
 
   /** Returns whether the status has been sent. */
@@ -186,7 +191,11 @@ final class Response {
   }
 
   private OutputStream openOutput(
-      String mediaType, Duration pauseTimeout, Cancellation cancellation, MemoryBudget budget) {
+      String mediaType,
+      Duration pauseTimeout,
+      Cancellation cancellation,
+      Runnable accessCheck,
+      MemoryBudget budget) {
     headers.set(CONTENT_TYPE, mediaType);
     output =
         new ResponseOutput(
@@ -194,6 +203,7 @@ final class Response {
             this::createHead,
             pauseTimeout,
             cancellation,
+            accessCheck,
             getLease(budget));
     return output;
   }

@@ -34,18 +34,22 @@ final class ResponseOutput extends OutputStream {
   private final Supplier<HttpResponse> head;
   private final Duration pauseTimeout;
   private final Cancellation cancellation;
+  private final Runnable accessCheck;
   private final MemoryBudget.Lease memory;
   private int chunkBytes = UNRESERVED_CHUNK_BYTES;
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private @Nullable ChannelFuture lastWrite;
   private boolean isClosed;
 
+  /** {@code accessCheck} runs before each chunk but the first, and throws to abort the body. */
   ResponseOutput(
       Channel channel,
       Supplier<HttpResponse> head,
       Duration pauseTimeout,
       Cancellation cancellation,
+      Runnable accessCheck,
       MemoryBudget.Lease memory) {
+    this.accessCheck = accessCheck;
     this.memory = memory;
     this.channel = channel;
     this.head = head;
@@ -130,6 +134,7 @@ final class ResponseOutput extends OutputStream {
     long startNanos = CLOCK.getNanos();
     long lastActiveNanos = startNanos;
     while (!write.awaitUninterruptibly(CANCELLATION_POLL_MILLIS)) {
+      accessCheck.run();
       if (!cancellation.isCancelled()) {
         lastActiveNanos = CLOCK.getNanos();
       }
@@ -138,6 +143,7 @@ final class ResponseOutput extends OutputStream {
         throw new IOException("the client has stopped reading the response");
       }
     }
+    accessCheck.run();
     if (!write.isSuccess()) {
       throw new IOException("cannot send the response", write.cause());
     }
