@@ -1,5 +1,7 @@
 package dev.lockstep.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.CharArrayWriter;
 import java.io.IOException;
@@ -15,6 +17,8 @@ import java.time.temporal.Temporal;
 import java.util.Collection;
 import java.util.Map;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.connect.data.Date;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.Time;
@@ -31,6 +35,10 @@ final class ConnectValues {
 
   static final long MAX_EXACT_DOUBLE = 1L << 53;
   private static final int MAX_EXACT_FLOAT = 1 << 24;
+
+  /** An integer without an exponent, from the length of 2^53 to that of the greatest double. */
+  private static final Pattern LARGE_INTEGER =
+      Pattern.compile("\\s*+[+-]?0*+(\\d{16,309}+)(?:\\.0*+)?\\s*+");
 
   private static final Map<Class<?>, String> TYPES_BY_CLASS =
       Map.of(
@@ -100,7 +108,7 @@ final class ConnectValues {
       // A node parses a string for this column, so the string "1" needs a second pair of quotes.
       CharArrayWriter text = new CharArrayWriter();
       try (JsonGenerator generator = JsonText.FACTORY.createGenerator(text)) {
-        writeValue(schema, value, generator);
+        writeValue(column, schema, value, generator);
       }
       output.writeString(text.toString());
     } else if (value instanceof JsonText json && json.isStructure()) {
@@ -116,8 +124,10 @@ final class ConnectValues {
       throw createLostDigitsError(column, value);
     } else if (value instanceof Float number && type.equals("DOUBLE")) {
       output.writeNumber(number.doubleValue()); // The shortest text of a float is another double.
+    } else if (isNonFinite(value)) {
+      output.writeString(value.toString());
     } else {
-      writeValue(schema, value, output);
+      writeValue(column, schema, value, output);
     }
   }
 
@@ -141,8 +151,10 @@ final class ConnectValues {
 
   /** Returns whether {@code value} is an integer that a DOUBLE cannot hold. */
   private static boolean isRoundedByDouble(Object value) {
-    if (value instanceof JsonText json && !json.isFloatingPoint()) {
-      return isRoundedByDouble(new BigInteger(json.text()));
+    if (value instanceof JsonText || value instanceof String) {
+      Matcher integer = LARGE_INTEGER.matcher(value.toString());
+      return integer.matches()
+          && isRoundedByDouble(new BigInteger(requireNonNull(integer.group(1))));
     }
     if (value instanceof BigDecimal decimal && decimal.stripTrailingZeros().scale() <= 0) {
       return isRoundedByDouble(decimal.toBigInteger());
@@ -159,7 +171,10 @@ final class ConnectValues {
   }
 
   private static void writeValue(
-      @Nullable Schema schema, @Nullable Object connectValue, JsonGenerator output)
+      TargetTable.Column column,
+      @Nullable Schema schema,
+      @Nullable Object connectValue,
+      JsonGenerator output)
       throws IOException {
     Object value = connectValue == null ? null : normalizeValue(schema, connectValue);
     if (value instanceof String text) {
@@ -168,6 +183,9 @@ final class ConnectValues {
       output.writeNumber(number);
     } else if (value instanceof JsonText json) {
       output.writeRawValue(json.text());
+    } else if (value != null && isNonFinite(value)) {
+      throw new DataException(
+          "column '%s': JSON cannot represent %s".formatted(column.name(), value));
     } else if (value == null
         || value instanceof Number
         || value instanceof Boolean
@@ -178,31 +196,32 @@ final class ConnectValues {
     } else if (value instanceof Collection<?> elements) {
       output.writeStartArray();
       for (Object element : elements) {
-        writeValue(schema == null ? null : schema.valueSchema(), element, output);
+        writeValue(column, schema == null ? null : schema.valueSchema(), element, output);
       }
       output.writeEndArray();
     } else if (value instanceof Map<?, ?> map
         && schema != null
         && schema.keySchema().type() != Schema.Type.STRING) {
-      writePairs(schema, map, output);
+      writePairs(column, schema, map, output);
     } else {
       output.writeStartObject();
       for (RecordField field : RecordField.listFields(schema, value)) {
         output.writeFieldName(field.name());
-        writeValue(field.schema(), field.value(), output);
+        writeValue(column, field.schema(), field.value(), output);
       }
       output.writeEndObject();
     }
   }
 
   /** Connect's JsonConverter has the same form for keys that are no strings. */
-  private static void writePairs(Schema schema, Map<?, ?> map, JsonGenerator output)
+  private static void writePairs(
+      TargetTable.Column column, Schema schema, Map<?, ?> map, JsonGenerator output)
       throws IOException {
     output.writeStartArray();
     for (var entry : map.entrySet()) {
       output.writeStartArray();
-      writeValue(schema.keySchema(), entry.getKey(), output);
-      writeValue(schema.valueSchema(), entry.getValue(), output);
+      writeValue(column, schema.keySchema(), entry.getKey(), output);
+      writeValue(column, schema.valueSchema(), entry.getValue(), output);
       output.writeEndArray();
     }
     output.writeEndArray();

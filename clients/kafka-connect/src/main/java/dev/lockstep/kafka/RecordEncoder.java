@@ -182,6 +182,8 @@ final class RecordEncoder {
       RecordField field = RecordField.findField(fields, column.name());
       if (field == null) {
         field = findKeyField(record, route, column);
+      } else {
+        checkUnambiguousKey(record, column, field);
       }
       if (field == null || field.value() == null) {
         throw new DataException(
@@ -190,6 +192,31 @@ final class RecordEncoder {
       key[column.keyIndex()] = KeyValues.convertValue(column, field.schema(), field.value());
     }
     return List.of(key);
+  }
+
+  /**
+   * A tombstone reads a key that is a JSON object by its fields. If the row's key is instead that
+   * whole text, its tombstone would delete another row.
+   */
+  private static void checkUnambiguousKey(
+      SinkRecord record, TargetTable.Column column, RecordField valueField) {
+    if (!(record.key() instanceof String key)
+        || !key.equals(valueField.value())
+        || !JSON_OBJECT_START.matcher(key).lookingAt()) {
+      return;
+    }
+    RecordField keyField;
+    try {
+      keyField = RecordField.findField(RecordField.listFields(null, key), column.name());
+    } catch (DataException e) {
+      // A tombstone with this key is invalid, so it deletes nothing.
+      return;
+    }
+    if (keyField != null && keyField.value() instanceof String) {
+      throw new DataException(
+          "key column '%s' holds the whole record key, a JSON object with a field of that name, so a tombstone would delete another row; wrap the key with the HoistField$Key transform"
+              .formatted(column.name()));
+    }
   }
 
   /**

@@ -217,6 +217,43 @@ class RecordMappingTest extends SinkTestBase {
   }
 
   @Test
+  void refusesNestedNanAndOtherNotationsOfARoundedInteger() throws Exception {
+    dataset = cluster.createDataset("t (x DOUBLE, j JSON)");
+    topics.addRecord("t", null, Map.of("j", Map.of("v", Double.NaN)));
+    topics.addRecord("t", null, Map.of("j", List.of(Float.NEGATIVE_INFINITY)));
+    topics.addRecord("t", null, "{'x': '9007199254740993'}");
+    topics.addRecord("t", null, "{'x': -9007199254740993.0}");
+    topics.addRecord("t", null, "{'x': '9007199254740994'}");
+    topics.addRecord("t", null, "{'x': 9007199254740996.0}");
+    topics.addRecord("t", null, "{'x': 1e23}");
+    topics.addRecord("t", null, Map.of("x", Double.POSITIVE_INFINITY, "j", List.of(0.5)));
+    FakeWorker worker = startWorker(DEAD_LETTER_QUEUE);
+
+    worker.loadAllRecords();
+
+    assertThat(worker.deadLetters).containsOnlyKeys(0L, 1L, 2L, 3L);
+    assertThat(dataset.queryColumn("SELECT x FROM ds.t ORDER BY 1"))
+        .containsExactly(0x1p53 + 2, 0x1p53 + 4, 1e23, Double.POSITIVE_INFINITY);
+  }
+
+  @Test
+  void refusesRecordWhoseTombstoneWouldDeleteAnotherRow() throws Exception {
+    dataset = cluster.createDataset("t (id VARCHAR PRIMARY KEY)");
+    String key = "{\"id\": \"a\"}";
+    String keyWithoutColumn = "{\"name\": \"a\"}";
+    topics.addRecord("t", key, Map.of("id", "a"));
+    topics.addRecord("t", key, Map.of("id", key));
+    topics.addRecord("t", keyWithoutColumn, Map.of("id", keyWithoutColumn));
+    FakeWorker worker = startWorker(DEAD_LETTER_QUEUE);
+
+    worker.loadAllRecords();
+
+    assertThat(worker.deadLetters).containsOnlyKeys(1L);
+    assertThat(dataset.queryColumn("SELECT id FROM ds.t ORDER BY 1"))
+        .containsExactly("a", keyWithoutColumn);
+  }
+
+  @Test
   void refusesToRoundAnIntegerBeyond64Bits() throws Exception {
     dataset = cluster.createDataset("t (id INT)");
     topics.addRecord("t", null, "{'hash': 5}");
