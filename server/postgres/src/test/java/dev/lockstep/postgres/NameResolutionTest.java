@@ -63,6 +63,23 @@ class NameResolutionTest extends EndpointTestBase {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1 FROM t, LATERAL (VALUES (t)) v(r) WHERE r IS NOT NULL",
+        "SELECT 1 FROM (VALUES (ROW(1, NULL))) v(r) WHERE r IS NOT NULL",
+        "SELECT r IS NULL FROM (VALUES (ROW(NULL, NULL))) v(r)",
+        "SELECT r::text FROM t, LATERAL (VALUES (coalesce(t.*))) v(r)",
+        "SELECT r FROM t, LATERAL (VALUES (t)) v(r)",
+        "SELECT v.* FROM t, LATERAL (VALUES (t)) v",
+        "VALUES (ROW(1, 2))",
+        "SELECT v.* FROM t, unnest(ARRAY[t], ARRAY[1]) v",
+        "SELECT v.* FROM t, unnest(ARRAY[t]) v"
+      })
+  void refusesToTreatARowOfValuesOrUnnestAsAScalar(String sql) {
+    assertSqlState("0A000", () -> query(sql));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"(t.*, 1)", "(1, t.*)", "(t.*)", "((t.*), 1)", "(t), (t.*)"})
   void refusesToExpandAWholeRowInValues(String rows) {
     assertSqlState("0A000", () -> query("SELECT v.* FROM t, LATERAL (VALUES " + rows + ") v"));

@@ -22,6 +22,7 @@ final class ColumnUsage {
   private final Set<Relation> storedRelations = new HashSet<>();
   private final Map<String, Relation> relationsByRowSql = new HashMap<>();
   private Set<String> markedRelations = Set.of();
+  private boolean hasRowColumns;
   private boolean isScaleRequested;
   private boolean tracksScales;
   private boolean omitsScales;
@@ -87,8 +88,17 @@ final class ColumnUsage {
     return Optional.ofNullable(relationsByRowSql.get(rowSql)).filter(storedRelations::contains);
   }
 
+  /** Records a VALUES list with a row as an item, which any column name can then refer to. */
+  void markRowColumns() {
+    hasRowColumns = true;
+  }
+
+  boolean hasRowColumns() {
+    return hasRowColumns;
+  }
+
   boolean mayHaveWholeRow(String sql) {
-    return relationsByRowSql.keySet().stream().anyMatch(sql::contains);
+    return hasRowColumns || relationsByRowSql.keySet().stream().anyMatch(sql::contains);
   }
 
   /** Records a use of a column or a whole row. {@code sql} is its quoted name or path. */

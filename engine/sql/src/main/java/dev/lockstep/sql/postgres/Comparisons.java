@@ -153,6 +153,7 @@ final class Comparisons {
   static Expression testNull(Context context, Expression value, boolean isNegated) {
     String test = isNegated ? " IS NOT NULL" : " IS NULL";
     if (!value.isRow() && !value.isWholeRow()) {
+      RowValues.checkScalarNullTest(context, value);
       return Expression.ofPredicate(value + test);
     }
     return joinConditions(

@@ -427,6 +427,9 @@ final class QueryParser {
     if (cursor.peekKeyword(distance).equals("*") && value.isWholeRow()) {
       throw DialectException.createUnsupported("row.* in VALUES", "list its columns");
     }
+    if (RowValues.mayHoldRow(context, value)) {
+      context.getColumnUsage().markRowColumns();
+    }
     return value;
   }
 

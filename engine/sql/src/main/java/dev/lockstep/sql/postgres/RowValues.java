@@ -82,6 +82,24 @@ public final class RowValues {
     return type.equals(SqlType.OPAQUE) || type.engineName().startsWith("STRUCT(");
   }
 
+  /** Refuses {@code value} as a column of a query if it may hold a row. */
+  static void checkColumn(Context context, Expression value) {
+    if (mayHoldRow(context, value)) {
+      throw DialectException.createUnsupported(
+          "a row as a column", "select its fields, or use row_to_json");
+    }
+  }
+
+  /** Refuses the null test of a row from VALUES, since PostgreSQL tests each of its fields. */
+  static void checkScalarNullTest(Context context, Expression value) {
+    if (context.getColumnUsage().hasRowColumns()
+        && value.getKind() != Kind.ARRAY
+        && mayHoldRow(context, value)) {
+      throw DialectException.createUnsupported(
+          "the null test of a row from VALUES", "test its fields");
+    }
+  }
+
   /** Refuses the conversion of {@code value} to text if it may hold a row. */
   public static void checkPrintable(Context context, Expression value) {
     if (mayHoldRow(context, value)) {

@@ -251,10 +251,7 @@ final class SelectParser {
 
   private Expression readValue() {
     Expression value = expressions.readExpression();
-    if (RowValues.mayHoldRow(context, value)) {
-      throw DialectException.createUnsupported(
-          "a row as a column", "select its fields, or use row_to_json");
-    }
+    RowValues.checkColumn(context, value);
     return value;
   }
 

@@ -51,6 +51,7 @@ final class SetFunctions {
       columns.add(series.mapElement("series_value").withLabel(columnName));
       from = " FROM " + series.list() + suffix;
     } else if (call.name().equals("unnest") && call.arguments().size() > 1) {
+      call.arguments().forEach(array -> RowValues.checkColumn(call.context(), array));
       call.arguments()
           .forEach(array -> columns.add(call.render("unnest", array).withLabel("unnest")));
     } else if (call.name().matches("jsonb?_each(_text)?")) {
@@ -59,6 +60,7 @@ final class SetFunctions {
     } else {
       Expression value = Calls.translateCall(call);
       checkScalar(call.name(), value);
+      RowValues.checkColumn(call.context(), value);
       String label = call.name().contains("_array_elements") ? "value" : columnName;
       if (hasOrdinality && value.getSql().startsWith(UNNEST)) {
         from = " FROM " + value + suffix;

@@ -172,6 +172,10 @@ public final class Translator {
       output.append(query.render());
       outputs =
           query.outputs().get().contains(Scope.OPAQUE_COLUMNS) ? List.of() : query.listColumns();
+      // A star or a bare VALUES list has no select item that could have been checked.
+      if (context.getColumnUsage().hasRowColumns()) {
+        outputs.forEach(column -> RowValues.checkColumn(context, column));
+      }
     }
     if (!cursor.isAtEnd()) {
       throw cursor.createSyntaxError();
