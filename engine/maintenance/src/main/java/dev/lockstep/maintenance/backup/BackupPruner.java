@@ -7,6 +7,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Range;
 import dev.lockstep.commit.runtime.ConcurrentRangeReader;
 import dev.lockstep.commit.warehouse.Warehouse;
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.NodeFetcher;
 import dev.lockstep.format.pack.NodeReader;
@@ -14,8 +15,10 @@ import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.cleanup.LedgerKeys;
 import dev.lockstep.maintenance.proto.BackupIndex;
 import dev.lockstep.maintenance.proto.IndexedBackup;
+import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectSummary;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -90,8 +93,47 @@ final class BackupPruner {
       checkIndexWritable();
     }
     deletedCount += pruneRanges(minId, ledgerKeys, /* swapsIndex= */ true);
-    var _ = removeBackups(minId);
+    List<String> abandonedKeys = findAbandonedManifestKeys(ledgerKeys);
+    removeBackups(minId)
+        .getBackupsList()
+        .forEach(backup -> abandonedKeys.remove(backup.getManifestKey()));
+    deletedCount += deleteObjects(abandonedKeys);
     return new PruneReport(minId - backups.getFirst().getId(), deletedCount);
+  }
+
+  /**
+   * Step 1 for the unlisted manifests whose ledgers lack a copy that has left the warehouse. The
+   * pass without a swap could not tell them from those of paused backups, and would fail.
+   */
+  private List<String> findAbandonedManifestKeys(LedgerKeys ledgerKeys) {
+    NodeReader reader = createReader();
+    List<String> abandonedKeys = new ArrayList<>();
+    for (String manifestKey : repository.listUnlistedManifestKeys(repository.readIndex())) {
+      try {
+        repository.readBackup(manifestKey).visitObjects(reader, null, _ -> {});
+      } catch (ObjectNotFoundException e) {
+        // The manifest may be newer than the last read of the ledger.
+        var _ = ledgerKeys.updateKeys();
+        if (e.getKey().startsWith(OBJECT_PREFIX) && !isInLedger(e.getKey(), ledgerKeys)) {
+          abandonedKeys.add(manifestKey);
+        }
+      } catch (LockstepException e) {
+        if (e.getCode() != ErrorCode.DATA_CORRUPTED) {
+          throw e;
+        }
+      }
+    }
+    return abandonedKeys;
+  }
+
+  private NodeReader createReader() {
+    return new NodeFetcher(
+        new ConcurrentRangeReader(repository.getObjects()::getRange, context.scheduler()));
+  }
+
+  /** Returns the number of deleted objects. */
+  private int deleteObjects(List<String> keys) {
+    return keys.size() - repository.getStore().deleteObjects(keys).size();
   }
 
   private void checkIndexWritable() {
@@ -128,10 +170,7 @@ final class BackupPruner {
 
   private long pruneRange(
       Range<String> range, int keyCount, long minId, LedgerKeys ledgerKeys, boolean swapsIndex) {
-    NodeReader reader =
-        new NodeFetcher(
-            new ConcurrentRangeReader(repository.getObjects()::getRange, context.scheduler()));
-    NeededKeys neededKeys = new NeededKeys(repository, reader, range, keyCount, minId);
+    NeededKeys neededKeys = new NeededKeys(repository, createReader(), range, keyCount, minId);
     BackupIndex index = repository.readIndex();
     neededKeys.addBackups(index);
     Iterator<List<String>> batches =
@@ -157,7 +196,7 @@ final class BackupPruner {
               .filter(key -> swapsIndex || key.startsWith(OBJECT_PREFIX))
               .filter(key -> !neededKeys.mayContain(key) && !isInLedger(key, ledgerKeys))
               .toList();
-      deletedCount += keys.size() - repository.getStore().deleteObjects(keys).size();
+      deletedCount += deleteObjects(keys);
     }
     return deletedCount;
   }

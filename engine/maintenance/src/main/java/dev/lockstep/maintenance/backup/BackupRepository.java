@@ -12,15 +12,18 @@ import dev.lockstep.maintenance.proto.IndexedBackup;
 import dev.lockstep.storage.ConditionalPutProbe;
 import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.storage.StoreLocation;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -189,6 +192,19 @@ public final class BackupRepository implements AutoCloseable {
                   .setMoveCount(Math.max(moveCount, current.getMoveCount()))
                   .build());
     }
+  }
+
+  /** Returns the manifests of running, interrupted and pruned backups. */
+  List<String> listUnlistedManifestKeys(BackupIndex listed) {
+    Set<String> listedKeys =
+        listed.getBackupsList().stream()
+            .map(IndexedBackup::getManifestKey)
+            .collect(Collectors.toSet());
+    return store
+        .streamObjects(ATTACHMENT_PREFIX)
+        .map(ObjectSummary::key)
+        .filter(key -> key.endsWith(MANIFEST_SUFFIX) && !listedKeys.contains(key))
+        .toList();
   }
 
   Backup readBackup(IndexedBackup backup) {

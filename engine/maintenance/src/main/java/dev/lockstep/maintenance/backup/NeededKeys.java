@@ -7,11 +7,9 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.maintenance.proto.BackupIndex;
 import dev.lockstep.maintenance.proto.IndexedBackup;
-import dev.lockstep.storage.ObjectSummary;
+import dev.lockstep.storage.ObjectNotFoundException;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A superset of the keys in one range of a location that its kept backups need. */
@@ -76,16 +74,16 @@ final class NeededKeys {
 
   /** Adds the backups that have stored a manifest and may still be added to {@code index}. */
   void addUnlistedBackups(BackupIndex index) {
-    Set<String> listedKeys =
-        index.getBackupsList().stream()
-            .map(IndexedBackup::getManifestKey)
-            .collect(Collectors.toSet());
-    repository
-        .getStore()
-        .streamObjects(BackupRepository.ATTACHMENT_PREFIX)
-        .map(ObjectSummary::key)
-        .filter(key -> key.endsWith(BackupRepository.MANIFEST_SUFFIX) && !listedKeys.contains(key))
-        .forEach(this::addBackup);
+    for (String manifestKey : repository.listUnlistedManifestKeys(index)) {
+      try {
+        addBackup(manifestKey);
+      } catch (ObjectNotFoundException e) {
+        // Another pruning has deleted the manifest. A missing copy may be under repair.
+        if (!e.getKey().equals(manifestKey)) {
+          throw e;
+        }
+      }
+    }
   }
 
   @CanIgnoreReturnValue

@@ -267,6 +267,30 @@ class BackupPruningTest extends BackupFixture {
   }
 
   @Test
+  void prunesAFullLocationWithTheManifestOfAnInterruptedBackup() {
+    writeRow(0);
+    createBackup();
+    writeRow(0);
+    Predicate<String> isRefusedPut = createPutMatcher("backup-index/");
+    putListener = key -> assertThat(isRefusedPut.test(key)).as("interrupted").isFalse();
+    assertThatThrownBy(this::createBackup).hasMessageContaining("interrupted");
+    refuseWritesWhile(() -> false);
+    String packKey = warehouse.context.heads().readFromCatalog().head().pack().getObjectKey();
+    createReplacedBackups();
+    assertThat(backups.pruneBackups(LOCATION, KEEP_DURATION).removedBackupCount()).isZero();
+    ObjectStore objects = openRepository().getObjects();
+    assertThat(objects.findSize(packKey)).isEmpty();
+    int fullCount = listKeys(objects).size();
+    refuseWritesWhile(() -> listKeys(objects).size() >= fullCount);
+
+    var _ = backups.pruneBackups(LOCATION, Duration.ofHours(1));
+
+    assertThat(listIds()).containsExactly(5L);
+    assertThat(listProblems()).isEmpty();
+    assertRestoredRowCount(4);
+  }
+
+  @Test
   void completesPruningOnceAFullLocationAcceptsWrites() {
     createReplacedBackups();
     refuseWritesWhile(() -> true);
