@@ -18,7 +18,7 @@ A clone of both the store's and the catalog's disks keeps the warehouse id and t
 
 Before a backup copies anything, it stores an empty object with a random name in the warehouse, and names it in the location's index (`LocationClaims`). A backup, a pruning or a new schedule is refused if the warehouse lacks that object.
 They are also refused if the location has a version above the latest, which is the only check for a location whose backups are all of release 0.3.0.
-If the warehouse's store refuses the PUT, the backup keeps the previous claim, so that a full or read-only warehouse can still be backed up. A copy that has that claim is then recognized only by its version.
+If the warehouse's store refuses the PUT, the backup keeps the previous claim, so that a full or read-only warehouse can still be backed up. [A later fix](unclaimed-backup-admits-rollback.md) records such a backup in the catalog.
 
 The first history to back up keeps the location, even if it is the clone: see [cloned-cluster-takes-backup-location.md](cloned-cluster-takes-backup-location.md).
 

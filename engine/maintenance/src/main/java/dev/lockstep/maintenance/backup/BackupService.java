@@ -198,7 +198,7 @@ public final class BackupService {
     BackupIndex index = repository.bindWarehouse(Warehouse.readId(context.catalog()) + suffix);
     long moveCount = Warehouse.countMoves(context.store());
     repository.checkMoveCount(index, moveCount);
-    LocationClaims claims = new LocationClaims(context.store(), repository);
+    LocationClaims claims = new LocationClaims(context, repository);
     claims.checkClaim(index);
     claims.checkVersion(index, context.heads().readFromCatalog().version());
     // A refused history must not lock out the location's owner.

@@ -91,7 +91,7 @@ final class BackupWriter {
           .retention()
           .readPeriod()
           .ifPresent(period -> manifest.setRetentionMillis(period.toMillis()));
-      new LocationClaims(context.store(), repository).renewClaim(context.catalog());
+      new LocationClaims(context, repository).renewClaim();
       replaceDamagedObjects(copier);
       // The location may have lost any object, so an earlier backup of it proves nothing.
       backup.visitKeys(

@@ -1,8 +1,9 @@
 package dev.lockstep.maintenance.backup;
 
-import dev.lockstep.catalog.Catalog;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.root.RootPointer;
+import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.proto.BackupIndex;
 import dev.lockstep.maintenance.proto.LocationClaim;
 import dev.lockstep.maintenance.verification.LastBackupClaim;
@@ -18,7 +19,8 @@ import org.slf4j.LoggerFactory;
  * writes other content under the same keys.
  *
  * <p>Before a backup copies anything, it stores a new empty object in the warehouse and names it in
- * the index. A store that lacks the object was copied before that backup.
+ * the index. A store that lacks the object was copied before that backup. If the store refuses the
+ * object, one of the {@link RootClaims} takes its role.
  */
 final class LocationClaims {
   /**
@@ -30,12 +32,13 @@ final class LocationClaims {
   private static final Logger LOG = LoggerFactory.getLogger(LocationClaims.class);
   private static final String PREFIX = "backup-claims/";
 
+  private final MaintenanceContext context;
   private final ObjectStore store;
   private final BackupRepository repository;
 
-  /** {@code store} is the warehouse's. */
-  LocationClaims(ObjectStore store, BackupRepository repository) {
-    this.store = store;
+  LocationClaims(MaintenanceContext context, BackupRepository repository) {
+    this.context = context;
+    this.store = context.store();
     this.repository = repository;
   }
 
@@ -50,6 +53,12 @@ final class LocationClaims {
       }
       checkClaim(latest);
     }
+    if (!index.getClaimedRootPointer().isEmpty()) {
+      RootPointer pointer = RootPointer.fromBytes(index.getClaimedRootPointer());
+      if (!RootClaims.isInHistory(context, pointer)) {
+        throw createRefusal("the warehouse has no record of its version " + pointer.version());
+      }
+    }
   }
 
   /**
@@ -63,11 +72,11 @@ final class LocationClaims {
   }
 
   /** Call it after reading the root pointer, so that a store with the claim has that version. */
-  void renewClaim(Catalog catalog) {
+  void renewClaim() {
     BackupIndex index = repository.updateIndex(this::replaceClaim);
     if (index.hasClaim()) {
       LocationClaim claim = index.getClaim();
-      LastBackupClaim.recordKey(catalog, formatKey(claim));
+      LastBackupClaim.recordKey(context.catalog(), formatKey(claim));
       if (claim.getSequence() > KEPT_CLAIM_COUNT) {
         deleteClaimsBefore(
             claim.toBuilder().setSequence(claim.getSequence() - KEPT_CLAIM_COUNT).build());
@@ -108,10 +117,12 @@ final class LocationClaims {
       store.putIfAbsent(formatKey(claim), new byte[0]);
     } catch (LockstepException e) {
       // A warehouse whose store is full or read-only needs its backup most.
-      LOG.warn("the backup keeps the previous claim of its location: {}", e.getMessage());
-      return index;
+      LOG.warn("the backup records the claim of its location in the catalog: {}", e.getMessage());
+      return index.toBuilder()
+          .setClaimedRootPointer(RootClaims.claimLatestRoot(context).toBytes())
+          .build();
     }
-    return index.toBuilder().setClaim(claim).build();
+    return index.toBuilder().setClaim(claim).clearClaimedRootPointer().build();
   }
 
   private LockstepException createRefusal(String evidence) {

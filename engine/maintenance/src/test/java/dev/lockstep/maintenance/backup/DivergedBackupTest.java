@@ -115,22 +115,60 @@ class DivergedBackupTest extends BackupFixture {
   @Test
   void backsUpAWarehouseWhoseStoreRefusesWrites() {
     writeRow(1);
-    BackupService service =
-        createService(
-            store ->
-                !store.equals(warehouse.context.store())
-                    ? store
-                    : new ForwardingObjectStore(store) {
-                      @Override
-                      public void putIfAbsent(String key, byte[] content) {
-                        throw new LockstepException(ErrorCode.UNAVAILABLE, "the store is full");
-                      }
-                    });
 
-    var _ = service.createBackup(LOCATION, _ -> {});
+    createBackupAtAFullStore();
 
     assertRestoredRowCount(2);
     createBackup();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAHistoryThatLacksTheBackupOfAFullStore(boolean hasExpiredVersions) {
+    InMemoryObjectStore copy = copyStore();
+    writeRows(3);
+    createBackupAtAFullStore();
+    openStoreCopy(copy);
+    writeRows(8);
+    if (hasExpiredVersions) {
+      warehouse.passTime(RETENTION.multipliedBy(2));
+    }
+
+    assertThatThrownBy(this::createBackup).hasMessageContaining(REFUSAL);
+    assertThatThrownBy(this::createBackupAtAFullStore).hasMessageContaining(REFUSAL);
+    assertThatThrownBy(() -> backups.pruneBackups(LOCATION, Duration.ZERO))
+        .hasMessageContaining(REFUSAL);
+    assertRestoredRowCount(4);
+  }
+
+  @Test
+  void continuesTheLocationAfterTheBackupOfAFullStoreHasExpired() {
+    writeRow(1);
+    createBackupAtAFullStore();
+    createBackupAtAFullStore();
+    String packKey = warehouse.context.heads().readFromCatalog().head().pack().getObjectKey();
+    writeRows(3);
+    warehouse.compactFully();
+    warehouse.passTime(RETENTION.multipliedBy(4));
+    assertThat(warehouse.objects.findSize(packKey)).isEmpty();
+
+    createBackup();
+    openStoreCopy(copyStore());
+    createBackup();
+
+    assertRestoredRowCount(4);
+  }
+
+  @Test
+  void continuesTheLocationIfACatalogRestoreFollowsTheBackupOfAFullStore() {
+    writeRow(1);
+    createBackupAtAFullStore();
+    openStoreCopy(copyStore());
+    writeRow(2);
+
+    createBackup();
+
+    assertRestoredRowCount(3);
   }
 
   @Test
@@ -244,6 +282,22 @@ class DivergedBackupTest extends BackupFixture {
             () -> MissingObjects.checkStore(warehouse.context.catalog(), copy, warehouse.scheduler))
         .hasMessageContaining("backup-claims/");
     MissingObjects.checkStore(warehouse.context.catalog(), copyStore(), warehouse.scheduler);
+  }
+
+  private void createBackupAtAFullStore() {
+    BackupService service =
+        createService(
+            store ->
+                !store.equals(warehouse.context.store())
+                    ? store
+                    : new ForwardingObjectStore(store) {
+                      @Override
+                      public void putIfAbsent(String key, byte[] content) {
+                        throw new LockstepException(ErrorCode.UNAVAILABLE, "the store is full");
+                      }
+                    });
+
+    var _ = service.createBackup(LOCATION, _ -> {});
   }
 
   /** Makes the next backup at {@code uri} delete all claims that exist now. */
