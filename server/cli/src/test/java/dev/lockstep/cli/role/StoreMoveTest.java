@@ -15,12 +15,14 @@ import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.storage.s3.S3ObjectStore;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,16 +56,7 @@ final class StoreMoveTest {
   void startsOnCopyOnlyAfterItsEndpointsAreSet() throws Exception {
     assertThat(setStoreEndpoints().output()).contains("stop all nodes");
     cluster.stopProcess("node-0");
-    try (ObjectStore store = openStore(cluster);
-        ObjectStore copy = openStore(otherCluster)) {
-      store
-          .streamObjects("")
-          .forEach(object -> copy.putIfAbsent(object.key(), store.getObject(object.key())));
-    }
-    Map<String, String> copyOptions =
-        Map.of(
-            "store-endpoints", otherCluster.getNodeConfig().get("store-endpoints"),
-            "store-secret-access-key", otherCluster.getSettings().storeSecret());
+    Map<String, String> copyOptions = copyStore();
 
     // The original refuses the credentials of the copy, so it cannot be compared.
     cluster.startProcess("node-0", copyOptions);
@@ -74,6 +67,26 @@ final class StoreMoveTest {
     assertThat(result.exitCode()).as(result.output()).isZero();
     cluster.awaitReady("node-0");
     assertCommits();
+  }
+
+  @Test
+  void keepsTheTokensIfACatalogRestoreFollowsTheMove() throws Exception {
+    assertCommits();
+    runSuccessfully("token", "create", "reader", "--read", "d", "--dir", directory);
+    CommandResult expected = runCommand("token", "list", "--dir", directory);
+    assertThat(expected.output()).contains("reader");
+    cluster.stopProcess("node-0");
+    Map<String, String> options = new HashMap<>(copyStore());
+    runSuccessfully("catalog", "set-store-endpoints", "--node-config", writeNodeConfig(options));
+    List.of("catalog", "catalog-secret")
+        .forEach(name -> options.put(name, otherCluster.getNodeConfig().get(name)));
+
+    runSuccessfully("catalog", "restore", "--node-config", writeNodeConfig(options));
+
+    cluster.startProcess("node-0", options);
+    cluster.awaitReady("node-0");
+    assertThat(runCommand("token", "list", "--dir", directory).output())
+        .isEqualTo(expected.output());
   }
 
   @Test
@@ -169,6 +182,30 @@ final class StoreMoveTest {
     LocalCluster.start(directory, OPTIONS.withBasePort(cluster.getSettings().options().basePort()));
 
     assertCommits();
+  }
+
+  /** Returns the node options that reach the copy. */
+  private Map<String, String> copyStore() {
+    try (ObjectStore store = openStore(cluster);
+        ObjectStore copy = openStore(otherCluster)) {
+      store
+          .streamObjects("")
+          .forEach(object -> copy.putIfAbsent(object.key(), store.getObject(object.key())));
+    }
+    return Map.of(
+        "store-endpoints", otherCluster.getNodeConfig().get("store-endpoints"),
+        "store-secret-access-key", otherCluster.getSettings().storeSecret());
+  }
+
+  private Path writeNodeConfig(Map<String, String> overrides) throws Exception {
+    Properties properties = new Properties();
+    properties.putAll(cluster.getNodeConfig());
+    properties.putAll(overrides);
+    Path file = directory.resolve("moved.properties");
+    try (Writer writer = Files.newBufferedWriter(file)) {
+      properties.store(writer, null);
+    }
+    return file;
   }
 
   private void waitUntilNodeAsksForConfirmation() throws Exception {

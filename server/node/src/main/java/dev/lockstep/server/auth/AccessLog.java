@@ -145,6 +145,22 @@ public final class AccessLog implements AutoCloseable {
     var _ = objects.readUpTo(objects.readLatest(AccessState.EMPTY), sequence);
   }
 
+  /**
+   * Stores the addresses of a confirmed move, and the pending revocations, which only the catalog
+   * has. Does nothing without an {@link AccessPointer}, which alone shows that the log is complete.
+   */
+  public static void recordMove(Catalog catalog, ObjectStore store, StoreIdentity storeIdentity) {
+    if (AccessPointer.parseEntry(catalog.read(AccessPointer.PATH)).getSequence() == 0) {
+      return;
+    }
+    try (AccessLog log = new AccessLog(catalog, store, storeIdentity, MonotonicClock.SYSTEM)) {
+      log.loadState();
+      for (PendingRevocation revocation : log.pendingRevocations.listApplicable(log.getState())) {
+        Futures.await(log.updates.submitRequest(createUpdate(revocation)));
+      }
+    }
+  }
+
   @Override
   public void close() {
     isClosed = true;

@@ -234,13 +234,50 @@ class RevocationFaultTest {
     assertRefused(startNode(catalog), token);
   }
 
+  @Test
+  void keepsAPendingRevocationIfTheCatalogIsLostAfterAMove() {
+    AccessLog log = createLog(catalog, "former");
+    TokenStore node = openTokens(log);
+    TokenStore.IssuedToken revoked = createToken(node);
+    TokenStore.IssuedToken kept = createToken(node);
+    failsPuts = true;
+    assertThatThrownBy(() -> node.revokeToken(ADMIN, revoked.info().id()))
+        .hasMessageContaining("not durable");
+    log.close();
+
+    // The former node's store keeps refusing writes.
+    AccessLog.recordMove(catalog, objects, new FixedStoreIdentity("store"));
+
+    TokenStore restored = startNode(new InMemoryCatalog());
+    assertRefused(restored, revoked);
+    assertThat(restored.listTokens(ADMIN)).containsExactly(kept.info());
+    assertThat(isRefused(restored, kept)).isFalse();
+  }
+
+  @Test
+  void disablesTheTokensOfACopyThatIsMovedAfterACatalogRestore() {
+    TokenStore.IssuedToken token = createToken(openTokens(createLog(catalog, "former")));
+    InMemoryCatalog restoredCatalog = new InMemoryCatalog();
+
+    AccessLog.recordMove(restoredCatalog, store, new FixedStoreIdentity("store"));
+
+    assertRefused(startNode(restoredCatalog), token);
+  }
+
   private static boolean isRefused(TokenStore node, TokenStore.IssuedToken token) {
     return catchThrowable(() -> node.authenticate(token.token())) instanceof LockstepException error
         && error.getCode() == ErrorCode.UNAUTHENTICATED;
   }
 
   private TokenStore startNode(Catalog nodeCatalog) {
-    AccessLog log = new AccessLog(nodeCatalog, store, new FixedStoreIdentity("store"), nanos::get);
+    return openTokens(createLog(nodeCatalog, "store"));
+  }
+
+  private AccessLog createLog(Catalog nodeCatalog, String storeAddress) {
+    return new AccessLog(nodeCatalog, store, new FixedStoreIdentity(storeAddress), nanos::get);
+  }
+
+  private static TokenStore openTokens(AccessLog log) {
     log.loadState();
     return new TokenStore(log, "admin-token-for-tests", InstantSource.system(), new SecureRandom());
   }
