@@ -13,4 +13,4 @@ By the code, it ends with `OVERLOADED` after 12 checks, and applies nothing.
 **Attempts.** Groups made the check linear, but each takes two statements and a scan. Longer reservations would let one transaction stop a table's ingest for as long.
 Untried: render the conditions without subqueries, so that hundreds fit one statement.
 
-**Test.** None: the outcome depends on the speed of the machine.
+**Test.** `ReservationsTest.coversOneWholeConflictCheckOfThreeSeconds` is expected to fail. It shows the cause on a simulated clock.

@@ -12,4 +12,4 @@ A `SELECT` with that condition took 1.4 s. The `DELETE` in an HTTP commit, which
 
 **Attempts.** None. A fix must rewrite the user's lists, and `list_contains` differs from `IN` for NULL elements and for literals that need a cast.
 
-**Test.** None: it shows only as time.
+**Test.** `JoinPlanTest.plansManyValueListsWithFewJoins` is expected to fail. It shows the joins, not the time.

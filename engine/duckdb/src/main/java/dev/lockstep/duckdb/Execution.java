@@ -224,6 +224,11 @@ public final class Execution implements AutoCloseable {
     execute("SET SESSION ordered_aggregate_threshold = 1");
   }
 
+  /** Makes joins without an equality on the current connection compare all pairs of rows. */
+  public void disableRangeJoins() {
+    execute("SET SESSION nested_loop_join_threshold = " + Long.MAX_VALUE);
+  }
+
   /** Starts a query and returns its first rows. The next statement discards unread rows. */
   public RowBatch startQuery(String sql) {
     RowBatch batch =

@@ -10,6 +10,7 @@ import dev.lockstep.format.data.StagingPrefix;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReservationsTest {
   private static final StagingPrefix PREFIX = new StagingPrefix("attempt0");
@@ -81,6 +82,19 @@ class ReservationsTest {
       advanceClock(1);
       assertThat(isDeferred("younger", 0)).isFalse();
     }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/long-conflict-check-starves.md")
+  void coversOneWholeConflictCheckOfThreeSeconds() {
+    boolean isCovered = false;
+    for (int round = 0; round < 12; round++) {
+      recordRounds("holder", 0, 1);
+      advanceClock(3_000);
+      isCovered |= isDeferred("append", 0);
+    }
+
+    assertThat(isCovered).isTrue();
   }
 
   private void recordRounds(String key, int tableIndex, int roundCount) {

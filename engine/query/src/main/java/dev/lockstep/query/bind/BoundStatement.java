@@ -18,6 +18,7 @@ import java.util.Set;
  * @param hasRandomFilter whether an ON condition calls a random function; the optimizer would move
  *     it to one side of the join
  * @param hasSortedWindow whether a window aggregates whole partitions in an order
+ * @param hasRangeJoin whether DuckDB's inequality join could get one of its joins wrong
  * @param usesVariant whether it can convert a value to VARIANT
  */
 public record BoundStatement(
@@ -29,6 +30,7 @@ public record BoundStatement(
     boolean readsNow,
     boolean hasRandomFilter,
     boolean hasSortedWindow,
+    boolean hasRangeJoin,
     boolean usesVariant) {
   /** Produces SQL, given the subquery for each scan. */
   @FunctionalInterface
@@ -62,6 +64,7 @@ public record BoundStatement(
         readsNow,
         hasRandomFilter,
         hasSortedWindow,
+        hasRangeJoin,
         usesVariant);
   }
 
@@ -76,6 +79,9 @@ public record BoundStatement(
     }
     if (hasSortedWindow) {
       execution.sortGroupsSeparately();
+    }
+    if (hasRangeJoin) {
+      execution.disableRangeJoins();
     }
   }
 }

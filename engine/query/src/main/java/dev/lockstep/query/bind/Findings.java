@@ -39,6 +39,7 @@ final class Findings {
   private boolean readsNow;
   private boolean hasRandomFilter;
   private boolean hasSortedWindow;
+  private boolean hasRangeJoin;
   private boolean usesVariant;
   private long expansionLength;
 
@@ -63,6 +64,7 @@ final class Findings {
     readsNow |= template.readsNow();
     hasRandomFilter |= template.hasRandomFilter();
     hasSortedWindow |= template.hasSortedWindow();
+    hasRangeJoin |= template.hasRangeJoin();
     usesVariant |= template.usesVariant();
     reserveExpansion(template.body().countRepeatedCharacters(arguments));
   }
@@ -133,6 +135,7 @@ final class Findings {
         readsNow,
         hasRandomFilter,
         hasSortedWindow,
+        hasRangeJoin,
         usesVariant);
   }
 }

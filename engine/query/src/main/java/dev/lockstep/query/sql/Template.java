@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param readsNow whether it depends on {@code now()}
  * @param hasRandomFilter whether an ON condition calls a random function
  * @param hasSortedWindow whether it has one of the {@link SortedWindows}
+ * @param hasRangeJoin whether it has one of the {@link RangeJoins}
  * @param usesVariant whether it names the type VARIANT or one of its functions
  * @param hasAliasedSeries whether the alias of a table function also names its column
  * @param hasSimplifiableCondition whether {@link ConditionSimplifier}, {@link SharedCrossProducts}
@@ -29,6 +30,7 @@ public record Template(
     boolean readsNow,
     boolean hasRandomFilter,
     boolean hasSortedWindow,
+    boolean hasRangeJoin,
     boolean usesVariant,
     boolean hasAliasedSeries,
     boolean hasSimplifiableCondition,
@@ -47,6 +49,7 @@ public record Template(
         readsNow,
         hasRandomFilter,
         hasSortedWindow,
+        hasRangeJoin,
         usesVariant,
         hasAliasedSeries,
         hasSimplifiableCondition,

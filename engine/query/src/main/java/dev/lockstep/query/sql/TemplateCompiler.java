@@ -90,6 +90,7 @@ final class TemplateCompiler {
         readsNow,
         hasRandomJoin,
         Ast.containsNode(query, SortedWindows::appliesTo),
+        Ast.containsNode(query, RangeJoins::appliesTo),
         Ast.containsNode(query, TemplateCompiler::usesVariant),
         Ast.containsNode(query, TemplateCompiler::isAliasedSeries),
         Ast.containsNode(query, ConditionSimplifier::appliesTo)

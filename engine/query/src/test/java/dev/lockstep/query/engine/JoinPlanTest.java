@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.query.InternalSession;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -216,6 +217,21 @@ final class JoinPlanTest extends EngineTestBase {
     String join = "a LEFT JOIN b ON a.k = b.k AND random() < 2, a AS c(j) WHERE j = a.k";
 
     assertThat(explainJoin(join, 1000)).doesNotContainPattern(ALL_PAIRS_OPERATOR);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/statement-with-many-lists-is-slow.md",
+      withExceptions = AssertionError.class)
+  void plansManyValueListsWithFewJoins() {
+    StringBuilder filter = new StringBuilder("a WHERE false");
+    for (int index = 1; index <= 50; index++) {
+      filter.append(" OR (k = %1$d AND k IN (%1$d, -1, -2, -3, -4, -5))".formatted(index));
+    }
+
+    assertThat(
+            Pattern.compile("(?i)hash.join").matcher(explainJoin(filter.toString(), 50)).results())
+        .hasSizeLessThanOrEqualTo(32);
   }
 
   @Test
