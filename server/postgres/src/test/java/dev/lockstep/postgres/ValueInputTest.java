@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.sql.Time;
 import java.sql.Timestamp;
 import java.sql.Types;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,6 +64,21 @@ final class ValueInputTest extends EndpointTestBase {
     assertThat(query("SHOW TIME ZONE")).containsExactly(expectedName);
     assertThat(query("SELECT TIMESTAMPTZ '2026-07-01 12:00:00Z'"))
         .containsExactly("2026-07-01 " + expectedTime);
+  }
+
+  @Test
+  void refusesQuotesInsideAnArrayElement() throws SQLException {
+    String sql = "SELECT array_to_string(?::text[], '/')";
+    assertThat(query(sql, "{ \"a, b\" , c d,e\\\"f,\"\"}")).containsExactly("a, b/c d/e\"f/");
+    for (String text : List.of("{\"a\":1}", "{a\"b\"}", "{\"a\"\"b\"}", "{\"a\"\\b}")) {
+      assertSqlState("22P02", () -> query(sql, text));
+    }
+  }
+
+  @Test
+  void addsTheFieldsOfAnEpochInPostgresOrder() throws SQLException {
+    assertThat(query("SELECT date_part('epoch', '1 year 2 months 3 days 04:05:06.789'::interval)"))
+        .containsExactly("37015506.789000005");
   }
 
   @Test

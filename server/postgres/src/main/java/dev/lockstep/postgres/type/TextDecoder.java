@@ -162,14 +162,21 @@ public final class TextDecoder {
     int length = -1;
     boolean isInQuotes = false;
     boolean isQuoted = false;
+    boolean isClosed = false;
     int lastIndex = body.trim().isEmpty() ? -1 : body.length();
     for (int index = 0; index <= lastIndex; index++) {
       char current = index < body.length() ? body.charAt(index) : ',';
-      if (current == '\\' && index + 1 < body.length()) {
+      boolean isWhitespace = current <= ' ' && Character.isWhitespace(current);
+      if (isClosed
+          ? current != ',' && !isWhitespace
+          : current == '"' && !isInQuotes && length >= 0) {
+        throw new IllegalArgumentException("quotes must enclose a whole array element");
+      } else if (current == '\\' && index + 1 < body.length()) {
         length = element.append(body.charAt(++index)).length();
         isQuoted = true;
       } else if (current == '"') {
         length = element.length();
+        isClosed = isInQuotes;
         isInQuotes = !isInQuotes;
         isQuoted = true;
       } else if (isInQuotes) {
@@ -183,9 +190,10 @@ public final class TextDecoder {
         element.setLength(0);
         length = -1;
         isQuoted = false;
+        isClosed = false;
       } else if (current == '{' || current == '}' || current == ',') {
         throw new IllegalArgumentException("expected one dimension and no empty element");
-      } else if (current > ' ' || !Character.isWhitespace(current)) {
+      } else if (!isWhitespace) {
         length = element.append(current).length();
       } else if (length >= 0) {
         element.append(current);

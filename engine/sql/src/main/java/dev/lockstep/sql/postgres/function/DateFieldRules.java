@@ -125,6 +125,14 @@ final class DateFieldRules {
     }
     // A difference of timestamps has no years, so its epoch needs no correction.
     boolean isElapsedTime = field.equals("epoch") && isTimestampDifference(value);
+    if (field.equals("epoch") && kind == Kind.INTERVAL && !isNumeric && !isElapsedTime) {
+      // PostgreSQL rounds after each addition, in this order.
+      return expandTemplate(
+          DOUBLE,
+          "(epoch_us(%1$s - date_trunc('day', %1$s)) / 1e6 + 31557600e0 * year(%1$s)"
+              + " + 2592000e0 * month(%1$s) + 86400e0 * day(%1$s))",
+          value);
+    }
     Expression count =
         expandTemplate(
             BIGINT, getCountTemplate(field, kind == Kind.INTERVAL && !isElapsedTime), local, value);
