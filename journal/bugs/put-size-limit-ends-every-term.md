@@ -28,6 +28,13 @@ With three real nodes behind a proxy that refused more than 1 MiB, 16 writers of
 
 None. Rejected on paper: continuing the term, which needs a rollback of the outcomes, the write log and the conflict index; and smaller batches, whose size is known only after sealing.
 
+## Bugs in the fix
+
+Found by: an independent tester (a model), testing the fixes of the core.
+
+- **A short denial of all writes counted as a size limit** (aops-2, rank 2). A one-byte row got a final `LIMIT_EXCEEDED`, and the Kafka sink sent valid records to its dead-letter topic. A size now counts as refused only if it is refused before and after an accepted PUT of one byte.
+- **A node with a limit of its own kept the role** (aops-1, rank 3). It now reports the refused size as a failing PUT, so a standby that can store it takes over after about 4 s. Large commits are still refused during those seconds.
+
 ## Cost
 
 Nothing without such a refusal. After one, each commit costs four PUTs, at most 16 are in flight, and a probe stalls the others for one PUT. Each node ends one term in 5 minutes while the limit lasts.

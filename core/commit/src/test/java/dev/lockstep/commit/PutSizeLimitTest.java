@@ -38,6 +38,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class PutSizeLimitTest {
   private static final int MAX_PUT_BYTES = 64 << 10;
   private static final int WRITER_COUNT = 20;
+  private static final String UNLIMITED_NODE = "unlimited";
 
   private final InMemoryCatalog catalog = new InMemoryCatalog();
   private final InMemoryObjectStore store = new InMemoryObjectStore();
@@ -121,6 +122,28 @@ class PutSizeLimitTest {
   }
 
   @Test
+  void doesNotTakeADenialOfAllPutsForASizeLimit() {
+    checkRefused(startAppend("large", MAX_PUT_BYTES));
+    int refusedCount = refusedPackCount.get();
+    // The denial ends once it has ended a term.
+    refusesPut = (_, _) -> refusedPackCount.get() == refusedCount;
+
+    assertThat(startAppend("small", 8).join()).isEqualTo(new Outcome.Committed(2));
+  }
+
+  @Test
+  void yieldsToAStandbyWithoutTheLimit() {
+    checkRefused(startAppend("large", MAX_PUT_BYTES));
+
+    startNode(UNLIMITED_NODE);
+    while (!getNode(UNLIMITED_NODE).isSequencer()) {
+      SystemScheduler.INSTANCE.sleep(Duration.ofMillis(20));
+    }
+
+    assertThat(startAppend("large", MAX_PUT_BYTES).join()).isEqualTo(new Outcome.Committed(2));
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/outcomes-exceed-put-size-limit.md",
       withExceptions = LockstepException.class)
@@ -184,7 +207,7 @@ class PutSizeLimitTest {
         new ForwardingObjectStore(store) {
           @Override
           public void putIfAbsent(String key, byte[] content) {
-            if (refusesPut.test(key, content.length)) {
+            if (!name.equals(UNLIMITED_NODE) && refusesPut.test(key, content.length)) {
               refusedPackCount.addAndGet(isPack(key) ? 1 : 0);
               throw new LockstepException(ErrorCode.INTERNAL, "the PUT got status 413");
             }

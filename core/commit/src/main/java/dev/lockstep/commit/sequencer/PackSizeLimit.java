@@ -69,6 +69,11 @@ final class PackSizeLimit {
     return end != null && !end.hasPassed();
   }
 
+  /** Returns the size that this node cannot store, or 0. A standby that can store it takes over. */
+  int getRefusedBytes() {
+    return requiresIsolation() ? refusedBytes : 0;
+  }
+
   /**
    * Like {@link #requiresIsolation}, but first repeats the refused PUT's size. Call it after a
    * small PUT has succeeded, so that a past denial of all writes does not count as a size limit.
@@ -114,15 +119,26 @@ final class PackSizeLimit {
     CompletableFuture<ProbeResult> result =
         scheduler.startTask(
             () -> {
-              try {
-                storeProbe.writeObject(byteCount);
-                return ProbeResult.ACCEPTED;
-              } catch (LockstepException e) {
-                return TermStore.isRefusal(e) ? ProbeResult.REFUSED : ProbeResult.UNKNOWN;
+              ProbeResult first = writeProbe(byteCount);
+              if (first != ProbeResult.REFUSED) {
+                return first;
               }
+              // A denial of all writes, which may end at any moment, says nothing about the size.
+              return writeProbe(1) == ProbeResult.ACCEPTED
+                  ? writeProbe(byteCount)
+                  : ProbeResult.UNKNOWN;
             });
     return scheduler.waitFor(result, PROBE_TIMEOUT)
         ? scheduler.getResult(result)
         : ProbeResult.UNKNOWN;
+  }
+
+  private ProbeResult writeProbe(int byteCount) {
+    try {
+      storeProbe.writeObject(byteCount);
+      return ProbeResult.ACCEPTED;
+    } catch (LockstepException e) {
+      return TermStore.isRefusal(e) ? ProbeResult.REFUSED : ProbeResult.UNKNOWN;
+    }
   }
 }

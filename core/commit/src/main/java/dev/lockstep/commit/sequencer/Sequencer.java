@@ -240,7 +240,9 @@ public final class Sequencer implements SequencerService, AutoCloseable {
 
   private int getFailingPutBytes(long epoch) {
     TermStore store = termStore;
-    return store == null || store.getEpoch() != epoch ? 0 : store.getFailingPutBytes();
+    return store == null || store.getEpoch() != epoch
+        ? 0
+        : Math.max(store.getFailingPutBytes(), packSizeLimit.getRefusedBytes());
   }
 
   private void runWarmer() {
