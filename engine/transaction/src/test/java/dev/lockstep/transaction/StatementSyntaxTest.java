@@ -3,9 +3,12 @@ package dev.lockstep.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StatementSyntaxTest extends WarehouseTestBase {
   @Test
@@ -82,5 +85,50 @@ class StatementSyntaxTest extends WarehouseTestBase {
 
     assertThat(warehouse.query("SELECT trips FROM fleet.vehicles WHERE id = 99"))
         .containsExactly("4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE fleet.t SET tags = unnest(string_split(tags, ','))",
+        "UPDATE fleet.t SET tags = upper(regexp_split_to_table(tags, ',')) WHERE id < 3",
+        "UPDATE fleet.t SET tags = unlist([]) WHERE id % 2 = 1",
+        "UPDATE fleet.vehicles SET trips = generate_subscripts([], 1)",
+        "INSERT INTO fleet.vehicles (id) VALUES (1) ON CONFLICT DO UPDATE SET trips = unnest([])"
+      })
+  void refusesUnnestInAnAssignment(String sql) {
+    warehouse.execute(
+        "CREATE TABLE fleet.t (id INTEGER, tags TEXT)",
+        "INSERT INTO fleet.t VALUES (1, NULL), (2, 'a,b'), (3, 'c')");
+
+    warehouse
+        .assertRefused(ErrorCode.INVALID_SQL, () -> warehouse.execute(sql))
+        .contains("only in a subquery");
+  }
+
+  @Test
+  void acceptsAWindowFunctionAndUnnestInASubqueryOfAnAssignment() {
+    warehouse.execute(
+        "CREATE TABLE fleet.t (id INTEGER, tags TEXT)",
+        "INSERT INTO fleet.t VALUES (10, 'a,b'), (20, 'c')",
+        "UPDATE fleet.t SET id = row_number() OVER (ORDER BY id),"
+            + " tags = (SELECT max(tag) FROM unnest(string_split(tags, ',')) u(tag))");
+
+    assertThat(readTable("fleet.t")).containsExactly("1|b", "2|c");
+  }
+
+  @Test
+  void mergesOnASourceColumnThatIsNamedLikeAKeyword() {
+    warehouse.execute(
+        "CREATE TABLE fleet.t (day DATE, total INTEGER)",
+        "INSERT INTO fleet.t VALUES ('1999-01-01', 1)");
+
+    warehouse.execute(
+        """
+        MERGE INTO fleet.t USING (SELECT DATE '1999-01-01' AS "Current_Date") s
+        ON t.day = current_date
+        WHEN MATCHED THEN UPDATE SET total = 6 WHEN NOT MATCHED THEN INSERT (total) VALUES (5)""");
+
+    assertThat(readTable("fleet.t")).containsExactly("1999-01-01|6");
   }
 }

@@ -132,6 +132,15 @@ record ChangeQuery(BoundTable table, Target target, ValueOrigins origins, boolea
   }
 
   Map<Column, String> bindAssignments(List<Assignment> assignments) {
+    // The select list would accept unnest, which drops or repeats the row.
+    for (Assignment assignment : assignments) {
+      if (assignment.value().hasUnnestCall()) {
+        throw new LockstepException(
+            ErrorCode.INVALID_SQL,
+            "table %s: the value of column '%s' can call unnest or another set-returning function only in a subquery"
+                .formatted(table.name(), assignment.column()));
+      }
+    }
     return bindValues(
         resolveColumns(assignments.stream().map(Assignment::column).toList()),
         assignments.stream().map(Assignment::value).toList());

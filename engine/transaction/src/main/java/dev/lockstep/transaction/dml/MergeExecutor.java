@@ -12,7 +12,9 @@ import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.query.sql.ConstantFolder;
 import dev.lockstep.sql.ResultColumn;
+import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.transaction.sql.DmlStatement.CopySourceRow;
 import dev.lockstep.transaction.sql.DmlStatement.DeleteRow;
 import dev.lockstep.transaction.sql.DmlStatement.DoNothing;
@@ -137,21 +139,22 @@ final class MergeExecutor {
     List<Filter> filters = new ArrayList<>();
     for (WhenClause clause : merge.clauses()) {
       if (clause.matchKind() == MatchKind.NOT_MATCHED_BY_SOURCE) {
-        filters.add(deriveFilter(merge, clause.condition()));
+        filters.add(deriveFilter(merge, clause.condition(), sourceColumns));
       }
     }
     if (!filters.contains(Filter.all())) {
       filters.add(
           Filter.and(
               List.of(
-                  deriveFilter(merge, merge.condition()),
+                  deriveFilter(merge, merge.condition(), sourceColumns),
                   computeJoinFilter(merge, sourceColumns))));
     }
     return Filter.or(filters);
   }
 
   /** Returns the operands of {@code condition} that compare the target with constants. */
-  private Filter deriveFilter(Merge merge, @Nullable SqlFragment condition) {
+  private Filter deriveFilter(
+      Merge merge, @Nullable SqlFragment condition, List<ResultColumn> sourceColumns) {
     if (condition == null || merge.hasDuplicateName()) {
       return Filter.all();
     }
@@ -162,14 +165,19 @@ final class MergeExecutor {
             .filter(
                 operand ->
                     operand.tokens().stream()
-                        .noneMatch(
-                            token ->
-                                token.isIdentifier()
-                                    && Ascii.equalsIgnoreCase(
-                                        token.getUnquotedText(), merge.sourceAlias())))
+                        .noneMatch(token -> mayNameSource(token, merge, sourceColumns)))
             .flatMap(operand -> session.bindPredicate(visibleName, operand.toString()).stream())
             .map(RowPredicate::filter)
             .toList());
+  }
+
+  /** A source column takes precedence over a keyword such as current_date, which is a constant. */
+  private static boolean mayNameSource(Token token, Merge merge, List<ResultColumn> sourceColumns) {
+    return (token.isIdentifier()
+            && Ascii.equalsIgnoreCase(token.getUnquotedText(), merge.sourceAlias()))
+        || (ConstantFolder.isSessionKeyword(token)
+            && sourceColumns.stream()
+                .anyMatch(column -> Ascii.equalsIgnoreCase(column.name(), token.text())));
   }
 
   private Filter computeJoinFilter(Merge merge, List<ResultColumn> sourceColumns) {

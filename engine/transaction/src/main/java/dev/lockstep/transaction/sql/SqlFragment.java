@@ -10,6 +10,7 @@ import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -69,14 +70,25 @@ public record SqlFragment(List<Token> tokens) {
 
   /** Returns whether the fragment has an unnest or a window function outside its subqueries. */
   public boolean hasUnnestOrWindowCall() {
+    return hasUnnestCall()
+        || matchesOutsideSubqueries(
+            index -> isAt(tokens, index, "OVER") && isAt(tokens, index - 1, ")"));
+  }
+
+  /** Returns whether the fragment has an unnest outside its subqueries. */
+  public boolean hasUnnestCall() {
+    return matchesOutsideSubqueries(
+        index ->
+            isAt(tokens, index + 1, "(")
+                && UNNEST_FUNCTIONS.contains(ColumnTracer.getName(tokens.get(index))));
+  }
+
+  private boolean matchesOutsideSubqueries(IntPredicate matchesAtIndex) {
     int index = 0;
     while (index < tokens.size()) {
       if (isAt(tokens, index, "(") && isQuery(ColumnTracer.getContent(tokens, index))) {
         index = ColumnTracer.findEnd(tokens, index);
-      } else if (isAt(tokens, index, "OVER") && isAt(tokens, index - 1, ")")) {
-        return true;
-      } else if (isAt(tokens, index + 1, "(")
-          && UNNEST_FUNCTIONS.contains(ColumnTracer.getName(tokens.get(index)))) {
+      } else if (matchesAtIndex.test(index)) {
         return true;
       } else {
         index++;
