@@ -77,6 +77,12 @@ public interface InternalSession extends AutoCloseable {
   String bindSelect(String sql, List<? extends @Nullable Object> parameters);
 
   /**
+   * Returns whether an untrusted SELECT or one of its views calls a random function or draws a
+   * sample. It does not count as a {@link #bindSelect}.
+   */
+  boolean hasRandomValue(String sql);
+
+  /**
    * Lets later {@link #bindSelect} calls read the temporary table or view {@code name}, which this
    * session created, by that unqualified name.
    */

@@ -4,9 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The clock and volatile expressions have one value, however many queries a write takes. */
 class SingleEvaluationTest extends WarehouseTestBase {
+  private static final String MERGE_ON_SUBQUERY =
+      """
+      MERGE INTO fleet.jobs USING (SELECT range AS n, random() FROM range(200)) s
+      ON id = n AND n IN (SELECT id FROM %s)
+      WHEN MATCHED THEN UPDATE SET state = 1 WHEN NOT MATCHED THEN INSERT VALUES (n, 1)""";
+
   @Test
   void givesAllStatementsOfACommitOneClockValue() {
     warehouse.execute(
@@ -50,6 +58,40 @@ class SingleEvaluationTest extends WarehouseTestBase {
                     "MERGE INTO fleet.vehicles USING range(9) s(n) ON id = n AND random() < 0.5"
                         + " WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT (id) VALUES (n)"))
         .contains("ON condition");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fleet.picked", "fleet.jobs TABLESAMPLE BERNOULLI (50 PERCENT)"})
+  void refusesARandomSubqueryInAJoinConditionThatSeveralClausesShare(String relation) {
+    createJobs();
+    warehouse.execute("CREATE VIEW fleet.picked AS FROM fleet.jobs WHERE random() < 0.5");
+
+    warehouse
+        .assertRefused(
+            ErrorCode.INVALID_SQL, () -> warehouse.execute(MERGE_ON_SUBQUERY.formatted(relation)))
+        .contains("ON condition");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "picked AS (FROM fleet.jobs WHERE random() < 0.5)",
+        "picked AS NOT MATERIALIZED (FROM fleet.jobs WHERE random() < 0.5)",
+        "a AS NOT MATERIALIZED (FROM fleet.jobs USING SAMPLE 99), picked AS NOT MATERIALIZED (FROM a)",
+        "a AS (SELECT random()), picked AS (FROM fleet.jobs WHERE id < 99 + lockstep_version())"
+      })
+  void appliesEachSourceRowOnceIfTheJoinConditionReadsACte(String ctes) {
+    createJobs();
+
+    warehouse.execute("WITH " + ctes + " " + MERGE_ON_SUBQUERY.formatted("picked"));
+
+    assertThat(
+            warehouse.query("SELECT count(*), count(DISTINCT id) FROM fleet.jobs WHERE state = 1"))
+        .containsExactly("200|200");
+  }
+
+  private void createJobs() {
+    warehouse.execute("CREATE TABLE fleet.jobs AS SELECT range AS id, 0 AS state FROM range(200)");
   }
 
   @Test

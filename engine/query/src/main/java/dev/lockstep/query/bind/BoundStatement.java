@@ -14,6 +14,7 @@ import java.util.Set;
  * @param relationNames the tables and views that it names
  * @param deterministic whether its text and the content of {@code scans} determine its result
  * @param hasVolatileValue whether it can differ between runs with the same rows and {@code now()}
+ * @param hasRandomValue whether it calls a random function or draws a sample
  * @param readsNow whether it depends on {@code now()}
  * @param hasRandomFilter whether an ON condition calls a random function; the optimizer would move
  *     it to one side of the join
@@ -27,6 +28,7 @@ public record BoundStatement(
     Set<TableName> relationNames,
     boolean deterministic,
     boolean hasVolatileValue,
+    boolean hasRandomValue,
     boolean readsNow,
     boolean hasRandomFilter,
     boolean hasSortedWindow,
@@ -61,6 +63,7 @@ public record BoundStatement(
         relationNames,
         deterministic,
         hasVolatileValue,
+        hasRandomValue,
         readsNow,
         hasRandomFilter,
         hasSortedWindow,

@@ -36,6 +36,7 @@ final class Findings {
   private final Deque<TableName> openViews;
   private final LongConsumer expansionListener;
   private boolean hasVolatileValue;
+  private boolean hasRandomValue;
   private boolean readsNow;
   private boolean hasRandomFilter;
   private boolean hasSortedWindow;
@@ -61,6 +62,7 @@ final class Findings {
   void addTemplate(Template template, Arguments arguments) {
     deterministic &= template.deterministic();
     hasVolatileValue |= template.hasVolatileValue();
+    hasRandomValue |= template.hasRandomValue();
     readsNow |= template.readsNow();
     hasRandomFilter |= template.hasRandomFilter();
     hasSortedWindow |= template.hasSortedWindow();
@@ -132,6 +134,7 @@ final class Findings {
         names,
         deterministic,
         hasVolatileValue,
+        hasRandomValue,
         readsNow,
         hasRandomFilter,
         hasSortedWindow,

@@ -125,6 +125,12 @@ final class Session implements InternalSession {
   }
 
   @Override
+  public boolean hasRandomValue(String sql) {
+    execution.limitHeap();
+    return binder.bind(binder.parse(sql), List.of()).hasRandomValue();
+  }
+
+  @Override
   public void exposeRelation(String name) {
     binder.exposeRelation(name);
   }

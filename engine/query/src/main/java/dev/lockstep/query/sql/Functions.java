@@ -112,6 +112,11 @@ public final class Functions {
     return hasVolatileValue(node) && !SessionValue.isTransactionTime(node);
   }
 
+  /** Returns whether {@code node} itself can differ between two evaluations in one statement. */
+  static boolean hasRandomValue(JsonNode node) {
+    return isRandom(Ast.getFunctionName(node)) || node.hasNonNull("sample");
+  }
+
   public static boolean isRandom(String name) {
     return RANDOM.contains(name);
   }

@@ -9,6 +9,7 @@ import java.util.Optional;
  *
  * @param deterministic whether equal arguments and table contents give an equal result
  * @param hasVolatileValue whether it can differ between runs with the same rows and {@code now()}
+ * @param hasRandomValue whether it calls a random function or draws a sample
  * @param readsNow whether it depends on {@code now()}
  * @param hasRandomFilter whether an ON condition calls a random function
  * @param hasSortedWindow whether it has one of the {@link SortedWindows}
@@ -27,6 +28,7 @@ public record Template(
     int parameterCount,
     boolean deterministic,
     boolean hasVolatileValue,
+    boolean hasRandomValue,
     boolean readsNow,
     boolean hasRandomFilter,
     boolean hasSortedWindow,
@@ -46,6 +48,7 @@ public record Template(
         parameterCount,
         deterministic,
         hasVolatileValue,
+        hasRandomValue,
         readsNow,
         hasRandomFilter,
         hasSortedWindow,

@@ -33,6 +33,7 @@ final class TemplateCompiler {
     ShowStatements.rewrite(execution, query);
     boolean deterministic = !Ast.containsNode(query, Functions::isVolatile);
     boolean hasVolatileValue = Ast.containsNode(query, Functions::hasUnrepeatableValue);
+    boolean hasRandomValue = Ast.containsNode(query, Functions::hasRandomValue);
     boolean readsNow = Ast.containsNode(query, SessionValue::isTransactionTime);
     SessionKeywords keywords = SessionKeywords.find(query);
     EmptyAggregates emptyAggregates = new EmptyAggregates(query);
@@ -87,6 +88,7 @@ final class TemplateCompiler {
         parameterCount,
         deterministic,
         hasVolatileValue,
+        hasRandomValue,
         readsNow,
         hasRandomJoin,
         Ast.containsNode(query, SortedWindows::appliesTo),

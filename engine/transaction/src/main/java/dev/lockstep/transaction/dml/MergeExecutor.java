@@ -104,11 +104,8 @@ final class MergeExecutor {
     if (selects.isEmpty()) {
       return 0;
     }
-    if (selects.size() > 1 && merge.condition() != null && merge.condition().hasRandomCall()) {
-      throw new LockstepException(
-          ErrorCode.INVALID_SQL,
-          "table %s: the ON condition of a MERGE with several clauses cannot call a random function; call it in the source or in a WHEN condition"
-              .formatted(query.table().name()));
+    if (selects.size() > 1 && merge.condition() != null) {
+      with = storeRandomCtes(with, merge.condition(), target + " JOIN " + source);
     }
     String changes =
         session.bindSelect(ChangeQuery.addWithClause(with, String.join(" UNION ALL ", selects)));
@@ -124,6 +121,35 @@ final class MergeExecutor {
               e)
           : e;
     }
+  }
+
+  /**
+   * Each join evaluates the ON {@code condition} again, and all must find the same matches. Stores
+   * the CTEs of a random condition, and refuses one that is random even then.
+   */
+  private @Nullable WithClause storeRandomCtes(
+      @Nullable WithClause with, SqlFragment condition, String tables) {
+    if (!isRandom(with, condition, tables)) {
+      return with;
+    }
+    WithClause stored =
+        SharedCtes.storeShared(session, with, List.of(condition), List.of(condition));
+    if (isRandom(stored, condition, tables)) {
+      throw new LockstepException(
+          ErrorCode.INVALID_SQL,
+          "table %s: the ON condition of a MERGE with several clauses cannot call a random function or draw a sample, even through a view; move it to the source, a CTE or a WHEN condition"
+              .formatted(query.table().name()));
+    }
+    return stored;
+  }
+
+  private boolean isRandom(@Nullable WithClause with, SqlFragment condition, String tables) {
+    return condition.hasRandomCall()
+        || (condition.mayHaveSubquery()
+            && session.hasRandomValue(
+                ChangeQuery.addWithClause(
+                    SharedCtes.retainReadCtes(with, condition),
+                    "SELECT 1 FROM %s ON (%s)".formatted(tables, condition))));
   }
 
   private static List<SqlFragment> listClauseFragments(Merge merge) {

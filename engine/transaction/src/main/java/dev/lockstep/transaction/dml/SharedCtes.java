@@ -35,17 +35,28 @@ final class SharedCtes {
       ctes.add(cte);
       if (shared.contains(Identifiers.normalize(cte.name()))) {
         String name = Identifiers.quote(cte.name());
-        String table = "lockstep_cte_" + ctes.size();
-        session.createTemporaryTable(
-            table,
-            session.bindSelect(
-                new WithClause(with.isRecursive(), ctes) + " SELECT * FROM " + name));
-        SqlFragment definition =
-            SqlFragment.parse("%s AS (FROM %s)".formatted(name, session.exposeRelation(table)));
+        String copy =
+            session.exposeCopy(
+                session.bindSelect(
+                    new WithClause(with.isRecursive(), ctes) + " SELECT * FROM " + name));
+        SqlFragment definition = SqlFragment.parse("%s AS (FROM %s)".formatted(name, copy));
         ctes.set(ctes.size() - 1, new WithClause.Cte(cte.name(), definition));
       }
     }
     return new WithClause(with.isRecursive(), ctes);
+  }
+
+  /** Returns {@code with} without the CTEs that {@code fragment} cannot read. */
+  static @Nullable WithClause retainReadCtes(@Nullable WithClause with, SqlFragment fragment) {
+    if (with == null) {
+      return null;
+    }
+    Set<String> names = findNames(with, List.of(fragment));
+    List<WithClause.Cte> ctes =
+        with.ctes().stream()
+            .filter(cte -> names.contains(Identifiers.normalize(cte.name())))
+            .toList();
+    return ctes.isEmpty() ? null : new WithClause(with.isRecursive(), ctes);
   }
 
   /** Returns a superset of the names of the CTEs that {@code fragments} read, also indirectly. */

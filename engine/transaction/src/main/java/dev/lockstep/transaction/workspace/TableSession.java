@@ -81,6 +81,11 @@ public final class TableSession implements AutoCloseable {
     return relation;
   }
 
+  /** See {@link InternalSession#hasRandomValue}. */
+  public boolean hasRandomValue(String sql) {
+    return session.hasRandomValue(sql);
+  }
+
   /** Translates a condition in which the table has the name {@code visibleName}, if possible. */
   public Optional<RowPredicate> bindPredicate(TableName visibleName, String condition) {
     return session.bindPredicate(visibleName, table.schema(), condition);
@@ -203,6 +208,13 @@ public final class TableSession implements AutoCloseable {
     session.execute("CREATE TEMP VIEW %s AS SELECT * FROM %s".formatted(name, relation));
     session.exposeRelation(name);
     return name;
+  }
+
+  /** Like {@link #exposeRelation}, but evaluates {@code relation} once. */
+  public String exposeCopy(String relation) {
+    String name = "lockstep_copy_" + nameCount++;
+    createTemporaryTable(name, relation);
+    return exposeRelation(name);
   }
 
   /**
