@@ -55,7 +55,7 @@ public final class ChildMain {
     // Both need Linux's library, and one needs /proc. A failure here would fail every statement.
     if ("Linux".equals(System.getProperty("os.name"))) {
       SpillTags.interceptFileAccess();
-      ClusteredAggregation.disableClustering();
+      DisabledFunctions.patchLibrary();
     }
     Thread.ofPlatform()
         .name("memory")
