@@ -13,4 +13,4 @@
 
 **Cost.** The sessions' memory holds fewer short statements.
 
-**Tests.** `SessionResourceTest.boundsPreparedCleanupStatementsWhileSessionMemoryIsFull` and `NamedObjectsTest.refusesManySmallStatementsBeforeTheyFillTheHeap`.
+**Tests.** `SessionResourceTest.boundsPreparedCleanupStatementsWhileSessionMemoryIsFull` and `NamedObjectsTest.chargesShortStatementsForTheirObjects`.

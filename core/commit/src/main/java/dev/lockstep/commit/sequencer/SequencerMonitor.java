@@ -83,6 +83,9 @@ final class SequencerMonitor {
   /** Present while every probe has given a reason to replace the sequencer. */
   private @Nullable Outage failure;
 
+  /** The latest {@link #failure} during which a slow write of this node has succeeded. */
+  private @Nullable Outage failureWithOwnWrite;
+
   /** The epoch whose holder answered the previous probe, or 0. */
   private long connectedEpoch;
 
@@ -131,10 +134,7 @@ final class SequencerMonitor {
             || ownVote == Vote.REPLACE;
     boolean isFailing = hasLostStore || (suspectedEpoch == lease.epoch() && hasMajority(lease));
     failure = continueOutage(failure, isFailing, lease.epoch(), LASTING_FAILURE_TIMEOUT);
-    if (failure == null
-        || !(failure.timeout().hasPassed()
-            ? storeProbe.isStoreWritable()
-            : storeProbe.isStoreResponsive())) {
+    if (failure == null || !canReplace(failure)) {
       return Optional.empty();
     }
     if (resignationPolicy.isInBackoff()) {
@@ -149,6 +149,20 @@ final class SequencerMonitor {
         lease.holder().name(),
         hasLostStore ? "cannot reach the store" : "is unreachable");
     return Optional.of(lease);
+  }
+
+  private boolean canReplace(Outage current) {
+    if (!current.timeout().hasPassed()) {
+      return storeProbe.isStoreResponsive();
+    }
+    if (current.equals(failureWithOwnWrite)) {
+      return true;
+    }
+    // An outage of all nodes may have ended during this write, so the next probe decides.
+    if (storeProbe.isStoreWritable()) {
+      failureWithOwnWrite = current;
+    }
+    return false;
   }
 
   /** A standby that is always refused, or that can connect again, deposes nobody by this rule. */

@@ -31,6 +31,18 @@ class NamedObjectsTest {
   }
 
   @Test
+  void chargesShortStatementsForTheirObjects() {
+    MemoryBudget budget = new MemoryBudget(HEAP_BYTES);
+    NamedObjects objects = new NamedObjects(budget.openSessionLease());
+
+    for (int index = 0; index < 1_000; index++) {
+      objects.addStatement("s" + index, null, 20, /* freesMemory= */ index % 2 == 0);
+    }
+
+    assertThat(budget.getUsedBytes()).isGreaterThan(1_000 * 200);
+  }
+
+  @Test
   void refusesManySmallStatementsBeforeTheyFillTheHeap() {
     MemoryBudget budget = new MemoryBudget(HEAP_BYTES);
     NamedObjects objects = new NamedObjects(budget.openSessionLease());
