@@ -18,9 +18,11 @@ The [key](../postgres-numeric.md) of a numeric has 64 decimals.
 ## Fix
 
 An operator compares the texts of two such values, if neither has passed through a key. If a constant or parameter is within 2e-64 of 0 or of another one, the key of each number that is computed from it is exact, or the statement fails with `0A000`.
-So is the key of a number that is computed from a text, a JSON value or a float without a rounding function. A comparison with numbers of a fixed scale still takes the rounded key, for which it is exact.
+So is the key of a number that is computed from a text, a JSON value or a float without a rounding function or a product. A comparison with numbers of a fixed scale still takes the rounded key, for which it is exact.
 
 The check is a `SHIFT` by `0e-64`, which does nothing on a node of release 0.3.0. A new function would fail every such cast during a rolling upgrade.
+
+The check first covered products too, and refused `sum(x::numeric * x::numeric)` for a float near 1e-19 (asql-2, rank 3). That was found by an independent tester (a model), testing the SQL fixes. Products keep the rounded key again.
 
 ## Still open
 
@@ -34,4 +36,5 @@ A statement with such constants is also refused where their keys would have suff
 ## Test
 
 `NumericLimitsTest.distinguishesNumbersThatDifferAfterThe64thDecimal`, the first two cases of `refusesToCompareConstantsByTheirFirst64Decimals` and `refusesToRoundAConvertedTextOrFloatTo64Decimals` failed without their fixes. The last replaces an expected failure that asked for the exact groups.
+`sumsProductsOfConvertedFloats` covers the regression.
 `ordersProductsThatDifferAfterThe64thDecimal` is expected to fail.

@@ -15,6 +15,9 @@
 
 The Java executor already left text with a fraction to DuckDB when it needs an integer, so `code = 2` keeps its cached plan and its materialized views. A comparison with a `DECIMAL` runs in DuckDB.
 
+**Gaps of that fix (asql-4, rank 2).** Found by an independent tester (a model), testing the SQL fixes. If the probe that finds the operands' types did not bind, the statement silently kept its rounding. That happened when `GROUP BY` spelled an unrelated equality in another case or with another qualifier. `COLUMNS(*) = 2` and `code.nullif(2)` got no cast either.
+Names are now compared without case, an equality with a string literal is not probed, and the method call is expanded. A probe that still does not bind, and `COLUMNS` over text and other types, are refused if the statement converts text to a number. `comparesByTheExactValueInOtherSpellings` and `refusesAComparisonThatItCannotRewrite` in `ComparedTextTest` failed before.
+
 **Earlier attempt.** The same casts without `USING` and `nullif` were not kept, since cases of `JsonComparisonTest` asserted that `'1.4'` equals 1. They showed that plain text is neither refused nor compared as a `DOUBLE`, and now show that with `'1.0'` and `'1.00000000000000001'`.
 
 **Cost.** A statement with text and an equality is planned once more, unless its Java plan is cached. In DuckDB, comparing 3 million texts takes about 160 ms instead of 44 ms. Text in hexadecimal or above 30 digits is a conversion error in such a comparison. A new materialized view must cast text that it compares with a `DECIMAL`.

@@ -18,3 +18,5 @@
 **Still open.** A text column after a number or a date is cast to that type, so `'1.5'` becomes 2. No type fits before the values are known, and a refusal would also hit text that holds integers.
 
 **Tests.** `CommonDecimalTypeTest.keepsTheLargestScaleInAPlainUnionBesideARecursion` failed without the fix, and `castsAStringLiteralInAPlainUnionOfARecursiveList` with the attempt. `NarrowingCastTest.keepsTheLastOperandOfAPlainUnion` covers other types and views; `keepsTheDecimalsOfATextColumn` is expected to fail.
+
+**Older views above such a view (asql-6, rank 2).** Found by an independent tester (a model), testing the SQL fixes. A view of the PostgreSQL port that was translated before the fix keeps the narrow type, so its `sum` is still cast to `BIGINT`. It must be created again, which is an upgrade step. Signatures record DuckDB's types before the widening, so they are equal for an old and a new translation, and no check can tell the two apart.

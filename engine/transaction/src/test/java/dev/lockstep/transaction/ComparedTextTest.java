@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** DuckDB would round a text column to the type of the number that it is compared with. */
@@ -24,6 +25,28 @@ class ComparedTextTest extends WarehouseTestBase {
         "CREATE TABLE fleet.n AS SELECT 2 AS code, 2::DECIMAL(9,2) AS amount",
         "INSERT INTO fleet.t VALUES (1, '1.5'), (2, '2')");
     warehouse.execute("INSERT INTO fleet.t VALUES (3, '2.004'), (4, '2.0'), (5, '07'), (6, NULL)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM fleet.t WHERE code = 2 GROUP BY id = 9 HAVING NOT (ID = 9)",
+        "SELECT count(*) FROM fleet.t JOIN (SELECT id, 'a' AS kind FROM fleet.t) u USING (id) JOIN (SELECT 'a' AS kind) v USING (kind) WHERE code = 2 AND v.kind <> 'b' GROUP BY kind = 'a' HAVING u.kind = 'a'",
+        "SELECT count(*) FROM fleet.t WHERE code.nullif(2) IS NULL AND id < 6",
+        "SELECT count(*) FROM fleet.t WHERE t.code.nullif(2) IS NULL AND id < 6"
+      })
+  void comparesByTheExactValueInOtherSpellings(String sql) {
+    assertThat(warehouse.query(sql)).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM fleet.t WHERE COLUMNS(*) = 2",
+        "SELECT count(*) FROM fleet.t JOIN (SELECT id FROM fleet.t) u USING (id) WHERE code = 2 AND u.id > 0 GROUP BY id = 9 HAVING NOT (t.id = 9)"
+      })
+  void refusesAComparisonThatItCannotRewrite(String sql) {
+    assertThatThrownBy(() -> warehouse.query(sql)).hasMessageContaining("cast the text");
   }
 
   @ParameterizedTest

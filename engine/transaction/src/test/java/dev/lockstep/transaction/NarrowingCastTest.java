@@ -38,6 +38,13 @@ class NarrowingCastTest extends WarehouseTestBase {
           lag(id, 1, 0.0) OVER () => 0
           lag(amount, 1, 0.5::DOUBLE) OVER () => 0.50
           lag(amount, 1, id) OVER () => 1.00
+          lead(day, 1, TIMESTAMP '9999-12-31') OVER () - 1 => 9999-12-30
+          lead(day, 1, TIMESTAMP '2026-03-01 00:00:00') OVER () - 1 => 2026-02-28
+          lead(day, 1, day + INTERVAL 2 DAY) OVER () - day => 2
+          lag(day, 1, day - INTERVAL '1 month') OVER () + 1 => 2025-12-02
+          lead(day, 1, day + INTERVAL 25 HOUR) OVER () => 2026-01-02T01:00
+          lead(day, 1, seen + INTERVAL 1 DAY) OVER () => 2026-01-02T10:30
+          lead(day, 1, TIMESTAMP '2026-03-01 00:00:01') OVER () => 2026-03-01T00:00:01
           lag(id, 1, 0.0) OVER () || ' ' || lag(id, 1, 0.5) OVER () || ' ' || lag(day, 1, '2026-02-02') OVER () => 0 0.5 2026-02-02
           """)
   void keepsTheDefaultOfLag(String expression, String expected) {

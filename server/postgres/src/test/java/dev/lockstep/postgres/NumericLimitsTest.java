@@ -84,6 +84,14 @@ class NumericLimitsTest extends EndpointTestBase {
   }
 
   @Test
+  void sumsProductsOfConvertedFloats() throws SQLException {
+    assertThat(
+            query(
+                "SELECT round(sum(x::numeric * x::numeric), 4) FROM (VALUES (1.23456789012345e-19::float8), (0.5)) v(x)"))
+        .containsExactly("0.2500");
+  }
+
+  @Test
   void multipliesFourQuotientsOfTexts() throws SQLException {
     assertThat(
             query(

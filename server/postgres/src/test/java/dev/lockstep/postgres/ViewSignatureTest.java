@@ -28,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After any DDL, a view means what it meant at its creation, or the DDL or the view fails. */
 class ViewSignatureTest extends EndpointTestBase {
@@ -272,6 +273,20 @@ class ViewSignatureTest extends EndpointTestBase {
     executeInEngine("ALTER TABLE r DROP COLUMN z");
 
     assertThatThrownBy(() -> queryInEngine("FROM v")).hasMessageContaining(LOST_MEANING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/view-null-test-omits-new-column.md",
+      withExceptions = SQLException.class)
+  void keepsItsNullTestOfAWholeRowBesideANewColumnOfThatName() throws SQLException {
+    execute("CREATE TABLE orders AS SELECT 1 AS id");
+    execute("CREATE TABLE customer AS SELECT 2 AS cid");
+    execute(
+        "CREATE VIEW v AS SELECT id FROM orders LEFT JOIN customer ON id = cid WHERE customer IS NULL");
+    execute("ALTER TABLE orders ADD COLUMN customer text");
+
+    assertThat(query("TABLE v")).containsExactly("1");
   }
 
   @ParameterizedTest

@@ -3,8 +3,11 @@ package dev.lockstep.query.bind;
 import static java.util.stream.Collectors.toCollection;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.query.sql.CommonTypeOperands.Column;
 import dev.lockstep.query.sql.TextJoinKeys.TextKey;
 import dev.lockstep.sql.lexer.Token;
 import java.util.List;
@@ -91,6 +94,17 @@ final class ComparedText {
         .formatted(
             ColumnType.MAX_DECIMAL_PRECISION,
             Math.max(scale, ColumnType.MAX_DECIMAL_PRECISION - digitCount));
+  }
+
+  /** Returns whether one operand, as {@code COLUMNS(*)}, stands for both text and another type. */
+  static boolean mixesTypes(List<Column> columns) {
+    return columns.stream().map(column -> isText(column.type())).distinct().count() > 1;
+  }
+
+  static LockstepException createError() {
+    return new LockstepException(
+        ErrorCode.INVALID_SQL,
+        "the statement could round text that it compares with a number; cast the text to a DECIMAL or an integer, or the number to text");
   }
 
   private static boolean isText(JsonNode type) {

@@ -122,7 +122,7 @@ final class DecimalScales {
             || !sql.equals(original)
             || textTargets.stream().anyMatch(DecimalScales::isDecimal);
     if (!textTargets.isEmpty()) {
-      sql = castOperands(sql, Rule.EQUALITY).orElse(sql);
+      sql = castOperands(sql, Rule.EQUALITY).orElseThrow(ComparedText::createError);
       Set<String> keyNames = ComparedText.listKeyNames(plans);
       if (!keyNames.isEmpty()) {
         sql = TextJoinKeys.guardKeys(execution, sql, keyNames, this::findTextKey);
@@ -169,6 +169,9 @@ final class DecimalScales {
       }
       Map<String, List<Column>> probed = new HashMap<>();
       collectOperands(plans, rule, probed);
+      if (rule == Rule.EQUALITY && probed.values().stream().anyMatch(ComparedText::mixesTypes)) {
+        break;
+      }
       // Until the types are stable, a cast can have the scale of an operand that was rounded. A
       // comparison has the same type with and without casts.
       if (rule == Rule.EQUALITY || probed.equals(columnsByMarker)) {

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 final class NarrowingCasts {
   private static final Pattern SYNTAX = Pattern.compile("(?i)RECURSIVE|\"?(lag|lead)\"?");
 
-  /** The decimals that a constant needs, as an additional field of its type. */
+  /** The decimals that a value needs, as an additional field of its type. */
   private static final String VALUE_SCALE = "value_scale";
 
   /** The decimals of a second that each type holds. */
@@ -39,6 +39,9 @@ final class NarrowingCasts {
           "TIMESTAMP", 6,
           "TIMESTAMP WITH TIME ZONE", 6,
           "TIMESTAMP_NS", 9);
+
+  private static final Pattern MIDNIGHT =
+      Pattern.compile("\\d{4}-\\d\\d?-\\d\\d?([ T]00:00(:00(\\.0+)?)?)?");
 
   private NarrowingCasts() {}
 
@@ -64,6 +67,9 @@ final class NarrowingCasts {
   /** Returns the type of {@code expression}. That of a constant such as 0.0 has its decimals. */
   static JsonNode getValueType(JsonNode expression) {
     JsonNode type = getType(expression);
+    if (isMidnight(expression)) {
+      return type.<ObjectNode>deepCopy().put(VALUE_SCALE, TIME_SCALES.get("DATE"));
+    }
     JsonNode constant =
         SerializedPlans.getName(expression).equals("__cast")
             ? expression.at("/children/0/value")
@@ -83,6 +89,22 @@ final class NarrowingCasts {
         .put(VALUE_SCALE, isFloat(type) ? scale : Math.min(scale, getScale(type)));
   }
 
+  /** Matches a TIMESTAMP literal at midnight, and a DATE plus or minus a constant of whole days. */
+  private static boolean isMidnight(JsonNode expression) {
+    if (!getId(getType(expression)).equals("TIMESTAMP")) {
+      return false;
+    }
+    JsonNode first = expression.at("/children/0");
+    return switch (SerializedPlans.getName(expression)) {
+      case "__cast" -> MIDNIGHT.matcher(first.at("/value/value").asText()).matches();
+      case "+", "-" ->
+          getId(getType(first)).equals("DATE")
+              && getId(expression.at("/children/1/value/type")).equals("INTERVAL")
+              && expression.at("/children/1/value/value/micros").asLong() == 0;
+      default -> false;
+    };
+  }
+
   private static boolean losesData(JsonNode source, JsonNode target) {
     String sourceId = getId(source);
     String targetId = getId(target);
@@ -92,7 +114,7 @@ final class NarrowingCasts {
           > getScale(target);
     }
     if (TIME_SCALES.containsKey(sourceId) && TIME_SCALES.containsKey(targetId)) {
-      return TIME_SCALES.get(sourceId) > TIME_SCALES.get(targetId);
+      return source.path(VALUE_SCALE).asInt(TIME_SCALES.get(sourceId)) > TIME_SCALES.get(targetId);
     }
     return (sourceId.equals("DOUBLE") && targetId.equals("FLOAT") && !source.has(VALUE_SCALE))
         || Streams.zip(

@@ -56,6 +56,7 @@ public final class CommonTypeOperands {
   private final Execution execution;
   private final Rule rule;
   private final ObjectNode query;
+  private final Runnable nameRestorer;
   private final List<Group> groups = new ArrayList<>();
   private final Map<List<Object>, Integer> groupIds = new HashMap<>();
   private final Map<String, JsonNode> templates = new HashMap<>();
@@ -67,6 +68,10 @@ public final class CommonTypeOperands {
     this.rule = rule;
     this.query = Ast.parse(execution, sql);
     Ast.listNodes(query).forEach(SetOperationKeys::replaceWithOrdinals);
+    this.nameRestorer = ValueRewriter.recordColumnNames(execution, query);
+    if (rule == Rule.EQUALITY) {
+      Ast.listNodes(query).forEach(ConvertedOperands::expandMethodCall);
+    }
     collectGroups(query, 0, Map.of());
   }
 
@@ -157,8 +162,10 @@ public final class CommonTypeOperands {
     JsonNode copy = expression.deepCopy();
     for (ObjectNode node : Ast.listNodes(copy)) {
       List<String> path = getPath(node);
-      if (path.size() > 1 && path.getFirst().equals(qualifiers.get(path.get(1)))) {
-        node.withArray("column_names").remove(0);
+      if (!path.isEmpty()) {
+        boolean hasSoleQualifier =
+            path.size() > 1 && path.getFirst().equals(qualifiers.get(path.get(1)));
+        path.stream().skip(hasSoleQualifier ? 1 : 0).forEach(node.putArray("column_names")::add);
       }
     }
     return Ast.listScalars(copy);
@@ -283,7 +290,6 @@ public final class CommonTypeOperands {
       Map<String, List<Column>> columnsByMarker,
       Function<List<JsonNode>, String> typeChooser,
       boolean isProbe) {
-    Runnable nameRestorer = ValueRewriter.recordColumnNames(execution, query);
     for (Group group : groups) {
       Map<Object, List<JsonNode>> typesByKey = new HashMap<>();
       for (Operand operand : group.operands) {

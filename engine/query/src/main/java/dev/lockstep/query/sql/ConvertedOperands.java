@@ -1,6 +1,7 @@
 package dev.lockstep.query.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -37,11 +38,30 @@ final class ConvertedOperands {
           "COMPARE_NOTEQUAL",
           "COMPARE_DISTINCT_FROM",
           "COMPARE_NOT_DISTINCT_FROM" ->
-          List.of(List.of(node.path("left"), node.path("right")));
+          // RoundedStrings handles a string literal.
+          isString(node.path("left")) || isString(node.path("right"))
+              ? List.of()
+              : List.of(List.of(node.path("left"), node.path("right")));
       case "COMPARE_IN", "COMPARE_NOT_IN" -> List.of(removeRepeatedTypes(node.path("children")));
       default ->
           Ast.getFunctionName(node).equals("nullif") ? List.of(listArguments(node)) : List.of();
     };
+  }
+
+  private static boolean isString(JsonNode operand) {
+    return operand.at("/literal/kind").asText().equals("STRING");
+  }
+
+  /** Turns {@code code.nullif(2)} into {@code nullif(code, 2)}, whose operands are both nodes. */
+  static void expandMethodCall(ObjectNode node) {
+    List<String> path = Ast.getTexts(node.at("/qualified_name/path"));
+    List<JsonNode> arguments = listArguments(node);
+    if (Ast.getFunctionName(node).equals("nullif") && path.size() > 1 && arguments.size() == 1) {
+      ObjectNode receiver = node.objectNode().put("class", "COLUMN_REF").put("type", "COLUMN_REF");
+      path.subList(0, path.size() - 1).forEach(receiver.putArray("column_names")::add);
+      Ast.replaceExpression(
+          node, Ast.createCall("nullif", List.of(receiver, arguments.getFirst())));
+    }
   }
 
   /** One integer of each length is enough in a long list, since DuckDB widens the others. */

@@ -75,9 +75,13 @@ public final class Numerics {
   }
 
   static Expression fromText(Expression text) {
-    // A product of four quotients has 80 decimals, and must keep working with a rounded key.
+    // A product of four quotients or floats can have 80 decimals, and must work with a rounded key.
     String sql = text.getSql();
-    return createKey(text, CONVERSION.matcher(sql).find() && !Scales.mayBeRounded(sql));
+    return createKey(
+        text,
+        CONVERSION.matcher(sql).find()
+            && !Scales.mayBeRounded(sql)
+            && !sql.contains(NumericFunction.MULTIPLY.getSqlName() + "("));
   }
 
   /**
