@@ -62,6 +62,19 @@ class QuotaLimiterTest {
   }
 
   @Test
+  void admitsOnlyOneCancellationAboveTheStatementLimit() {
+    Quota quota = new Quota("tenant:7", null, 1L);
+    QuotaLimiter limiter = new QuotaLimiter(_ -> quota, () -> nanos);
+    TenantShare tenant = new TenantShares(() -> nanos).getShare(quota.subject());
+
+    try (var _ = limiter.admitPage(tenant);
+        var _ = limiter.admitPage(tenant, Enforcement.CANCELLATION)) {
+      assertThatThrownBy(() -> limiter.admitPage(tenant, Enforcement.CANCELLATION))
+          .hasMessageContaining("concurrent_statements=1");
+    }
+  }
+
+  @Test
   void admitsOneBurstAndThenTheRateOfTheQuota() {
     Quota quota = new Quota("tenant:7", 0.5, null);
     QuotaLimiter limiter = new QuotaLimiter(_ -> quota, () -> nanos);
