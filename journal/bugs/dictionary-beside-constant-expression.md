@@ -8,7 +8,7 @@
 ## Symptom
 
 `INSERT INTO totals SELECT sum(CASE WHEN n > coalesce($1, 0) THEN 1 ELSE 0 END) FROM f WHERE id % 10 = 0` on 3 million rows stored 204,263 instead of 149,247, on both ports.
-Queries that fall back were wrong too. Other shapes gave `INTERNAL`, and with strings the process can crash.
+Queries that fall back were wrong too. Other shapes gave `INTERNAL` or crashed the process. Release 0.3.0 has the defect.
 
 ## Cause
 
@@ -43,7 +43,7 @@ A function that cannot fail now runs for each row of a dictionary column. Plain 
 | `regexp_matches(s, 'pattern')` | 485, 637, 731 | 523, 603, 532 |
 | `GROUP BY date_trunc('month', t)` | 708, 861, 1,023 | 738, 1,001, 701 |
 
-The Java executor is not affected. The patch was run only on x86-64. For AArch64, its address and instructions were checked against the library. Other systems than Linux, which are not tested, keep the defect.
+The Java executor is not affected. The patch was run only on x86-64. For AArch64, its address and instructions were checked against the library. Other systems than Linux, which are not tested, keep the defect, and so does the plain DuckDB that tests use as a reference.
 
 ## Tests
 
