@@ -16,6 +16,7 @@ import dev.lockstep.duckdb.Execution;
 import dev.lockstep.query.sql.CommonTypeOperands;
 import dev.lockstep.query.sql.CommonTypeOperands.Column;
 import dev.lockstep.query.sql.CommonTypeOperands.Rule;
+import dev.lockstep.query.sql.ListExtremes;
 import dev.lockstep.query.sql.NumericStrings;
 import dev.lockstep.query.sql.TextJoinKeys;
 import dev.lockstep.sql.lexer.Lexer;
@@ -36,7 +37,8 @@ import java.util.regex.Pattern;
  * Keeps the decimals of values whose common type would need more than 38 digits. DuckDB gives up
  * the scale there, so that 0.001 beside a sum of cents becomes 0.00. With the largest scale, a
  * value is either exact or an overflow error. {@link RoundedStrings} get their own scale first, and
- * {@link NarrowingCasts} and {@link ComparedText} get wider types.
+ * {@link NarrowingCasts} and {@link ComparedText} get wider types. The same plans show {@link
+ * DefectivePlans}.
  */
 final class DecimalScales {
   private static final int MAX_PRECISION = 38;
@@ -83,7 +85,8 @@ final class DecimalScales {
     JsonNode plans = scales.readPlans(_ -> sql);
     return findLoss(plans).isPresent()
         || !scales.findRoundedStrings(sql, plans).isEmpty()
-        || !ComparedText.listTargetTypes(plans).isEmpty();
+        || !ComparedText.listTargetTypes(plans).isEmpty()
+        || scales.hasConstantIntervalExtreme(sql);
   }
 
   private Widened rewriteStatement(BoundStatement.Renderer statement) {
@@ -91,6 +94,7 @@ final class DecimalScales {
     if (plans.isEmpty()) {
       return new Widened(statement, false);
     }
+    DefectivePlans.checkOperators(plans);
     String original =
         exposedRelations.replaceRelations(
             statement.render(scan -> addRelation(subqueries -> subqueries.renderScan(scan))),
@@ -128,7 +132,20 @@ final class DecimalScales {
         sql = TextJoinKeys.guardKeys(execution, sql, keyNames, this::findTextKey);
       }
     }
+    // DuckDB also evaluates a constant call for the Java executor.
+    boolean hasConstantExtreme = hasConstantIntervalExtreme(sql);
+    if (hasConstantExtreme || DefectivePlans.hasIntervalExtreme(plans)) {
+      sql = ListExtremes.rewriteCalls(execution, sql);
+      needsDuckDb |= hasConstantExtreme;
+    }
     return new Widened(sql.equals(original) ? statement : createRenderer(sql), needsDuckDb);
+  }
+
+  private boolean hasConstantIntervalExtreme(String sql) {
+    return ListExtremes.selectConstantCalls(execution, sql)
+        .map(this::planProbe)
+        .filter(DefectivePlans::hasIntervalExtreme)
+        .isPresent();
   }
 
   private Optional<TextJoinKeys.TextKey> findTextKey(String probe) {
@@ -225,7 +242,8 @@ final class DecimalScales {
     if (tokens.stream().noneMatch(DecimalScales::isDecimalSyntax)) {
       return isShort
               && (ComparedText.mayOccurIn(tokens)
-                  || tokens.stream().anyMatch(NarrowingCasts::isSyntax))
+                  || tokens.stream().anyMatch(NarrowingCasts::isSyntax)
+                  || tokens.stream().anyMatch(DefectivePlans::isSyntax))
           ? serializePlansWithinLimits(tokens)
           : MissingNode.getInstance();
     }

@@ -10,7 +10,7 @@ import java.util.Set;
 /**
  * Keeps the one row of a correlated aggregation without input. DuckDB omits it unless it sees an
  * expression that can turn NULL into a value, and it does not look at an outer aggregate, a window,
- * a join or a union. A filter with IS NOT NULL or coalesce is such an expression.
+ * unnest, a join or a union. A filter with IS NOT NULL or coalesce is such an expression.
  */
 final class EmptyAggregates {
   /** A macro takes no filter. The other aggregate macros expand to a CASE, which suffices. */
@@ -62,7 +62,9 @@ final class EmptyAggregates {
   }
 
   private static boolean ignoresNull(JsonNode node) {
-    return Ast.hasClass(node, "WINDOW") || Ast.getText(node, "type").matches("COMPARE_(NOT_)?IN");
+    return Ast.hasClass(node, "WINDOW")
+        || Ast.getFunctionName(node).matches("unnest|unlist")
+        || Ast.getText(node, "type").matches("COMPARE_(NOT_)?IN");
   }
 
   boolean appliesTo(JsonNode node) {

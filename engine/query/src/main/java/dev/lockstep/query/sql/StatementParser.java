@@ -185,6 +185,7 @@ public final class StatementParser {
   private Template compileTemplate(
       Execution execution, String sql, String key, List<Literal> literals) {
     ObjectNode query = Ast.parse(execution, sql);
+    RepeatedWithClauses.checkClauses(sql, query);
     Slots slots = new Slots();
     Optional<ObjectNode> generalized =
         literals.isEmpty()

@@ -76,6 +76,7 @@ final class TemplateCompiler {
                         !usedTables.contains(table.node())))
             .toList();
     references.addShortNameSlots();
+    Ast.listNodes(query).forEach(AliasKeys::reorderKeys);
     Ast.listNodes(query).forEach(ImpliedJoinKeys::addKeys);
     Ast.listNodes(query).forEach(RandomFilters::rewriteFilters);
     boolean hasRandomJoin = Ast.containsNode(query, RandomFilters::hasRandomJoinCondition);
