@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.common.ErrorCode;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements that DuckDB gets wrong are right or refused, in a query and in a write. */
 class DuckDbDefectTest extends WarehouseTestBase {
@@ -79,5 +81,19 @@ class DuckDbDefectTest extends WarehouseTestBase {
         .assertRefused(
             ErrorCode.INVALID_SQL, () -> warehouse.execute("CREATE TABLE fleet.result AS " + query))
         .contains(message);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/median-of-large-decimals-is-inexact.md")
+  void computesExactMedianOfLargeDecimals() {
+    warehouse.execute(
+        "CREATE TABLE fleet.amounts (amount DECIMAL(18,2))",
+        "INSERT INTO fleet.amounts VALUES (90071992547409.97), (90071992547409.93)");
+
+    warehouse.execute("CREATE TABLE fleet.result AS SELECT median(amount) AS v FROM fleet.amounts");
+
+    assertThat(readTable("fleet.result"))
+        .isEqualTo(warehouse.query("SELECT 90071992547409.95"))
+        .isEqualTo(warehouse.query("SELECT median(amount) FROM fleet.amounts"));
   }
 }
