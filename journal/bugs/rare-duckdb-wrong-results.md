@@ -19,6 +19,7 @@
 | `ASOF RIGHT` and `ASOF FULL` joins never returned if a key had no left rows. | `fe9ee98b391` | Refused. |
 
 **Failed attempts.** Refusing `ASOF RIGHT` and `FULL` only with an equality: without one, they hang if the left side is empty. The setting `debug_asof_iejoin` fails on an integer column.
+Refusing all equal keys broke `SELECT code a, code b` with the sets `(a), (b)`, which are two keys.
 The binder evaluates a constant `least`, so the statement's plan lacks it; such calls get a probe of their own.
 
 **Cost.** The refused forms fail also for data on which they were right. A statement with `least`, `greatest`, `ASOF` or grouping sets is planned once more, and one with a constant `least` of intervals runs in DuckDB.

@@ -37,6 +37,7 @@ class DuckDbDefectTest extends WarehouseTestBase {
           4 | SELECT id % 2 AS id, 1 AS v FROM fleet.t GROUP BY 1, id
           2 | SELECT id % 2 AS v FROM fleet.t GROUP BY GROUPING SETS ((v), (v))
           2 | SELECT id % 2 AS v FROM fleet.t GROUP BY GROUPING SETS ((1), (1, started), ())
+          10 | SELECT id AS v, id AS w FROM fleet.t GROUP BY GROUPING SETS ((1), (w)) HAVING count(*) = 1
           210 | SELECT 42 AS v, id FROM fleet.t GROUP BY ROLLUP (1, 2)
           8 | SELECT count(id) AS v FROM fleet.t GROUP BY GROUPING SETS ((), ())
           12 | SELECT count(DISTINCT id) AS v FROM fleet.t GROUP BY GROUPING SETS ((), (), (id))

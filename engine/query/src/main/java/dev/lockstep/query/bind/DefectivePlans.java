@@ -39,8 +39,14 @@ final class DefectivePlans {
     for (JsonNode node : listNodes(plans)) {
       if (getName(node).equals("LOGICAL_ASOF_JOIN")) {
         checkAsOfJoin(node);
-      } else if (node.path("grouping_sets").size() > 1) {
-        checkGroupingSets(node);
+      } else if (getName(node).equals("LOGICAL_PROJECTION")) {
+        JsonNode input = node.at("/children/0");
+        while (!input.isMissingNode() && !getName(input).matches("LOGICAL_(PROJECTION|AGGR.*)")) {
+          input = input.at("/children/0");
+        }
+        if (input.path("grouping_sets").size() > 1) {
+          checkGroupingSets(input, node);
+        }
       }
     }
   }
@@ -63,7 +69,7 @@ final class DefectivePlans {
     }
   }
 
-  private static void checkGroupingSets(JsonNode aggregate) {
+  private static void checkGroupingSets(JsonNode aggregate, JsonNode projection) {
     JsonNode keys = aggregate.path("groups");
     if (keys.isEmpty()
         && aggregate
@@ -82,13 +88,25 @@ final class DefectivePlans {
         isRepeated = key.at("/value/value").asInt() == 42 && !key.has("query_location");
       } else {
         Integer earlierIndex = indexesByKey.putIfAbsent(removeSpelling(key), index);
-        isRepeated = earlierIndex != null && !occurTogether(aggregate, earlierIndex, index);
+        isRepeated =
+            earlierIndex != null
+                && !occurTogether(aggregate, earlierIndex, index)
+                && !(selectsColumn(projection, earlierIndex) && selectsColumn(projection, index));
       }
       if (isRepeated) {
         throw createError(
             "GROUPING SETS, ROLLUP or CUBE has one key in two spellings, such as its position and its alias; spell it the same way each time");
       }
     }
+  }
+
+  /** Two items of a select list are two keys, even if their expressions are equal. */
+  private static boolean selectsColumn(JsonNode projection, int columnIndex) {
+    return projection
+        .path("expressions")
+        .valueStream()
+        .anyMatch(
+            item -> getName(item).equals("BOUND_REF") && item.path("index").asInt() == columnIndex);
   }
 
   private static JsonNode removeSpelling(JsonNode expression) {
