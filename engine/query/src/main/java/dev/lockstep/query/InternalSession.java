@@ -100,6 +100,9 @@ public interface InternalSession extends AutoCloseable {
    */
   boolean hasVolatileValue();
 
+  /** Returns whether a {@link #bindSelect} so far has a whole row, a pattern, NATURAL or PIVOT. */
+  boolean mayReadUnwrittenNames();
+
   /** Returns whether a {@link #bindSelect} so far depends on {@code now()}. */
   boolean readsNow();
 

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each case has a read, a concurrent statement that changes its result, and one that does not. */
 class DefinitionConflictTest extends WarehouseTestBase {
@@ -48,6 +49,15 @@ class DefinitionConflictTest extends WarehouseTestBase {
           ALTER TABLE fleet.events DROP COLUMN IF EXISTS fuel \
             | TRUNCATE fleet.events | ALTER TABLE fleet.events ADD fuel INT \
             | the schema of fleet.events has changed
+          UPDATE fleet.vehicles v SET depot = to_json(v)::VARCHAR WHERE id = 1 \
+            | ALTER TABLE fleet.events ADD fuel INT | ALTER TABLE fleet.vehicles ADD fuel INT \
+            | the schema of fleet.vehicles has changed
+          MERGE INTO fleet.vehicles v USING range(2) s(n) ON id = n WHEN MATCHED THEN UPDATE SET depot = v::VARCHAR \
+            | ALTER TABLE fleet.events ADD fuel INT | ALTER TABLE fleet.vehicles ADD fuel INT \
+            | the schema of fleet.vehicles has changed
+          DELETE FROM fleet.vehicles WHERE COLUMNS(*) IS NOT NULL \
+            | ALTER TABLE fleet.events ADD fuel INT | ALTER TABLE fleet.vehicles ADD fuel INT \
+            | the schema of fleet.vehicles has changed
           DROP TABLE IF EXISTS fleet.a \
             | CREATE TABLE fleet.b (id INT) | CREATE TABLE fleet.a (id INT) | fleet.a already exists
           DROP VIEW IF EXISTS fleet.a \
@@ -112,6 +122,23 @@ class DefinitionConflictTest extends WarehouseTestBase {
           .assertRefused(ErrorCode.CONFLICT, () -> warehouse.commit(base, reads, WRITE))
           .contains(expected);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE fleet.vehicles SET depot = trim(depot) WHERE EXISTS (SELECT * FROM fleet.vehicles)",
+        "UPDATE fleet.vehicles v SET trips = v.id",
+        "INSERT INTO fleet.vehicles (id, depot) SELECT 99, s::VARCHAR FROM range(1) s(n)",
+        "INSERT INTO fleet.vehicles (id) VALUES (1) ON CONFLICT DO UPDATE SET trips = excluded.id",
+        """
+        MERGE INTO fleet.vehicles USING range(2) s(n) ON id = n
+        WHEN MATCHED AND n IN (SELECT 7) THEN DELETE WHEN MATCHED THEN UPDATE SET trips = 0"""
+      })
+  void commitsDespiteAnAddedColumnUnlessItReadsTheWholeRow(String sql) {
+    long version = warehouse.execute("ALTER TABLE fleet.vehicles ADD fuel INT");
+
+    assertThat(warehouse.commit(base, Operation.Sql.of(sql))).isEqualTo(version + 1);
   }
 
   @Test

@@ -109,6 +109,15 @@ class TransactionTest extends EndpointTestBase {
   }
 
   @Test
+  void refusesAWriteThatReadAWholeRowAfterAnAddedColumn() throws SQLException {
+    execute("CREATE TABLE documents (id INTEGER, body TEXT); INSERT INTO documents VALUES (1, '')");
+    execute("BEGIN; UPDATE documents SET body = to_json(documents)::TEXT");
+    execute(other, "ALTER TABLE documents ADD COLUMN fuel INTEGER");
+
+    assertSqlState("40001", () -> execute("COMMIT"));
+  }
+
+  @Test
   void renamesDespiteANewTableInAnotherDataset() throws SQLException {
     execute("CREATE SCHEMA unrelated");
     execute("BEGIN; ALTER TABLE events RENAME TO history");

@@ -15,6 +15,7 @@ import java.util.Set;
  * @param deterministic whether its text and the content of {@code scans} determine its result
  * @param hasVolatileValue whether it can differ between runs with the same rows and {@code now()}
  * @param hasRandomValue whether it calls a random function or draws a sample
+ * @param mayReadUnwrittenNames whether it can depend on a column that it neither names nor selects
  * @param readsNow whether it depends on {@code now()}
  * @param hasRandomFilter whether an ON condition calls a random function; the optimizer would move
  *     it to one side of the join
@@ -29,6 +30,7 @@ public record BoundStatement(
     boolean deterministic,
     boolean hasVolatileValue,
     boolean hasRandomValue,
+    boolean mayReadUnwrittenNames,
     boolean readsNow,
     boolean hasRandomFilter,
     boolean hasSortedWindow,
@@ -64,6 +66,7 @@ public record BoundStatement(
         deterministic,
         hasVolatileValue,
         hasRandomValue,
+        mayReadUnwrittenNames,
         readsNow,
         hasRandomFilter,
         hasSortedWindow,

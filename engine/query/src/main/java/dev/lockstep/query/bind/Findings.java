@@ -37,6 +37,7 @@ final class Findings {
   private final LongConsumer expansionListener;
   private boolean hasVolatileValue;
   private boolean hasRandomValue;
+  private boolean mayReadUnwrittenNames;
   private boolean readsNow;
   private boolean hasRandomFilter;
   private boolean hasSortedWindow;
@@ -63,6 +64,7 @@ final class Findings {
     deterministic &= template.deterministic();
     hasVolatileValue |= template.hasVolatileValue();
     hasRandomValue |= template.hasRandomValue();
+    mayReadUnwrittenNames |= template.mayReadUnwrittenNames();
     readsNow |= template.readsNow();
     hasRandomFilter |= template.hasRandomFilter();
     hasSortedWindow |= template.hasSortedWindow();
@@ -135,6 +137,7 @@ final class Findings {
         deterministic,
         hasVolatileValue,
         hasRandomValue,
+        mayReadUnwrittenNames,
         readsNow,
         hasRandomFilter,
         hasSortedWindow,

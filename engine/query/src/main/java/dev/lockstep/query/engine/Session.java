@@ -54,6 +54,7 @@ final class Session implements InternalSession {
   private boolean deterministic = true;
   private boolean bypassesLoadQueue;
   private boolean hasVolatileValue;
+  private boolean mayReadUnwrittenNames;
   private boolean readsNow;
 
   Session(Components components, QueryContext context, Workload workload) {
@@ -119,6 +120,7 @@ final class Session implements InternalSession {
     scans.addAll(statement.listTableScans());
     deterministic &= statement.deterministic();
     hasVolatileValue |= statement.hasVolatileValue();
+    mayReadUnwrittenNames |= statement.mayReadUnwrittenNames();
     readsNow |= statement.readsNow();
     statement.configureConnection(execution);
     return "(" + sources.renderStatement(statement, List.of()) + ")";
@@ -154,6 +156,11 @@ final class Session implements InternalSession {
   @Override
   public boolean hasVolatileValue() {
     return hasVolatileValue;
+  }
+
+  @Override
+  public boolean mayReadUnwrittenNames() {
+    return mayReadUnwrittenNames;
   }
 
   @Override

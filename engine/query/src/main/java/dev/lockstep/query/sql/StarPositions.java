@@ -51,7 +51,11 @@ public final class StarPositions {
    * NATURAL, PIVOT, a pattern or a whole row.
    */
   public static boolean mayReadUnwrittenNames(Execution execution, String sql) {
-    List<ObjectNode> nodes = Ast.listNodes(Ast.parse(execution, sql));
+    return mayReadUnwrittenNames(Ast.parse(execution, sql));
+  }
+
+  static boolean mayReadUnwrittenNames(JsonNode query) {
+    List<ObjectNode> nodes = Ast.listNodes(query);
     Set<JsonNode> selectedStars = Sets.newIdentityHashSet();
     nodes.stream()
         .flatMap(node -> node.path("select_list").valueStream())

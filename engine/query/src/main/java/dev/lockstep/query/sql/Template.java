@@ -10,6 +10,7 @@ import java.util.Optional;
  * @param deterministic whether equal arguments and table contents give an equal result
  * @param hasVolatileValue whether it can differ between runs with the same rows and {@code now()}
  * @param hasRandomValue whether it calls a random function or draws a sample
+ * @param mayReadUnwrittenNames whether it can depend on a column that it neither names nor selects
  * @param readsNow whether it depends on {@code now()}
  * @param hasRandomFilter whether an ON condition calls a random function
  * @param hasSortedWindow whether it has one of the {@link SortedWindows}
@@ -29,6 +30,7 @@ public record Template(
     boolean deterministic,
     boolean hasVolatileValue,
     boolean hasRandomValue,
+    boolean mayReadUnwrittenNames,
     boolean readsNow,
     boolean hasRandomFilter,
     boolean hasSortedWindow,
@@ -49,6 +51,7 @@ public record Template(
         deterministic,
         hasVolatileValue,
         hasRandomValue,
+        mayReadUnwrittenNames,
         readsNow,
         hasRandomFilter,
         hasSortedWindow,

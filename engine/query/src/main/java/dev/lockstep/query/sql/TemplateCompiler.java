@@ -26,14 +26,13 @@ final class TemplateCompiler {
   }
 
   Template compile(ObjectNode query) {
-    Allowlist.check(query);
-    Allowlist.checkIdentifiers(query);
-    ListQuantifiers.checkLists(query);
+    checkQuery(query);
     int parameterCount = addParameterSlots(query);
     ShowStatements.rewrite(execution, query);
     boolean deterministic = !Ast.containsNode(query, Functions::isVolatile);
     boolean hasVolatileValue = Ast.containsNode(query, Functions::hasUnrepeatableValue);
     boolean hasRandomValue = Ast.containsNode(query, Functions::hasRandomValue);
+    boolean mayReadUnwrittenNames = StarPositions.mayReadUnwrittenNames(query);
     boolean readsNow = Ast.containsNode(query, SessionValue::isTransactionTime);
     SessionKeywords keywords = SessionKeywords.find(query);
     EmptyAggregates emptyAggregates = new EmptyAggregates(query);
@@ -90,6 +89,7 @@ final class TemplateCompiler {
         deterministic,
         hasVolatileValue,
         hasRandomValue,
+        mayReadUnwrittenNames,
         readsNow,
         hasRandomJoin,
         Ast.containsNode(query, SortedWindows::appliesTo),
@@ -104,6 +104,12 @@ final class TemplateCompiler {
         RepeatedTotals.formatProbe(execution, query).map(slots::split),
         keywords,
         new SlotAnalysis(query, slots));
+  }
+
+  private static void checkQuery(ObjectNode query) {
+    Allowlist.check(query);
+    Allowlist.checkIdentifiers(query);
+    ListQuantifiers.checkLists(query);
   }
 
   private static boolean usesVariant(JsonNode node) {

@@ -83,6 +83,14 @@ final class ColumnUsage {
     relationsByRowSql.put(sql, relation);
   }
 
+  /** Returns whether a whole row so far can have the columns of the target {@code tablePath}. */
+  boolean mayHaveTargetRow(List<String> tablePath, String visibleName) {
+    boolean isSource =
+        storedRelations.stream().anyMatch(relation -> relation.tablePath().equals(tablePath));
+    return relationsByRowSql.values().stream()
+        .anyMatch(relation -> isSource || relation.name().equals(visibleName));
+  }
+
   /** Returns the table or view of the last whole row that has {@code rowSql}. */
   Optional<Relation> findStoredRelation(String rowSql) {
     return Optional.ofNullable(relationsByRowSql.get(rowSql)).filter(storedRelations::contains);

@@ -385,6 +385,10 @@ public final class Context {
     return environment.describeTarget(name);
   }
 
+  void recordSchemaRead(List<String> name) {
+    environment.recordSchemaRead(name);
+  }
+
   FloatArithmetic getFloatArithmetic() {
     return floatArithmetic;
   }

@@ -26,6 +26,7 @@ final class DmlParser {
   private final QueryParser queries;
   private final String keyword;
   private final String header;
+  private final List<String> targetPath;
   private final Relation target;
   private final Supplier<List<Column>> targetColumns;
 
@@ -48,6 +49,7 @@ final class DmlParser {
     List<String> name = context.resolveName(cursor.readQualifiedName());
     int start = cursor.getPosition();
     Supplier<List<Column>> columns = Suppliers.memoize(() -> context.describeTarget(name));
+    targetPath = name;
     targetColumns = columns;
     Relation table = new Relation(name.getLast(), () -> Context.convertColumns(columns.get()));
     boolean hasAlias =
@@ -66,6 +68,10 @@ final class DmlParser {
           case "delete" -> readSources("using") + expressions.readOptionalCondition("where");
           default -> readMerge();
         };
+    if (context.getColumnUsage().mayHaveTargetRow(targetPath, target.name())) {
+      // The translation lists the fields of the row, so the engine cannot detect this read.
+      context.recordSchemaRead(targetPath);
+    }
     return header + body + (cursor.isAt("returning") ? cursor.copyUntil(Set.of()) : "");
   }
 

@@ -38,6 +38,9 @@ public interface Environment {
   /** Like {@link #describeRelation}, for a table that the session needs only the right to write. */
   List<Column> describeTarget(List<String> name);
 
+  /** Records that the translation depends on the complete column list of the table {@code name}. */
+  void recordSchemaRead(List<String> name);
+
   /** Binds a query in DuckDB's dialect and returns its columns, or throws. */
   List<Column> describeQuery(String sql);
 

@@ -197,6 +197,9 @@ class TranslatorTest {
     }
 
     @Override
+    public void recordSchemaRead(List<String> name) {}
+
+    @Override
     public List<Column> describeQuery(String sql) {
       queries.add(sql);
       return List.of(new Column("result", SqlType.BIGINT));

@@ -82,8 +82,8 @@ final class ExactCasts {
             || BLOB_CONSTANT.matcher(value).matches()
             || isCastTo(value, "BLOB")
         ? value
-        : "list_transform([(%s)], lambda v: if(typeof(v) = 'VARCHAR', %s::BLOB, v::BLOB))[1]"
-            .formatted(value, HexLiterals.renderEscaping("(v::VARCHAR)"));
+        : "list_transform([(%s)], lambda _v: if(typeof(_v) = 'VARCHAR', %s::BLOB, _v::BLOB))[1]"
+            .formatted(value, HexLiterals.renderEscaping("(_v::VARCHAR)"));
   }
 
   private static boolean isCastTo(String value, String type) {
@@ -127,18 +127,19 @@ final class ExactCasts {
         losses.stream()
             .map(
                 loss ->
-                    "WHEN %s THEN error(%s || left(v::VARCHAR, 100) || %s)"
+                    "WHEN %s THEN error(%s || left(_v::VARCHAR, 100) || %s)"
                         .formatted(
-                            loss.condition().formatted("v::VARCHAR"),
+                            loss.condition().formatted("_v::VARCHAR"),
                             SqlLiterals.quote(ERROR_MARKER + "column '" + column.name() + "': '"),
                             SqlLiterals.quote("' is not a valid " + type + ": " + loss.reason())))
             .collect(Collectors.joining(" "));
+    // A parameter with the name of a table alias, such as v, would count as a whole row.
     // The lambda evaluates a subquery once. Cast as text, 0.1 gains no digits of its binary form.
     String cast =
         isOnlyTextInexact
-            ? "v::" + type
-            : "coalesce(TRY_CAST(v::VARCHAR AS %1$s), v::%1$s)".formatted(type);
-    return "list_transform([(%s)], lambda v: CASE %s ELSE %s END)[1]"
+            ? "_v::" + type
+            : "coalesce(TRY_CAST(_v::VARCHAR AS %1$s), _v::%1$s)".formatted(type);
+    return "list_transform([(%s)], lambda _v: CASE %s ELSE %s END)[1]"
         .formatted(value, refusals, cast);
   }
 

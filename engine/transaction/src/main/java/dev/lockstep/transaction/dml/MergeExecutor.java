@@ -246,7 +246,7 @@ final class MergeExecutor {
                       branch.renderCase(branch.change.map("row(%s)"::formatted).orElse("NULL")))
               .collect(joining());
       return List.of(
-          "SELECT unnest(COLUMNS(*)) FROM (SELECT CASE%s END FROM %s) AS changes(change) WHERE change[1] OR change[2]"
+          "SELECT unnest(changes.change) FROM (SELECT CASE%s END FROM %s) AS changes(change) WHERE change[1] OR change[2]"
               .formatted(cases, join));
     }
     List<String> selects = new ArrayList<>();

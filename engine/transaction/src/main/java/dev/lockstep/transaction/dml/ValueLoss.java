@@ -8,14 +8,14 @@ import java.util.List;
  * A way in which DuckDB's cast changes a value that a load refuses. It repeats a rule of {@link
  * dev.lockstep.input.value.ValueConverter} in SQL, for the values that are no constants.
  *
- * @param condition a format whose argument is the text of the value {@code v}
+ * @param condition a format whose argument is the text of the value {@code _v}
  */
 record ValueLoss(String condition, String reason) {
   /** Beyond its integers' range, a float's shortest text is another number than its value. */
   private static final ValueLoss FLOAT_DIGITS =
       new ValueLoss(
-          "abs(TRY_CAST(%1$s AS DOUBLE)) > CASE typeof(v) WHEN 'FLOAT' THEN 2 ** 24 WHEN 'DOUBLE' THEN 2 ** 53 END"
-              + " AND TRY_CAST(%1$s AS HUGEINT) <> TRY_CAST(v AS HUGEINT)",
+          "abs(TRY_CAST(%1$s AS DOUBLE)) > CASE typeof(_v) WHEN 'FLOAT' THEN 2 ** 24 WHEN 'DOUBLE' THEN 2 ** 53 END"
+              + " AND TRY_CAST(%1$s AS HUGEINT) <> TRY_CAST(_v AS HUGEINT)",
           "its floating-point type does not hold all of these digits; cast it");
 
   private static final ValueLoss OMITTED_DIGITS =
@@ -61,7 +61,7 @@ record ValueLoss(String condition, String reason) {
           "it has a trailing comma or a number that is not finite");
 
   private static ValueLoss createTextLoss(String condition, String reason) {
-    return new ValueLoss("typeof(v) = 'VARCHAR' AND " + condition, reason);
+    return new ValueLoss("typeof(_v) = 'VARCHAR' AND " + condition, reason);
   }
 
   /** Returns whether a value that is no text can have one of the losses of {@code type}. */

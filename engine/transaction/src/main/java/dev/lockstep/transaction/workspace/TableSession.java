@@ -52,6 +52,7 @@ public final class TableSession implements AutoCloseable {
   private final BoundTable table;
   private final Table storedTable;
   private int nameCount;
+  private boolean isTableExposed;
 
   TableSession(Workspace workspace, InternalSession session, BoundTable table) {
     this.workspace = workspace;
@@ -66,7 +67,8 @@ public final class TableSession implements AutoCloseable {
 
   /**
    * Validates user SQL and returns it as a relation. The schemas of its other tables count as read.
-   * A column that is added to the written table is NULL in either serial order.
+   * A column that is added to the written table is NULL in either serial order, which only SQL can
+   * observe that reads columns without naming them.
    */
   public String bindSelect(String sql) {
     String relation = session.bindSelect(sql, List.of());
@@ -78,6 +80,11 @@ public final class TableSession implements AutoCloseable {
     getScans().stream()
         .filter(scan -> scan.table().getId() != table.id())
         .forEach(scan -> workspace.getReads().recordSchema(scan.table().getName()));
+    if (session.mayReadUnwrittenNames()
+        && (isTableExposed
+            || getScans().stream().anyMatch(scan -> scan.table().getId() == table.id()))) {
+      workspace.getReads().recordSchema(table.name());
+    }
     return relation;
   }
 
@@ -223,6 +230,7 @@ public final class TableSession implements AutoCloseable {
    */
   public String exposeTable(Filter filter) {
     workspace.getRights().checkReadable(table.name().dataset());
+    isTableExposed = true;
     workspace
         .getReads()
         .recordRead(table, FilterSql.createCoveringPredicate(filter, table.schema()));

@@ -161,6 +161,12 @@ record SessionEnvironment(
   }
 
   @Override
+  public void recordSchemaRead(List<String> name) {
+    // The snapshot reports the lookup to the transaction.
+    var _ = context.get().snapshot().findSchema(statement.qualifyName(name));
+  }
+
+  @Override
   public List<Column> describeQuery(String sql) {
     return convertColumns(queryDescriber.apply(sql));
   }
