@@ -1,7 +1,7 @@
-# A catalog restore directly after a move disabled all tokens
+# A catalog restore directly after a move disables all tokens
 
-- Status: fixed
-- Ids: tops-4
+- Status: open
+- Ids: tops-4, hist-2
 - Rank: 3
 - Found by: an independent tester (a model), testing the operator's tools
 
@@ -13,15 +13,11 @@
 
 The command recorded the new address only in the catalog. The access log learned it at the next start of a node, and only from a catalog with the log's pointer.
 
-## Fix
+## Failed attempt
 
-After confirming the move, the command opens the access log as a starting node does, and stores the revocations that only the catalog has (`AccessLog.recordMove`).
-It writes nothing if the catalog has no pointer, if the store lacks an acknowledged entry, or if the warehouse has not been upgraded yet. So in the opposite order, a restore and then a move, the store still counts as a copy: nothing shows that it has every revocation.
+`4f2bc6be` let the command append the new address to the access log. An independent tester (a model) showed that a move back to the untouched former store was then refused, and that `--accept-data-loss` broke every token.
+That was worse than this bug, whose errors name their remedies, so the fix was undone. Untried: append the entry without advancing the catalog's pointer.
 
-## Tests
+## Test
 
-`StoreMoveTest.keepsTheTokensIfACatalogRestoreFollowsTheMove`, and in `RevocationFaultTest` `keepsAPendingRevocationIfTheCatalogIsLostAfterAMove` and `disablesTheTokensOfACopyThatIsMovedAfterACatalogRestore`. The reproduction holds unchanged.
-
-## Cost
-
-The former store lacks the new entry of the log, so a move back to it needs a new copy even if no node has started.
+`StoreMoveTest.keepsTheTokensIfACatalogRestoreFollowsTheMove` is expected to fail.

@@ -6,6 +6,7 @@
 - Found by: a developer (a model), while fixing [the limit's effect on batches](put-size-limit-ends-every-term.md)
 
 **Symptom.** If the store or a proxy refuses PUTs of a few MiB from all nodes, every commit can get `LIMIT_EXCEEDED` until the operator raises the limit. Nothing is lost.
+A read of a recent timestamp, which needs an empty commit, gets the same error (hist-3, by an independent tester, a model).
 
 **Cause.** One pack holds a merge of the recent outcomes: those of up to an hour, and about 65,536 at most. Once that merge is due, every pack with an outcome contains it.
 

@@ -10,13 +10,16 @@ import java.net.URI;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Identifies the store by the catalog's {@link StoreEndpoints}. */
 record RecordedStoreIdentity(Backends backends, SharedStoreCheck sequencerCheck)
     implements StoreIdentity {
   @Override
   public Set<String> listAddresses() {
-    return StoreEndpoints.read(backends.catalog()).listAddresses(backends.store());
+    return StoreEndpoints.read(backends.catalog()).getEndpoints().stream()
+        .map(endpoint -> backends.store().getLocation() + " at " + endpoint)
+        .collect(Collectors.toSet());
   }
 
   @Override

@@ -18,8 +18,6 @@ import dev.lockstep.storage.ObjectStore;
 import java.net.URI;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * One revision of the catalog's record of the endpoints that reach the warehouse's store. A copy
@@ -65,13 +63,6 @@ public final class StoreEndpoints {
         .flatMap(found -> found.value().toStringUtf8().lines())
         .map(URI::create)
         .toList();
-  }
-
-  /** Returns the bucket and prefix of {@code store} at each recorded endpoint. */
-  Set<String> listAddresses(ObjectStore store) {
-    return getEndpoints().stream()
-        .map(endpoint -> store.getLocation() + " at " + endpoint)
-        .collect(Collectors.toSet());
   }
 
   /** Returns false if the record has changed since it was read, or if the result is unknown. */

@@ -7,13 +7,11 @@ import dev.lockstep.cli.option.NodeConfigFile;
 import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.commit.runtime.SystemScheduler;
-import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.maintenance.verification.MissingObjects;
 import dev.lockstep.server.FormerStores;
-import dev.lockstep.server.MovedStoreIdentity;
 import dev.lockstep.server.StoreEndpoints;
 import dev.lockstep.server.auth.AccessLog;
 import dev.lockstep.storage.S3Config;
@@ -76,10 +74,6 @@ final class CatalogSetStoreEndpointsCommand implements Callable<Integer> {
               former ->
                   S3ObjectStore.open(storeConfig.withEndpoints(former), FORMER_STORE_TIMEOUT));
       record.confirmMove(endpoints, store.getWritePositions());
-      // Otherwise a catalog restore before the next start of a node opens the store as a copy.
-      if (RootEntry.hasCurrentFormat(catalog)) {
-        AccessLog.recordMove(catalog, store, new MovedStoreIdentity(catalog, store, endpoints));
-      }
       PrintWriter output = command.commandLine().getOut();
       if (!failedEndpoints.isEmpty()) {
         output.printf(

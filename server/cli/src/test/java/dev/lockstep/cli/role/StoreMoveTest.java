@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store endpoints of a warehouse change while all its nodes are stopped. */
 final class StoreMoveTest {
@@ -70,6 +71,9 @@ final class StoreMoveTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/catalog-restore-after-move-disables-tokens.md",
+      withExceptions = AssertionError.class)
   void keepsTheTokensIfACatalogRestoreFollowsTheMove() throws Exception {
     assertCommits();
     runSuccessfully("token", "create", "reader", "--read", "d", "--dir", directory);

@@ -145,22 +145,6 @@ public final class AccessLog implements AutoCloseable {
     var _ = objects.readUpTo(objects.readLatest(AccessState.EMPTY), sequence);
   }
 
-  /**
-   * Stores the addresses of a confirmed move, and the pending revocations, which only the catalog
-   * has. Does nothing without an {@link AccessPointer}, which alone shows that the log is complete.
-   */
-  public static void recordMove(Catalog catalog, ObjectStore store, StoreIdentity storeIdentity) {
-    if (AccessPointer.parseEntry(catalog.read(AccessPointer.PATH)).getSequence() == 0) {
-      return;
-    }
-    try (AccessLog log = new AccessLog(catalog, store, storeIdentity, MonotonicClock.SYSTEM)) {
-      log.loadState();
-      for (PendingRevocation revocation : log.pendingRevocations.listApplicable(log.getState())) {
-        Futures.await(log.updates.submitRequest(createUpdate(revocation)));
-      }
-    }
-  }
-
   @Override
   public void close() {
     isClosed = true;
@@ -465,6 +449,8 @@ public final class AccessLog implements AutoCloseable {
       if (objects.tryWriteEntry(entry)) {
         AccessState next = base.applyEntries(List.of(entry));
         advanceState(next);
+        // After a pause since the first check, the entry may be in a former store.
+        storeIdentity.checkWritable();
         AccessPointer.advanceTo(catalog, entry, next);
         if (next.sequence() % SNAPSHOT_INTERVAL == 0) {
           tryWriteSnapshot(next);

@@ -32,6 +32,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
@@ -235,33 +236,34 @@ class RevocationFaultTest {
   }
 
   @Test
-  void keepsAPendingRevocationIfTheCatalogIsLostAfterAMove() {
-    AccessLog log = createLog(catalog, "former");
-    TokenStore node = openTokens(log);
-    TokenStore.IssuedToken revoked = createToken(node);
-    TokenStore.IssuedToken kept = createToken(node);
-    failsPuts = true;
-    assertThatThrownBy(() -> node.revokeToken(ADMIN, revoked.info().id()))
-        .hasMessageContaining("not durable");
-    log.close();
+  void acknowledgesNoChangeThatWasWrittenAfterAMove() {
+    AtomicLong movedObjectCount = new AtomicLong(Long.MAX_VALUE);
+    StoreIdentity identity =
+        new StoreIdentity() {
+          @Override
+          public Set<String> listAddresses() {
+            return Set.of("store");
+          }
 
-    // The former node's store keeps refusing writes.
-    AccessLog.recordMove(catalog, objects, new FixedStoreIdentity("store"));
+          @Override
+          public void checkWritable() {
+            if (objects.streamObjects("").count() > movedObjectCount.get()) {
+              throw new LockstepException(ErrorCode.UNAVAILABLE, "the store has moved");
+            }
+          }
+        };
+    AccessLog log = new AccessLog(catalog, store, identity, nanos::get);
+    log.loadState();
+    TokenStore node =
+        new TokenStore(log, "admin-token-for-tests", InstantSource.system(), new SecureRandom());
+    var _ = createToken(node);
+    long sequence = AccessPointer.parseEntry(catalog.read(AccessPointer.PATH)).getSequence();
+    // The move happens between the node's check and its next PUT.
+    movedObjectCount.set(objects.streamObjects("").count());
 
-    TokenStore restored = startNode(new InMemoryCatalog());
-    assertRefused(restored, revoked);
-    assertThat(restored.listTokens(ADMIN)).containsExactly(kept.info());
-    assertThat(isRefused(restored, kept)).isFalse();
-  }
-
-  @Test
-  void disablesTheTokensOfACopyThatIsMovedAfterACatalogRestore() {
-    TokenStore.IssuedToken token = createToken(openTokens(createLog(catalog, "former")));
-    InMemoryCatalog restoredCatalog = new InMemoryCatalog();
-
-    AccessLog.recordMove(restoredCatalog, store, new FixedStoreIdentity("store"));
-
-    assertRefused(startNode(restoredCatalog), token);
+    assertThatThrownBy(() -> createToken(node)).hasMessageContaining("the store has moved");
+    assertThat(AccessPointer.parseEntry(catalog.read(AccessPointer.PATH)).getSequence())
+        .isEqualTo(sequence);
   }
 
   private static boolean isRefused(TokenStore node, TokenStore.IssuedToken token) {
@@ -270,14 +272,7 @@ class RevocationFaultTest {
   }
 
   private TokenStore startNode(Catalog nodeCatalog) {
-    return openTokens(createLog(nodeCatalog, "store"));
-  }
-
-  private AccessLog createLog(Catalog nodeCatalog, String storeAddress) {
-    return new AccessLog(nodeCatalog, store, new FixedStoreIdentity(storeAddress), nanos::get);
-  }
-
-  private static TokenStore openTokens(AccessLog log) {
+    AccessLog log = new AccessLog(nodeCatalog, store, new FixedStoreIdentity("store"), nanos::get);
     log.loadState();
     return new TokenStore(log, "admin-token-for-tests", InstantSource.system(), new SecureRandom());
   }
