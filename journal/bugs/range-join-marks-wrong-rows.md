@@ -15,6 +15,6 @@ Of 208 statements that were compared under both settings, only explicit joins of
 
 **Rejected.** `merge_join_threshold` does not apply to semi and anti joins. The setting for all statements would make every range join quadratic.
 
-**Cost.** In such a statement, every join without an equality is quadratic: 50 ms instead of 8 ms for 3,000 by 2,500 rows.
+**Cost.** In such a statement, every join without an equality is quadratic: 50 ms instead of 8 ms for 3,000 by 2,500 rows, and [a timeout for large tables](range-join-compares-all-pairs.md).
 
 **Test.** `RangeJoinTest`.

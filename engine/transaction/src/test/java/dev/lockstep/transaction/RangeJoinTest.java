@@ -22,6 +22,11 @@ class RangeJoinTest extends WarehouseTestBase {
   @ValueSource(
       strings = {
         "LEFT JOIN fleet.b ON " + OVERLAP + " AND a.g <> b.g AND a.c > 1",
+        "LEFT JOIN fleet.b ON " + OVERLAP + " AND a.g <> b.g AND b.c > 1",
+        "SEMI JOIN fleet.b ON " + OVERLAP + " AND b.c > 1 AND b.g <> 2",
+        "ANTI JOIN fleet.b ON " + OVERLAP + " AND a.g <> b.g AND b.c > 1",
+        "RIGHT JOIN fleet.b ON " + OVERLAP + " AND a.g <> b.g AND a.c > 1",
+        "RIGHT JOIN fleet.b ON " + OVERLAP + " AND a.g <> b.g AND b.c > 1",
         "RIGHT JOIN fleet.b ON " + OVERLAP + " AND " + RESIDUAL,
         "FULL JOIN fleet.b ON a.lo BETWEEN b.lo AND b.hi AND " + RESIDUAL,
         "SEMI JOIN fleet.b ON " + OVERLAP + " AND (a.id + b.id) % 2 = 0",

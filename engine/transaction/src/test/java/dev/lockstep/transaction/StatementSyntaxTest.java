@@ -107,6 +107,16 @@ class StatementSyntaxTest extends WarehouseTestBase {
   }
 
   @Test
+  void refusesUnnestAfterAColumnNamedValues() {
+    warehouse.execute("CREATE TABLE fleet.t (\"values\" TEXT, tags TEXT)");
+    String sql = "UPDATE fleet.t SET tags = concat(values, unnest(string_split(tags, ',')))";
+
+    warehouse
+        .assertRefused(ErrorCode.INVALID_SQL, () -> warehouse.execute(sql))
+        .contains("only in a subquery");
+  }
+
+  @Test
   void acceptsAWindowFunctionAndUnnestInASubqueryOfAnAssignment() {
     warehouse.execute(
         "CREATE TABLE fleet.t (id INTEGER, tags TEXT)",

@@ -45,13 +45,13 @@ final class CommaJoinKeys {
     }
   }
 
-  private static Stream<JsonNode> streamConjuncts(JsonNode condition) {
+  static Stream<JsonNode> streamConjuncts(JsonNode condition) {
     return Ast.hasType(condition, ImpliedJoinKeys.AND)
         ? condition.path("children").valueStream().flatMap(CommaJoinKeys::streamConjuncts)
         : Stream.of(condition);
   }
 
-  private static Set<String> listAliases(JsonNode item) {
+  static Set<String> listAliases(JsonNode item) {
     String alias = Identifiers.normalize(Ast.getText(item, "alias"));
     return Ast.hasType(item, "JOIN") && alias.isEmpty()
         ? Stream.of(item.path("left"), item.path("right"))
@@ -60,13 +60,13 @@ final class CommaJoinKeys {
         : Set.of(alias);
   }
 
-  private static boolean isEquality(JsonNode test, Set<String> first, Set<String> second) {
+  static boolean isEquality(JsonNode test, Set<String> first, Set<String> second) {
     return Ast.hasType(test, ImpliedJoinKeys.EQUAL)
         && isColumnOf(test.path("left"), first)
         && isColumnOf(test.path("right"), second);
   }
 
-  private static boolean isColumnOf(JsonNode operand, Set<String> aliases) {
+  static boolean isColumnOf(JsonNode operand, Set<String> aliases) {
     List<String> path = Ast.getTexts(operand.path("column_names"));
     return path.size() == 2 && aliases.contains(Identifiers.normalize(path.getFirst()));
   }

@@ -219,6 +219,27 @@ final class JoinPlanTest extends EngineTestBase {
     assertThat(explainJoin(join, 1000)).doesNotContainPattern(ALL_PAIRS_OPERATOR);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a LEFT JOIN b ON a.k BETWEEN b.k AND b.k + 0 AND b.k > 0 AND b.k <> 2000 WHERE a.k > 0",
+        "a JOIN b ON a.k BETWEEN b.k AND b.k + 0"
+            + " LEFT JOIN b AS c ON c.k = a.k AND a.k BETWEEN c.k AND c.k + 1 AND a.k + c.k > 0"
+      })
+  void sortsARangeJoinThatHasNoFurtherPredicate(String join) {
+    assertThat(explainJoin(join, 1000)).doesNotContainPattern(ALL_PAIRS_OPERATOR);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/range-join-compares-all-pairs.md",
+      withExceptions = AssertionError.class)
+  void sortsARangeJoinWithUnqualifiedFilters() {
+    String join = "a LEFT JOIN b AS c(j) ON k BETWEEN j AND j + 0 AND j > 0 AND j <> 2000";
+
+    assertThat(explainJoin(join, 1001)).doesNotContainPattern(ALL_PAIRS_OPERATOR);
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bugs/statement-with-many-lists-is-slow.md",

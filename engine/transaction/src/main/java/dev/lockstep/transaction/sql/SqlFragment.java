@@ -103,7 +103,8 @@ public record SqlFragment(List<Token> tokens) {
   }
 
   private static boolean isQuery(List<Token> tokens) {
-    return isAt(tokens, 0, "SELECT", "FROM", "WITH", "VALUES", "PIVOT", "UNPIVOT")
+    return isAt(tokens, 0, "SELECT", "FROM", "WITH", "PIVOT", "UNPIVOT")
+        || (isAt(tokens, 0, "VALUES") && isAt(tokens, 1, "("))
         || (isAt(tokens, 0, "(")
             && isAt(
                 tokens, ColumnTracer.findEnd(tokens, 0), "UNION", "EXCEPT", "INTERSECT", "ORDER"));
