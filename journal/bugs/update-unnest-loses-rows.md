@@ -22,7 +22,7 @@ Window functions stay valid in UPDATE and DO UPDATE, although DuckDB refuses the
 
 ## Failed attempts
 
-None.
+The first check took `(values, ...)` after a function name for a subquery, and missed an `unnest` behind a column named `values` (alast-2). `VALUES` now starts a query only before a parenthesis.
 
 ## Cost
 

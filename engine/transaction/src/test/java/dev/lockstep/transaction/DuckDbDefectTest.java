@@ -42,6 +42,11 @@ class DuckDbDefectTest extends WarehouseTestBase {
           8 | SELECT count(id) AS v FROM fleet.t GROUP BY GROUPING SETS ((), ())
           12 | SELECT count(DISTINCT id) AS v FROM fleet.t GROUP BY GROUPING SETS ((), (), (id))
           28 | SELECT (SELECT unnest([coalesce(sum(u.id), 7)]) FROM fleet.t u WHERE u.id = t.id + 9) AS v FROM fleet.t
+          6 | SELECT count(*) AS v FROM fleet.t a, LATERAL (FROM (SELECT a.id AS m) b, LATERAL (WITH c AS (FROM fleet.t) SELECT u.id FROM c u WHERE u.id % 2 = a.id % 2 AND u.id <= b.m))
+          6 | SELECT (SELECT sum((WITH c AS (FROM fleet.t) SELECT count(*) FROM c u WHERE u.id % 2 = a.id % 2 AND u.id <= b.m)) FROM (SELECT a.id AS m) b) AS v FROM fleet.t a
+          6 | SELECT (SELECT count(*) FROM fleet.t b WHERE b.id <= a.id AND EXISTS (WITH c AS (FROM fleet.t) SELECT u.id, u.id FROM c u WHERE u.id % 2 = a.id % 2 AND u.id = b.id)) AS v FROM fleet.t a
+          6 | SELECT (SELECT count(*) FROM fleet.t b WHERE b.id <= a.id AND b.id IN (WITH c AS (FROM fleet.t) SELECT id FROM c u WHERE u.id % 2 = a.id % 2)) AS v FROM fleet.t a
+          16 | SELECT (SELECT (WITH c AS (FROM fleet.t) SELECT id FROM c WHERE id >= a.id ORDER BY id DESC LIMIT 1)) AS v FROM fleet.t a
           3 | SELECT q.id AS v FROM fleet.t p ASOF LEFT JOIN fleet.t q ON [p.id % 1] = [q.id % 1] AND p.id % 2 = q.id % 2 AND p.id > q.id
           4 | SELECT epoch((SELECT least(min(u.ended - u.started), INTERVAL 1 SECOND) FROM fleet.t u WHERE u.id = t.id + 9)) AS v FROM fleet.t
           20 | SELECT least(id, 7) + greatest(2.5, 1) AS v FROM fleet.t
@@ -82,6 +87,18 @@ class DuckDbDefectTest extends WarehouseTestBase {
         .assertRefused(
             ErrorCode.INVALID_SQL, () -> warehouse.execute("CREATE TABLE fleet.result AS " + query))
         .contains(message);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/rare-subqueries-fail-inside-duckdb.md")
+  void runsALateralSubqueryWithACteAndAnOuterList() {
+    String sql =
+        """
+        SELECT count(*) FROM (VALUES ([1, 2]), ([3])) o(ids), LATERAL (
+          WITH c AS (SELECT id FROM fleet.t)
+          SELECT id FROM fleet.t WHERE id IN (FROM c) AND list_contains(o.ids, id))""";
+
+    assertThat(warehouse.query(sql)).containsExactly("3");
   }
 
   @Test

@@ -76,6 +76,14 @@ final class ValueInputTest extends EndpointTestBase {
   }
 
   @Test
+  void keepsControlCharactersAtTheEndsOfAnArrayElement() throws SQLException {
+    String sql = "SELECT array_to_string(?::text[], '/')";
+
+    assertThat(query(sql, "{\u001d01,\ta\u001f }")).containsExactly("\u001d01/a\u001f");
+    assertThat(query(sql, "{\u0001}")).containsExactly("\u0001");
+  }
+
+  @Test
   void addsTheFieldsOfAnEpochInPostgresOrder() throws SQLException {
     assertThat(query("SELECT date_part('epoch', '1 year 2 months 3 days 04:05:06.789'::interval)"))
         .containsExactly("37015506.789000005");

@@ -76,7 +76,6 @@ final class LocationClaims {
     BackupIndex index = repository.updateIndex(this::replaceClaim);
     if (index.hasClaim()) {
       LocationClaim claim = index.getClaim();
-      LastBackupClaim.recordKey(context.catalog(), formatKey(claim));
       if (claim.getSequence() > KEPT_CLAIM_COUNT) {
         deleteClaimsBefore(
             claim.toBuilder().setSequence(claim.getSequence() - KEPT_CLAIM_COUNT).build());
@@ -122,6 +121,8 @@ final class LocationClaims {
           .setClaimedRootPointer(RootClaims.claimLatestRoot(context).toBytes())
           .build();
     }
+    // This fails after a move, before the index names a claim that only the former store has.
+    LastBackupClaim.recordKey(context.catalog(), formatKey(claim));
     return index.toBuilder().setClaim(claim).clearClaimedRootPointer().build();
   }
 

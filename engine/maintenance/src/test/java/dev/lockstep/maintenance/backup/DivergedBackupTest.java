@@ -20,6 +20,8 @@ import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.storage.StoreLocation;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,6 +71,28 @@ class DivergedBackupTest extends BackupFixture {
     writeRows(8);
 
     assertThatThrownBy(this::createBackup).hasMessageContaining(REFUSAL);
+  }
+
+  /** After a move, the catalog refuses the record, so a late node leaves the index unchanged. */
+  @Test
+  void recordsAClaimInTheCatalogBeforeTheLocationHasIt() {
+    List<String> recordedKeys = new CopyOnWriteArrayList<>();
+    putListener =
+        _ ->
+            recordedKeys.add(
+                warehouse
+                    .context
+                    .catalog()
+                    .read("/backup-claim")
+                    .orElseThrow()
+                    .value()
+                    .toStringUtf8());
+
+    createBackup();
+
+    assertThat(recordedKeys)
+        .isNotEmpty()
+        .containsOnly(LocationClaims.formatKey(openRepository(LOCATION).readIndex().getClaim()));
   }
 
   @Test

@@ -75,9 +75,7 @@ final class TemplateCompiler {
                         !usedTables.contains(table.node())))
             .toList();
     references.addShortNameSlots();
-    Ast.listNodes(query).forEach(AliasKeys::reorderKeys);
-    Ast.listNodes(query).forEach(ImpliedJoinKeys::addKeys);
-    Ast.listNodes(query).forEach(RandomFilters::rewriteFilters);
+    rewriteClauses(query);
     boolean hasRandomJoin = Ast.containsNode(query, RandomFilters::hasRandomJoinCondition);
     if (hasRandomJoin) {
       Ast.listNodes(query).forEach(CommaJoinKeys::addKeys);
@@ -104,6 +102,13 @@ final class TemplateCompiler {
         RepeatedTotals.formatProbe(execution, query).map(slots::split),
         keywords,
         new SlotAnalysis(query, slots));
+  }
+
+  private static void rewriteClauses(ObjectNode query) {
+    NestedCtes.wrapSubqueries(query);
+    Ast.listNodes(query).forEach(AliasKeys::reorderKeys);
+    Ast.listNodes(query).forEach(ImpliedJoinKeys::addKeys);
+    Ast.listNodes(query).forEach(RandomFilters::rewriteFilters);
   }
 
   private static void checkQuery(ObjectNode query) {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses the text of literals, parameters and COPY fields as PostgreSQL does, or refuses it. */
 public final class TextDecoder {
+  /** PostgreSQL's set. Clients do not quote the other control characters in an array. */
+  private static final CharMatcher WHITESPACE = CharMatcher.anyOf(" \t\n\r\u000b\f");
+
   private static final String HEX_PREFIX = "\\x";
   private static final int MAX_NUMBER_LENGTH = 1000;
   private static final int OCTAL_ESCAPE_LENGTH = 4;
@@ -163,10 +166,10 @@ public final class TextDecoder {
     boolean isInQuotes = false;
     boolean isQuoted = false;
     boolean isClosed = false;
-    int lastIndex = body.trim().isEmpty() ? -1 : body.length();
+    int lastIndex = WHITESPACE.matchesAllOf(body) ? -1 : body.length();
     for (int index = 0; index <= lastIndex; index++) {
       char current = index < body.length() ? body.charAt(index) : ',';
-      boolean isWhitespace = current <= ' ' && Character.isWhitespace(current);
+      boolean isWhitespace = WHITESPACE.matches(current);
       if (isClosed
           ? current != ',' && !isWhitespace
           : current == '"' && !isInQuotes && length >= 0) {
