@@ -25,4 +25,4 @@ The binder evaluates a constant `least`, so the statement's plan lacks it; such 
 **Cost.** The refused forms fail also for data on which they were right. A statement with `least`, `greatest`, `ASOF` or grouping sets is planned once more, and one with a constant `least` of intervals runs in DuckDB.
 A statement whose plan DuckDB cannot serialize, or that has over 1 Mi characters, is not checked by `ListExtremes` and `DefectivePlans`.
 
-**Test.** `DuckDbDefectTest`.
+**Test.** `DuckDbDefectTest`. The differential test generated `CUBE (y, t.y)`, and shared the defect through its reference. It now writes positions for such keys.

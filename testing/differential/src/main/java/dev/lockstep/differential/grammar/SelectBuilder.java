@@ -49,7 +49,11 @@ final class SelectBuilder {
       clauses =
           " GROUP BY "
               + switch (choices.drawInt(0, 9)) {
-                case 0 -> choices.pickOne("ROLLUP", "CUBE") + " (" + keyList + ")";
+                case 0 ->
+                    choices.pickOne("ROLLUP", "CUBE")
+                        + " ("
+                        + (spellsOneKeyTwice(keys) ? "1, 2" : keyList)
+                        + ")";
                 case 1, 2, 3 -> "ALL";
                 default -> keyList;
               };
@@ -58,6 +62,12 @@ final class SelectBuilder {
       clauses += " HAVING " + expressions.generateComparison("count(*)", TypeFamily.INTEGER);
     }
     return buildRelation("", clauses);
+  }
+
+  /** The reference gets such grouping sets wrong, and the cluster refuses them. */
+  private static boolean spellsOneKeyTwice(List<String> keys) {
+    return keys.stream()
+        .anyMatch(key -> keys.stream().anyMatch(other -> other.endsWith("." + key)));
   }
 
   /** Builds a SELECT that a set operation can combine with that of {@code first}. */
