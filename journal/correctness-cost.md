@@ -20,4 +20,6 @@ No answer was wrong, and no request failed. Bold figures are worse in every run.
 Commits are slower by 4 to 9 ms at the median. The likely cause is the GET that [each batch now sends beside its PUTs](bugs/old-node-acts-during-restore-in-place.md), since a commit waits for the slowest of them. It was not measured apart.
 An earlier comparison with `a010f628`, before that GET, had 123 (140) against 153 (174) for commit to dashboard, so there may be a second cause; the sequencer's threads no longer have a higher priority than the others.
 A repeat with `e9f56cba` recorded only commits: p50 and p99 went from 65.0 (66.1) and 125 (130) to 72.1 (72.8) and 150 (153) in `fleet`, and from 68.0 (68.9) and 140 (162) to 75.3 (77.7) and 153 (157) in `dashboards`. So the fixes between the two added no measurable cost.
+A repeat with `b508aa28` could not resolve a difference, because the host was short of cores. Over the 10 s intervals of three alternating runs, the commit p50 of `fleet` was 70 to 88 for `c69b73ef` and 74 to 203 for `b508aa28`; in `dashboards` it was 75 to 5,628 and 76 to 186.
+The median CPU time of a run differed by under 1%. No answer was wrong, and no request failed.
 Higher loads and tenants' queries were not compared.
