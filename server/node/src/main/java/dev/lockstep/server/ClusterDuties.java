@@ -79,10 +79,8 @@ record ClusterDuties(Membership membership, FilePusher filePusher, RpcClient rpc
   static WriteThrottle createWriteCounter(Membership membership) {
     return (_, changeSet) -> {
       Multiset<String> datasets = HashMultiset.create();
-      for (Change change : changeSet.changes()) {
-        if (change instanceof Change.WriteRows write) {
-          datasets.add(write.target().name().dataset(), write.contents().size());
-        }
+      for (Change.WriteRows write : changeSet.listWrites()) {
+        datasets.add(write.target().name().dataset(), write.contents().size());
       }
       datasets.forEachEntry(membership::recordWrittenEntries);
     };

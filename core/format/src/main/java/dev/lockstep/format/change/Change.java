@@ -2,7 +2,9 @@ package dev.lockstep.format.change;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
+import com.google.common.collect.Streams;
 import dev.lockstep.format.Feature;
 import dev.lockstep.format.FeatureSet;
 import dev.lockstep.format.filter.KeyHashes;
@@ -11,9 +13,12 @@ import dev.lockstep.format.pack.EvacuationPlan;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.ViewSignature;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.FileLocation;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a commit. Later steps see the effect of earlier ones. */
@@ -22,6 +27,40 @@ public sealed interface Change {
   default FeatureSet getRequiredFeatures() {
     return FeatureSet.NONE;
   }
+
+  /** Returns the contents of the entries that this change adds. */
+  default List<EntryContent> listContents() {
+    return switch (this) {
+      case WriteRows write -> write.contents();
+      case Compact compact -> compact.contents();
+      case RestoreEntries restore -> Lists.transform(restore.entries(), FileEntry::content);
+      case WithoutEntries _ -> List.of();
+    };
+  }
+
+  /** Returns every file that the added entries reference. */
+  default List<FileLocation> listFiles() {
+    return listContents().stream().flatMap(content -> content.listFiles().stream()).toList();
+  }
+
+  /** Returns the same change, with each data file of an added entry replaced by {@code mapper}. */
+  default Change mapFiles(UnaryOperator<DataFile> mapper) {
+    List<EntryContent> contents =
+        Lists.transform(listContents(), content -> content.mapFiles(mapper));
+    return switch (this) {
+      case WriteRows write -> new WriteRows(write.target(), contents, write.keyHashes());
+      case Compact compact ->
+          new Compact(compact.target(), compact.snapshotVersion(), compact.removed(), contents);
+      case RestoreEntries(TableTarget target, List<FileEntry> entries) ->
+          new RestoreEntries(
+              target,
+              Streams.zip(entries.stream(), contents.stream(), FileEntry::withContent).toList());
+      case WithoutEntries _ -> this;
+    };
+  }
+
+  /** A change that adds no entry to a table, and so references no file. */
+  sealed interface WithoutEntries extends Change {}
 
   /** A change to the files or the definition of an existing table. */
   sealed interface OnTable extends Change {
@@ -32,15 +71,15 @@ public sealed interface Change {
   sealed interface Maintenance extends Change {}
 
   /** Creates an empty dataset. */
-  record CreateDataset(String name) implements Change {}
+  record CreateDataset(String name) implements WithoutEntries {}
 
   /** Drops a dataset, which must be empty. */
-  record DropDataset(String name) implements Change {}
+  record DropDataset(String name) implements WithoutEntries {}
 
   /**
    * Creates an empty table. {@code tableId} is random and positive, so writers need not coordinate.
    */
-  record CreateTable(TableName name, long tableId, TableSchema schema) implements Change {
+  record CreateTable(TableName name, long tableId, TableSchema schema) implements WithoutEntries {
     @Override
     public FeatureSet getRequiredFeatures() {
       return schema.properties().getRequiredFeatures();
@@ -48,7 +87,7 @@ public sealed interface Change {
   }
 
   /** Replaces the schema {@code target.schemaId()}, exactly, with its successor. */
-  record AlterTable(TableTarget target, TableSchema schema) implements OnTable {
+  record AlterTable(TableTarget target, TableSchema schema) implements OnTable, WithoutEntries {
     @Override
     public FeatureSet getRequiredFeatures() {
       return schema.properties().getRequiredFeatures();
@@ -56,10 +95,10 @@ public sealed interface Change {
   }
 
   /** Renames a table, within its dataset or into another. */
-  record RenameTable(TableTarget target, TableName newName) implements OnTable {}
+  record RenameTable(TableTarget target, TableName newName) implements OnTable, WithoutEntries {}
 
   /** Drops a table. Older versions keep it. */
-  record DropTable(TableTarget target) implements OnTable {}
+  record DropTable(TableTarget target) implements OnTable, WithoutEntries {}
 
   /** Creates a view, or replaces one if {@code replace} is set. */
   record PutView(
@@ -69,7 +108,7 @@ public sealed interface Change {
       String postgresTemplate,
       String baseTable,
       boolean replace)
-      implements Change {
+      implements WithoutEntries {
     public PutView(TableName name, String sql, boolean replace) {
       this(name, sql, List.of(), "", "", replace);
     }
@@ -82,7 +121,7 @@ public sealed interface Change {
   }
 
   /** Gives a view its signature. It has no effect if the view has one or is gone. */
-  record SignView(TableName name, ViewSignature signature) implements Change {
+  record SignView(TableName name, ViewSignature signature) implements WithoutEntries {
     @Override
     public FeatureSet getRequiredFeatures() {
       return FeatureSet.of(Feature.VIEW_SIGNATURES);
@@ -90,7 +129,7 @@ public sealed interface Change {
   }
 
   /** Drops a view. */
-  record DropView(TableName name) implements Change {}
+  record DropView(TableName name) implements WithoutEntries {}
 
   /**
    * Creates or drops a row policy.
@@ -101,7 +140,7 @@ public sealed interface Change {
    */
   record EditPolicy(
       String dataset, @Nullable TableTarget table, String name, @Nullable String condition)
-      implements Change {
+      implements WithoutEntries {
     @Override
     public FeatureSet getRequiredFeatures() {
       return FeatureSet.of(Feature.ROW_POLICIES);
@@ -115,7 +154,7 @@ public sealed interface Change {
    * @param next null to delete the position
    */
   record MovePosition(String dataset, String stream, @Nullable Long expected, @Nullable Long next)
-      implements Change {
+      implements WithoutEntries {
     @Override
     public FeatureSet getRequiredFeatures() {
       return FeatureSet.of(Feature.STREAM_POSITIONS);
@@ -124,7 +163,7 @@ public sealed interface Change {
 
   /** Gives the policies of {@code target} to the table that replaces it later in this commit. */
   record CopyPolicies(TableTarget target, long successorId, TableSchema successorSchema)
-      implements OnTable {
+      implements OnTable, WithoutEntries {
     @Override
     public FeatureSet getRequiredFeatures() {
       return FeatureSet.of(Feature.ROW_POLICIES);
@@ -183,7 +222,8 @@ public sealed interface Change {
    * One bounded step of moving metadata out of objects below the given sequences, and dropping
    * emptied ones.
    */
-  record Checkpoint(long packsBefore, long checkpointsBefore) implements Maintenance {}
+  record Checkpoint(long packsBefore, long checkpointsBefore)
+      implements Maintenance, WithoutEntries {}
 
   /**
    * One bounded step of moving metadata out of selected checkpoints.
@@ -191,7 +231,7 @@ public sealed interface Change {
    * @param unusedCheckpoints are dropped; the head of {@code plan} must have no node in them
    */
   record RetireCheckpoints(EvacuationPlan plan, List<ObjectRecord> unusedCheckpoints)
-      implements Maintenance {
+      implements Maintenance, WithoutEntries {
     public RetireCheckpoints {
       unusedCheckpoints = List.copyOf(unusedCheckpoints);
     }
@@ -201,7 +241,8 @@ public sealed interface Change {
    * Removes expired versions (closed-open ranges) from the index, and releases objects for
    * deletion.
    */
-  record Expire(List<Range<Long>> versions, List<ObjectRecord> objects) implements Maintenance {
+  record Expire(List<Range<Long>> versions, List<ObjectRecord> objects)
+      implements Maintenance, WithoutEntries {
     public Expire {
       versions = List.copyOf(versions);
       objects = List.copyOf(objects);
@@ -209,5 +250,5 @@ public sealed interface Change {
   }
 
   /** One bounded step of releasing the files of dropped tables. */
-  record ReleaseDroppedTables() implements Maintenance {}
+  record ReleaseDroppedTables() implements Maintenance, WithoutEntries {}
 }

@@ -50,23 +50,15 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
    * and removes entries and moves positions. Such commits commute when their datasets are disjoint.
    */
   public Optional<Set<String>> findIndependentDatasets() {
-    if (!changes.stream()
-            .allMatch(
-                change ->
-                    change instanceof Change.WriteRows
-                        || change instanceof Change.Compact
-                        || change instanceof Change.MovePosition)
+    List<Optional<String>> changedDatasets =
+        Lists.transform(changes, ChangeSet::findIndependentDataset);
+    if (changedDatasets.contains(Optional.<String>empty())
         || readSet.definitions().stream().anyMatch(DefinitionRead::spansDatasets)) {
       return Optional.empty();
     }
     Stream<String> tableDatasets =
         Stream.concat(
-            changes.stream()
-                .map(
-                    change ->
-                        change instanceof Change.MovePosition move
-                            ? move.dataset()
-                            : ((Change.OnTable) change).target().name().dataset()),
+            changedDatasets.stream().flatMap(Optional::stream),
             readSet.reads().stream().map(read -> read.target().name().dataset()));
     return Optional.of(
         Stream.concat(
@@ -74,6 +66,15 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
                 readSet.definitions().stream().flatMap(read -> read.findDataset().stream()))
             .map(Identifiers::normalize)
             .collect(Collectors.toSet()));
+  }
+
+  private static Optional<String> findIndependentDataset(Change change) {
+    return switch (change) {
+      case Change.WriteRows write -> Optional.of(write.target().name().dataset());
+      case Change.Compact compact -> Optional.of(compact.target().name().dataset());
+      case Change.MovePosition move -> Optional.of(move.dataset());
+      case Change.RestoreEntries _, Change.WithoutEntries _ -> Optional.empty();
+    };
   }
 
   /** Returns the tables that it changes or has read. */
@@ -84,14 +85,22 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
         .toList();
   }
 
-  /** Returns the row writes to the table {@code tableId}, in order. */
-  public List<Change.WriteRows> listWrites(long tableId) {
-    List<Change.WriteRows> writes = new ArrayList<>(1);
+  /** Returns the row writes of users, in order. */
+  public List<Change.WriteRows> listWrites() {
+    List<Change.WriteRows> writes = new ArrayList<>(changes.size());
     for (Change change : changes) {
-      if (change instanceof Change.WriteRows write && write.target().tableId() == tableId) {
-        writes.add(write);
+      switch (change) {
+        case Change.WriteRows write -> writes.add(write);
+        case Change.RestoreEntries _, Change.Compact _, Change.WithoutEntries _ -> {}
       }
     }
+    return writes;
+  }
+
+  /** Returns the row writes to the table {@code tableId}, in order. */
+  public List<Change.WriteRows> listWrites(long tableId) {
+    List<Change.WriteRows> writes = listWrites();
+    writes.removeIf(write -> write.target().tableId() != tableId);
     return writes;
   }
 

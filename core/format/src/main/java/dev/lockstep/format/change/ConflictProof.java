@@ -2,7 +2,6 @@ package dev.lockstep.format.change;
 
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.DataFile;
-import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableChange;
@@ -48,9 +47,14 @@ public final class ConflictProof {
   }
 
   private static boolean mustAddMatchingRow(FileEntry entry, TableRead read) {
-    return entry.content() instanceof EntryContent.Rows(DataFile file)
-        && file.rowCount() > 0
-        && read.predicates().stream()
-            .anyMatch(predicate -> predicate.mustMatchAnyRow(file.bounds()));
+    return entry
+        .content()
+        .findRows()
+        .filter(file -> file.rowCount() > 0)
+        .map(DataFile::bounds)
+        .filter(
+            bounds ->
+                read.predicates().stream().anyMatch(predicate -> predicate.mustMatchAnyRow(bounds)))
+        .isPresent();
   }
 }

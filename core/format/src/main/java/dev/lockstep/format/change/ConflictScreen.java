@@ -70,7 +70,7 @@ public final class ConflictScreen {
   private static boolean mayChangeMatchingRow(
       Filter filter, List<Integer> primaryKey, EntryContent other) {
     // An upsert also removes the previous row of its key, whose other columns are unknown here.
-    boolean upsert = !primaryKey.isEmpty() && other instanceof EntryContent.Rows;
+    boolean upsert = !primaryKey.isEmpty() && !other.isDelete();
     return other.mayMatch(upsert ? filter.restrictTo(primaryKey) : filter);
   }
 

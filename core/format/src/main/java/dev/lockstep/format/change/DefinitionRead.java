@@ -136,23 +136,21 @@ public record DefinitionRead(Definition definition, long digest, OptionalLong ex
   }
 
   private static Stream<String> listFields(Relation relation, boolean isExact) {
-    if (relation instanceof Relation.Policies(long tableId, var conditionsByName, _)) {
-      return conditionsByName.entrySet().stream()
-          .flatMap(policy -> Stream.of(Long.toString(tableId), policy.getKey(), policy.getValue()));
-    }
-    if (isExact
-        && relation
-            instanceof
-            Relation.View(
-                var name,
-                var sql,
-                var maxLengths,
-                var postgresTemplate,
-                var baseTable,
-                _)) {
-      return Stream.of(name, sql, maxLengths.toString(), postgresTemplate, baseTable);
-    }
-    return Stream.of(relation.name(), relation instanceof Relation.View view ? view.sql() : "");
+    return switch (relation) {
+      case Relation.Policies(long tableId, var conditionsByName, _) ->
+          conditionsByName.entrySet().stream()
+              .flatMap(
+                  policy -> Stream.of(Long.toString(tableId), policy.getKey(), policy.getValue()));
+      case Relation.View view when isExact ->
+          Stream.of(
+              view.name(),
+              view.sql(),
+              view.maxLengths().toString(),
+              view.postgresTemplate(),
+              view.baseTable());
+      case Relation.View view -> Stream.of(view.name(), view.sql());
+      case Relation.TableLink _, Relation.Position _ -> Stream.of(relation.name(), "");
+    };
   }
 
   private static long computeDigest(Stream<String> fields) {

@@ -72,15 +72,19 @@ public final class RecordedChange {
         HEAP_BYTES_PER_ENTRY * Math.max(1L, change.entries().size())
             + (hashes == null ? 0 : (long) Integer.BYTES * hashes.countHashes());
     for (FileEntry entry : change.entries()) {
-      if (entry.content() instanceof EntryContent.PredicateDelete(RowPredicate predicate)) {
-        termCount += predicate.filter().countTerms();
-        heapBytes += predicate.filter().estimateHeapBytes();
-      } else {
-        DataFile file = entry.content().findFile().orElseThrow();
-        termCount++;
-        heapBytes +=
-            (long) HEAP_BYTES_PER_COLUMN * (file.columnIds().size() + file.importedNames().size());
-        heapBytes += file.importedNames().stream().mapToLong(String::length).sum();
+      switch (entry.content()) {
+        case EntryContent.PredicateDelete(RowPredicate predicate) -> {
+          termCount += predicate.filter().countTerms();
+          heapBytes += predicate.filter().estimateHeapBytes();
+        }
+        case EntryContent.Rows _, EntryContent.EqualityDelete _ -> {
+          DataFile file = entry.content().findFile().orElseThrow();
+          termCount++;
+          heapBytes +=
+              (long) HEAP_BYTES_PER_COLUMN
+                  * (file.columnIds().size() + file.importedNames().size());
+          heapBytes += file.importedNames().stream().mapToLong(String::length).sum();
+        }
       }
     }
     return new RecordedChange(change.version(), termCount, heapBytes, null, change);

@@ -66,7 +66,7 @@ public final class WriteDigest {
       }
     }
     boolean hasOnlyFiles =
-        write.contents().stream().noneMatch(EntryContent.PredicateDelete.class::isInstance);
+        write.contents().stream().allMatch(content -> content.findFile().isPresent());
     return new WriteDigest(
         HashAges.of(hasOnlyFiles ? write.keyHashes() : null, maxHashCount),
         columnId,

@@ -6,8 +6,6 @@ import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.pack.PackWriter;
 import dev.lockstep.format.schema.TableName;
-import dev.lockstep.format.table.DataFile;
-import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileLocation;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,27 +21,17 @@ public record AttachedPack(String objectKey, ByteString content) {
     List<Change> changes = new ArrayList<>();
     for (Change change : changeSet.changes()) {
       changes.add(
-          change instanceof Change.WriteRows write ? embedWrite(write, pack, files) : change);
+          change.mapFiles(
+              file -> {
+                if (!file.location().objectKey().equals(objectKey)) {
+                  return file;
+                }
+                files.add(
+                    embedFile(((Change.OnTable) change).target().name(), file.location(), pack));
+                return file.withLocation(files.getLast().location());
+              }));
     }
     return new ChangeSet(changes, changeSet.readSet(), changeSet.message());
-  }
-
-  private Change embedWrite(Change.WriteRows write, PackWriter pack, List<EmbeddedFile> files) {
-    List<EntryContent> entries = new ArrayList<>();
-    for (EntryContent entry : write.contents()) {
-      DataFile file = entry.findFile().orElse(null);
-      if (file == null || !file.location().objectKey().equals(objectKey)) {
-        entries.add(entry);
-        continue;
-      }
-      files.add(embedFile(write.target().name(), file.location(), pack));
-      DataFile moved = file.withLocation(files.getLast().location());
-      entries.add(
-          entry instanceof EntryContent.Rows
-              ? new EntryContent.Rows(moved)
-              : new EntryContent.EqualityDelete(moved));
-    }
-    return new Change.WriteRows(write.target(), entries, write.keyHashes());
   }
 
   private EmbeddedFile embedFile(TableName table, FileLocation source, PackWriter pack) {

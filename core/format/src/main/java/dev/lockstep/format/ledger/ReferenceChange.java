@@ -1,14 +1,12 @@
 package dev.lockstep.format.ledger;
 
 import com.google.protobuf.ByteString;
-import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
-import dev.lockstep.format.table.PartialAggregate;
+import dev.lockstep.format.table.FileReference;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 
 /**
  * A change of one object's reference count.
@@ -22,7 +20,14 @@ public record ReferenceChange(ByteString key, long firstVersion, String objectKe
   public static List<ReferenceChange> listForEntries(List<FileEntry> entries, int delta) {
     Map<ObjectName, Integer> deltas = new LinkedHashMap<>();
     for (FileEntry entry : entries) {
-      visitObjects(entry, name -> deltas.merge(name, delta, Integer::sum));
+      for (FileReference file : entry.listFiles()) {
+        if (!file.location().isImported()) {
+          deltas.merge(
+              new ObjectName(file.objectVersion(), file.location().objectKey()),
+              delta,
+              Integer::sum);
+        }
+      }
     }
     List<ReferenceChange> changes = new ArrayList<>();
     deltas.forEach(
@@ -34,21 +39,5 @@ public record ReferenceChange(ByteString key, long firstVersion, String objectKe
                     name.objectKey,
                     sum)));
     return changes;
-  }
-
-  private static void visitObjects(FileEntry entry, Consumer<ObjectName> visitor) {
-    DataFile file = entry.content().findFile().orElse(null);
-    if (file == null) {
-      return;
-    }
-    if (!file.location().isImported()) {
-      visitor.accept(new ObjectName(entry.objectVersion(), file.location().objectKey()));
-    }
-    for (PartialAggregate partial : file.partials()) {
-      if (partial.file() != null) {
-        visitor.accept(
-            new ObjectName(partial.objectVersion(), partial.file().location().objectKey()));
-      }
-    }
   }
 }

@@ -27,6 +27,14 @@ public sealed interface Relation {
 
   String name();
 
+  /** Returns the manifest of a relation that has file entries. */
+  default Optional<NodeRef> findManifest() {
+    return switch (this) {
+      case TableLink link -> Optional.of(link.manifest());
+      case View _, Policies _, Position _ -> Optional.empty();
+    };
+  }
+
   /**
    * Returns the first {@code limit} tables and views of {@code dataset}, and reads no positions.
    */

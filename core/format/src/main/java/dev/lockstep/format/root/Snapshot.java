@@ -312,9 +312,7 @@ public final class Snapshot {
                 .ifPresent(dataset -> Relation.TREE.prefetch(reader, dataset.relations(), keys)));
     List<NodeRef> manifests = new ArrayList<>();
     for (TableName name : names) {
-      if (findRelation(name).orElse(null) instanceof Relation.TableLink link) {
-        manifests.add(link.manifest());
-      }
+      findRelation(name).flatMap(Relation::findManifest).ifPresent(manifests::add);
     }
     reader.readNodes(
         reader.readNodes(manifests).stream().flatMap(node -> node.getChildren().stream()).toList());

@@ -10,10 +10,10 @@ import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.proto.TableProtos;
 import dev.lockstep.format.schema.Column;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * A Parquet file and what is known about its rows.
@@ -87,145 +87,68 @@ public record DataFile(
         Resolution.NONE);
   }
 
+  public DataFileBuilder toBuilder() {
+    return new DataFileBuilder(this);
+  }
+
   public DataFile withLocation(FileLocation newLocation) {
-    return new DataFile(
-        newLocation,
-        rowCount,
-        schemaId,
-        columnIds,
-        importedNames,
-        bounds,
-        sourceUri,
-        decodedBytes,
-        level,
-        importIds,
-        partials,
-        resolution);
+    return toBuilder().setLocation(newLocation).build();
   }
 
   public DataFile withBounds(Bounds newBounds) {
-    return new DataFile(
-        location,
-        rowCount,
-        schemaId,
-        columnIds,
-        importedNames,
-        newBounds,
-        sourceUri,
-        decodedBytes,
-        level,
-        importIds,
-        partials,
-        resolution);
+    return toBuilder().setBounds(newBounds).build();
   }
 
   public DataFile withSourceUri(String uri) {
-    return new DataFile(
-        location,
-        rowCount,
-        schemaId,
-        columnIds,
-        importedNames,
-        bounds,
-        uri,
-        decodedBytes,
-        level,
-        importIds,
-        partials,
-        resolution);
+    return toBuilder().setSourceUri(uri).build();
   }
 
   public DataFile withDecodedBytes(long bytes) {
-    return new DataFile(
-        location,
-        rowCount,
-        schemaId,
-        columnIds,
-        importedNames,
-        bounds,
-        sourceUri,
-        bytes,
-        level,
-        importIds,
-        partials,
-        resolution);
+    return toBuilder().setDecodedBytes(bytes).build();
   }
 
   public DataFile withLevel(int newLevel) {
-    return new DataFile(
-        location,
-        rowCount,
-        schemaId,
-        columnIds,
-        importedNames,
-        bounds,
-        sourceUri,
-        decodedBytes,
-        newLevel,
-        importIds,
-        partials,
-        resolution);
+    return toBuilder().setLevel(newLevel).build();
   }
 
   public DataFile withImportIds(List<Long> ids) {
-    return new DataFile(
-        location,
-        rowCount,
-        schemaId,
-        columnIds,
-        importedNames,
-        bounds,
-        sourceUri,
-        decodedBytes,
-        level,
-        ids,
-        partials,
-        resolution);
+    return toBuilder().setImportIds(ids).build();
   }
 
   public DataFile withPartials(List<PartialAggregate> newPartials) {
-    return new DataFile(
-        location,
-        rowCount,
-        schemaId,
-        columnIds,
-        importedNames,
-        bounds,
-        sourceUri,
-        decodedBytes,
-        level,
-        importIds,
-        newPartials,
-        resolution);
+    return toBuilder().setPartials(newPartials).build();
   }
 
   public DataFile withResolution(Resolution newResolution) {
-    return new DataFile(
-        location,
-        rowCount,
-        schemaId,
-        columnIds,
-        importedNames,
-        bounds,
-        sourceUri,
-        decodedBytes,
-        level,
-        importIds,
-        partials,
-        newResolution);
+    return toBuilder().setResolution(newResolution).build();
   }
 
   public Optional<PartialAggregate> findPartial(long rollupId) {
     return partials.stream().filter(partial -> partial.rollupId() == rollupId).findFirst();
   }
 
-  /** Returns the location of this file and those of its partial aggregates. */
+  /** Returns the location of this file, and then those of the files that are derived from it. */
   public List<FileLocation> listLocations() {
-    return Stream.concat(
-            Stream.of(this),
-            partials.stream().flatMap(partial -> Stream.ofNullable(partial.file())))
-        .map(DataFile::location)
-        .toList();
+    return listFiles(/* objectVersion= */ 0).stream().map(FileReference::location).toList();
+  }
+
+  /** The only enumeration of what a file references. Cleanup, backups and verification use it. */
+  List<FileReference> listFiles(long objectVersion) {
+    List<FileReference> files = new ArrayList<>(1 + partials.size());
+    files.add(new FileReference(location, objectVersion));
+    for (PartialAggregate partial : partials) {
+      if (partial.file() != null) {
+        files.addAll(partial.file().listFiles(partial.objectVersion()));
+      }
+    }
+    return files;
+  }
+
+  /** Gives {@code version} to the derived files that no commit has referenced yet. */
+  DataFile assignObjectVersions(long version) {
+    return partials.isEmpty()
+        ? this
+        : withPartials(Lists.transform(partials, partial -> partial.assignVersion(version)));
   }
 
   /**
@@ -247,12 +170,7 @@ public record DataFile(
 
   /** Returns this file without bounds. Its row count is positive, so that no reader skips it. */
   DataFile withoutDescription() {
-    return new DataFile(
-            location, Math.max(1, rowCount), schemaId, columnIds, importedNames, Bounds.UNKNOWN)
-        .withLevel(level)
-        .withImportIds(importIds)
-        .withPartials(partials)
-        .withResolution(resolution);
+    return toBuilder().setRowCount(Math.max(1, rowCount)).setBounds(Bounds.UNKNOWN).build();
   }
 
   /** Returns the URI from which the rows were imported, whether in place or by conversion. */

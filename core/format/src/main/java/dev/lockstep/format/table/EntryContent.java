@@ -5,7 +5,9 @@ import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.proto.TableProtos;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** What a {@link FileEntry} does to the rows of entries with a lower sequence. */
 public sealed interface EntryContent {
@@ -26,10 +28,41 @@ public sealed interface EntryContent {
     };
   }
 
+  /** Returns the file if this content adds rows. */
+  default Optional<DataFile> findRows() {
+    return switch (this) {
+      case Rows(DataFile file) -> Optional.of(file);
+      case EqualityDelete _, PredicateDelete _ -> Optional.empty();
+    };
+  }
+
   default Optional<RowPredicate> findPredicate() {
-    return this instanceof PredicateDelete(RowPredicate predicate)
-        ? Optional.of(predicate)
-        : Optional.empty();
+    return switch (this) {
+      case PredicateDelete(RowPredicate predicate) -> Optional.of(predicate);
+      case Rows _, EqualityDelete _ -> Optional.empty();
+    };
+  }
+
+  /** Returns whether this content only removes rows. */
+  default boolean isDelete() {
+    return switch (this) {
+      case Rows _ -> false;
+      case EqualityDelete _, PredicateDelete _ -> true;
+    };
+  }
+
+  /** Returns every file that this content references, including imported and derived ones. */
+  default List<FileLocation> listFiles() {
+    return findFile().map(DataFile::listLocations).orElse(List.of());
+  }
+
+  /** Returns content of the same kind, with each data file replaced by {@code mapper}. */
+  default EntryContent mapFiles(UnaryOperator<DataFile> mapper) {
+    return switch (this) {
+      case Rows(DataFile file) -> new Rows(mapper.apply(file));
+      case EqualityDelete(DataFile file) -> new EqualityDelete(mapper.apply(file));
+      case PredicateDelete _ -> this;
+    };
   }
 
   /** Returns bounds on the rows that this content adds or removes. */
@@ -43,9 +76,10 @@ public sealed interface EntryContent {
 
   /** Returns false only if no row that this content adds or deletes satisfies {@code filter}. */
   default boolean mayMatch(Filter filter) {
-    return this instanceof PredicateDelete(RowPredicate predicate)
-        ? filter.mayOverlap(predicate.filter())
-        : filter.mayMatch(getBounds());
+    return switch (this) {
+      case PredicateDelete(RowPredicate predicate) -> filter.mayOverlap(predicate.filter());
+      case Rows _, EqualityDelete _ -> filter.mayMatch(getBounds());
+    };
   }
 
   default TableProtos.EntryContent toProto() {

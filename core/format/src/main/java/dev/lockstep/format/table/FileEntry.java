@@ -47,7 +47,16 @@ public record FileEntry(
   }
 
   public boolean isDelete() {
-    return !(content instanceof EntryContent.Rows);
+    return content.isDelete();
+  }
+
+  /** Like {@link EntryContent#listFiles}, with the versions by which the ledger knows them. */
+  public List<FileReference> listFiles() {
+    return content.findFile().map(file -> file.listFiles(objectVersion)).orElse(List.of());
+  }
+
+  public FileEntry withContent(EntryContent newContent) {
+    return new FileEntry(id, sequence, position, objectVersion, newContent, epochSecond);
   }
 
   /** Returns whether this is a delete or a small file as a user's commit wrote it. */
@@ -114,8 +123,9 @@ public record FileEntry(
           case EntryContent.EqualityDelete(DataFile file)
               when file.mayHaveClientDescription() && sequence == id ->
               new EntryContent.EqualityDelete(file.withoutDescription());
-          default -> content;
+          case EntryContent.Rows _, EntryContent.EqualityDelete _, EntryContent.PredicateDelete _ ->
+              content;
         };
-    return new FileEntry(id, sequence, position, objectVersion, trusted, epochSecond);
+    return withContent(trusted);
   }
 }

@@ -25,8 +25,11 @@ public final class MergeRule {
   public static boolean isConditional(TableSchema schema, FileEntry entry) {
     return schema.hasLatestBy()
         && !entry.isCompacted()
-        && entry.content() instanceof EntryContent.Rows(DataFile file)
-        && file.resolution() != Resolution.WITHIN_TABLE;
+        && entry
+            .content()
+            .findRows()
+            .filter(file -> file.resolution() != Resolution.WITHIN_TABLE)
+            .isPresent();
   }
 
   /** Returns whether {@code change} removes the rows at {@code rowSequence} that it matches. */

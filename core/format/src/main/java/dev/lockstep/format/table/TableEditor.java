@@ -1,6 +1,5 @@
 package dev.lockstep.format.table;
 
-import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.NodeWriter;
@@ -124,7 +123,7 @@ public final class TableEditor {
             sequence,
             position,
             objectVersion,
-            assignPartialVersions(content),
+            assignObjectVersions(content),
             getEntryTime(content));
     addEntry(entry);
     return entry;
@@ -138,18 +137,14 @@ public final class TableEditor {
             removed.sequence(),
             removed.position(),
             removed.objectVersion(),
-            assignPartialVersions(content),
+            assignObjectVersions(content),
             removed.epochSecond());
     addEntry(entry);
     return entry;
   }
 
-  private EntryContent assignPartialVersions(EntryContent content) {
-    return content instanceof EntryContent.Rows(DataFile file) && !file.partials().isEmpty()
-        ? new EntryContent.Rows(
-            file.withPartials(
-                Lists.transform(file.partials(), partial -> partial.assignVersion(version))))
-        : content;
+  private EntryContent assignObjectVersions(EntryContent content) {
+    return content.mapFiles(file -> file.assignObjectVersions(version));
   }
 
   /** Adds a removed {@code delete} again without its time, which makes it due for compaction. */
@@ -175,9 +170,10 @@ public final class TableEditor {
   }
 
   private long getEntryTime(EntryContent content) {
-    return content instanceof EntryContent.Rows(DataFile file)
-            && file.location().isPacked()
-            && !file.mayHaveClientDescription()
+    return content
+            .findRows()
+            .filter(file -> file.location().isPacked() && !file.mayHaveClientDescription())
+            .isPresent()
         ? 0
         : epochSecond;
   }

@@ -12,7 +12,6 @@ import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.schema.Timestamps;
-import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
@@ -156,19 +155,19 @@ final class BackupWriter {
               table
                   .listEntries(summary -> summary.layout().mayHaveImports(), Integer.MAX_VALUE)
                   .stream()
-                  .filter(entry -> findImport(entry).isPresent())
+                  .filter(entry -> !listImports(entry).isEmpty())
                   .forEach(entries::add);
             }
           });
       entries.stream()
           .sorted(Comparator.comparingLong(FileEntry::sequence).reversed())
-          .forEach(entry -> files.add(findImport(entry).orElseThrow()));
+          .forEach(entry -> files.addAll(listImports(entry)));
     }
     return List.copyOf(files);
   }
 
-  private static Optional<FileLocation> findImport(FileEntry entry) {
-    return entry.content().findFile().map(DataFile::location).filter(FileLocation::isImported);
+  private static List<FileLocation> listImports(FileEntry entry) {
+    return entry.content().listFiles().stream().filter(FileLocation::isImported).toList();
   }
 
   private List<ImportedFile> copyImports(List<FileLocation> files, ObjectCopier copier) {

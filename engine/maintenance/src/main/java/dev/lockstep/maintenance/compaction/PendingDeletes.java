@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
@@ -68,13 +69,16 @@ final class PendingDeletes {
 
   private static Filter createFilter(FileEntry delete) {
     EntryContent content = delete.content();
-    if (!(content instanceof EntryContent.PredicateDelete(RowPredicate predicate))) {
-      return content.getBounds().toFilter(FileWeights.getFile(delete).columnIds());
-    }
-    // A plan tests each filter against many files.
-    return predicate.isLarge()
-        ? content.getBounds().toFilter(predicate.columnTypes().keySet())
-        : predicate.filter();
+    return switch (content) {
+      case EntryContent.EqualityDelete(DataFile file) -> file.bounds().toFilter(file.columnIds());
+      // A plan tests each filter against many files.
+      case EntryContent.PredicateDelete(RowPredicate predicate) ->
+          predicate.isLarge()
+              ? content.getBounds().toFilter(predicate.columnTypes().keySet())
+              : predicate.filter();
+      case EntryContent.Rows _ ->
+          throw new IllegalArgumentException("entry is no delete: " + delete.id());
+    };
   }
 
   /** Returns whether all deletes of {@code table} are due for the size of their predicates. */

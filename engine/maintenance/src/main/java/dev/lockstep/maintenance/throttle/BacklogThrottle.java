@@ -49,13 +49,11 @@ public final class BacklogThrottle implements WriteThrottle {
   static List<Change.WriteRows> listThrottledWrites(ChangeSet changeSet) {
     Set<Long> truncatedTableIds = new HashSet<>();
     List<Change.WriteRows> writes = new ArrayList<>(changeSet.changes().size());
-    for (Change change : changeSet.changes()) {
-      if (change instanceof Change.WriteRows write) {
-        if (write.contents().contains(TRUNCATION)) {
-          truncatedTableIds.add(write.target().tableId());
-        } else if (!truncatedTableIds.contains(write.target().tableId())) {
-          writes.add(write);
-        }
+    for (Change.WriteRows write : changeSet.listWrites()) {
+      if (write.contents().contains(TRUNCATION)) {
+        truncatedTableIds.add(write.target().tableId());
+      } else if (!truncatedTableIds.contains(write.target().tableId())) {
+        writes.add(write);
       }
     }
     return writes;
@@ -66,7 +64,7 @@ public final class BacklogThrottle implements WriteThrottle {
   }
 
   private static boolean isAdmissibleDelete(Table table, Change.WriteRows write) {
-    return write.contents().stream().noneMatch(EntryContent.Rows.class::isInstance)
+    return write.contents().stream().allMatch(EntryContent::isDelete)
         && table.findSummary().orElseThrow().deleteCount() <= MAX_BACKLOG;
   }
 

@@ -235,13 +235,7 @@ public final class Verifier {
             node.getChildren().get(i), new Visit(visit.kind.getChildKind(node, i), visit.versions));
       }
       for (FileEntry entry : visit.kind.getEntries(node)) {
-        entry
-            .content()
-            .findFile()
-            .ifPresent(
-                file ->
-                    file.listLocations()
-                        .forEach(location -> addPendingFile(location, visit.versions)));
+        entry.content().listFiles().forEach(file -> addPendingFile(file, visit.versions));
       }
     }
   }

@@ -8,7 +8,6 @@ import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.schema.TableName;
-import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectStore;
@@ -35,12 +34,10 @@ public final class FilePushingStore extends ForwardingObjectStore {
   private void pushFiles(String key, byte[] pack) {
     Multimap<TableName, FileLocation> files = ArrayListMultimap.create();
     for (Change change : ChangeSet.fromBytes(DataPack.readChangeSet(key, pack)).changes()) {
-      if (change instanceof Change.WriteRows write) {
-        write.contents().stream()
-            .flatMap(content -> content.findFile().stream())
-            .map(DataFile::location)
-            .filter(file -> file.objectKey().equals(key))
-            .forEach(file -> files.put(write.target().name(), file));
+      for (FileLocation file : change.listFiles()) {
+        if (file.objectKey().equals(key)) {
+          files.put(((Change.OnTable) change).target().name(), file);
+        }
       }
     }
     pusher.pushFiles(

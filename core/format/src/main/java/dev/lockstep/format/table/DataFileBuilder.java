@@ -1,0 +1,96 @@
+package dev.lockstep.format.table;
+
+import dev.lockstep.format.filter.Bounds;
+import java.util.List;
+
+/** Copies a {@link DataFile}, and keeps every field that is not set. Not thread-safe. */
+public final class DataFileBuilder {
+  private FileLocation location;
+  private long rowCount;
+  private final int schemaId;
+  private final List<Integer> columnIds;
+  private final List<String> importedNames;
+  private Bounds bounds;
+  private String sourceUri;
+  private long decodedBytes;
+  private int level;
+  private List<Long> importIds;
+  private List<PartialAggregate> partials;
+  private Resolution resolution;
+
+  DataFileBuilder(DataFile file) {
+    this.location = file.location();
+    this.rowCount = file.rowCount();
+    this.schemaId = file.schemaId();
+    this.columnIds = file.columnIds();
+    this.importedNames = file.importedNames();
+    this.bounds = file.bounds();
+    this.sourceUri = file.sourceUri();
+    this.decodedBytes = file.decodedBytes();
+    this.level = file.level();
+    this.importIds = file.importIds();
+    this.partials = file.partials();
+    this.resolution = file.resolution();
+  }
+
+  public DataFileBuilder setLocation(FileLocation location) {
+    this.location = location;
+    return this;
+  }
+
+  public DataFileBuilder setRowCount(long rowCount) {
+    this.rowCount = rowCount;
+    return this;
+  }
+
+  public DataFileBuilder setBounds(Bounds bounds) {
+    this.bounds = bounds;
+    return this;
+  }
+
+  public DataFileBuilder setSourceUri(String sourceUri) {
+    this.sourceUri = sourceUri;
+    return this;
+  }
+
+  public DataFileBuilder setDecodedBytes(long decodedBytes) {
+    this.decodedBytes = decodedBytes;
+    return this;
+  }
+
+  public DataFileBuilder setLevel(int level) {
+    this.level = level;
+    return this;
+  }
+
+  public DataFileBuilder setImportIds(List<Long> importIds) {
+    this.importIds = importIds;
+    return this;
+  }
+
+  public DataFileBuilder setPartials(List<PartialAggregate> partials) {
+    this.partials = partials;
+    return this;
+  }
+
+  public DataFileBuilder setResolution(Resolution resolution) {
+    this.resolution = resolution;
+    return this;
+  }
+
+  public DataFile build() {
+    return new DataFile(
+        location,
+        rowCount,
+        schemaId,
+        columnIds,
+        importedNames,
+        bounds,
+        sourceUri,
+        decodedBytes,
+        level,
+        importIds,
+        partials,
+        resolution);
+  }
+}
