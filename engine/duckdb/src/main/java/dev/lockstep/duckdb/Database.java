@@ -16,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * DuckDB for one directory and one memory limit. Thread-safe.
@@ -35,6 +36,7 @@ public final class Database implements AutoCloseable {
   private final Supervisor supervisor = Supervisor.getInstance();
   private final Set<Execution> executions = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastExecutionId = new AtomicLong();
+  private final LongAdder requestCount = new LongAdder();
   private final ConnectionPool idleConnections = new ConnectionPool();
   private final Quarantine quarantine = new Quarantine();
   private final ScheduledThreadPoolExecutor timer =
@@ -86,6 +88,15 @@ public final class Database implements AutoCloseable {
         directory,
         parallel ? Math.clamp(memoryBytes / MIN_BYTES_PER_THREAD, 1, threadCount) : 1,
         memoryBytes);
+  }
+
+  void countRequest() {
+    requestCount.increment();
+  }
+
+  /** Returns how many SQL texts were sent to DuckDB, whether to parse, to plan or to run. */
+  public long getRequestCount() {
+    return requestCount.sum();
   }
 
   ResultSpool createSpool() {

@@ -141,6 +141,7 @@ public final class Execution implements AutoCloseable {
   }
 
   private Message createRequest(MessageType type, String sql) {
+    database.countRequest();
     return new Message(type).writeLong(id).writeString(sql);
   }
 

@@ -2,10 +2,10 @@ package dev.lockstep.query;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.common.MemoryBudget;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.function.Consumer;
 
 /**
  * The limits of a query engine.
@@ -41,78 +41,111 @@ public record QueryConfig(
     checkArgument(defaultTimeout.isPositive(), "defaultTimeout=%s is not positive", defaultTimeout);
   }
 
-  /** Returns limits that fit a node with 4 GiB of memory. */
   public static QueryConfig createDefault(Path directory) {
-    return new QueryConfig(
-        directory,
-        Runtime.getRuntime().availableProcessors(),
-        2L << 30,
-        8L << 30,
-        MemoryBudget.SEGMENT_CACHE_BYTES,
-        Runtime.getRuntime().maxMemory() / 12,
-        65_536,
-        2_000_000,
-        Duration.ofMinutes(5),
-        true);
+    return builder(directory).build();
   }
 
-  public QueryConfig withThreadCount(int count) {
-    return copyWith(draft -> draft.threadCount = count);
+  /** Starts with limits that fit a node with 4 GiB of memory. */
+  public static Builder builder(Path directory) {
+    return new Builder(directory);
   }
 
-  public QueryConfig withMemoryLimitBytes(long bytes) {
-    return copyWith(draft -> draft.memoryLimitBytes = bytes);
+  public Builder toBuilder() {
+    return builder(directory)
+        .setThreadCount(threadCount)
+        .setMemoryLimitBytes(memoryLimitBytes)
+        .setDiskCacheBytes(diskCacheBytes)
+        .setDecodedFileBytes(decodedFileBytes)
+        .setExecutorMemoryBytes(executorMemoryBytes)
+        .setRowsPerWorker(rowsPerWorker)
+        .setMaxSerialRows(maxSerialRows)
+        .setDefaultTimeout(defaultTimeout)
+        .setPruningEnabled(pruningEnabled);
   }
 
-  public QueryConfig withDiskCacheBytes(long bytes) {
-    return copyWith(draft -> draft.diskCacheBytes = bytes);
-  }
+  /** Mutable settings, which {@link #build} validates. */
+  public static final class Builder {
+    private final Path directory;
+    private int threadCount = Runtime.getRuntime().availableProcessors();
+    private long memoryLimitBytes = 2L << 30;
+    private long diskCacheBytes = 8L << 30;
+    private long decodedFileBytes = MemoryBudget.SEGMENT_CACHE_BYTES;
+    private long executorMemoryBytes = Runtime.getRuntime().maxMemory() / 12;
+    private int rowsPerWorker = 65_536;
+    private long maxSerialRows = 2_000_000;
+    private Duration defaultTimeout = Duration.ofMinutes(5);
+    private boolean pruningEnabled = true;
 
-  public QueryConfig withDecodedFileBytes(long bytes) {
-    return copyWith(draft -> draft.decodedFileBytes = bytes);
-  }
+    private Builder(Path directory) {
+      this.directory = directory;
+    }
 
-  public QueryConfig withExecutorMemoryBytes(long bytes) {
-    return copyWith(draft -> draft.executorMemoryBytes = bytes);
-  }
+    @CanIgnoreReturnValue
+    public Builder setThreadCount(int threadCount) {
+      this.threadCount = threadCount;
+      return this;
+    }
 
-  public QueryConfig withRowsPerWorker(int rowCount) {
-    return copyWith(draft -> draft.rowsPerWorker = rowCount);
-  }
+    @CanIgnoreReturnValue
+    public Builder setMemoryLimitBytes(long memoryLimitBytes) {
+      this.memoryLimitBytes = memoryLimitBytes;
+      return this;
+    }
 
-  public QueryConfig withMaxSerialRows(long rowCount) {
-    return copyWith(draft -> draft.maxSerialRows = rowCount);
-  }
+    @CanIgnoreReturnValue
+    public Builder setDiskCacheBytes(long diskCacheBytes) {
+      this.diskCacheBytes = diskCacheBytes;
+      return this;
+    }
 
-  public QueryConfig withPruningEnabled(boolean enabled) {
-    return copyWith(draft -> draft.pruningEnabled = enabled);
-  }
+    @CanIgnoreReturnValue
+    public Builder setDecodedFileBytes(long decodedFileBytes) {
+      this.decodedFileBytes = decodedFileBytes;
+      return this;
+    }
 
-  private QueryConfig copyWith(Consumer<Draft> change) {
-    Draft draft = new Draft();
-    change.accept(draft);
-    return new QueryConfig(
-        directory,
-        draft.threadCount,
-        draft.memoryLimitBytes,
-        draft.diskCacheBytes,
-        draft.decodedFileBytes,
-        draft.executorMemoryBytes,
-        draft.rowsPerWorker,
-        draft.maxSerialRows,
-        defaultTimeout,
-        draft.pruningEnabled);
-  }
+    @CanIgnoreReturnValue
+    public Builder setExecutorMemoryBytes(long executorMemoryBytes) {
+      this.executorMemoryBytes = executorMemoryBytes;
+      return this;
+    }
 
-  /** A mutable copy of the settings. */
-  private final class Draft {
-    int threadCount = threadCount();
-    long memoryLimitBytes = memoryLimitBytes();
-    long diskCacheBytes = diskCacheBytes();
-    long decodedFileBytes = decodedFileBytes();
-    long executorMemoryBytes = executorMemoryBytes();
-    int rowsPerWorker = rowsPerWorker();
-    long maxSerialRows = maxSerialRows();
-    boolean pruningEnabled = pruningEnabled();
+    @CanIgnoreReturnValue
+    public Builder setRowsPerWorker(int rowsPerWorker) {
+      this.rowsPerWorker = rowsPerWorker;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setMaxSerialRows(long maxSerialRows) {
+      this.maxSerialRows = maxSerialRows;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setDefaultTimeout(Duration defaultTimeout) {
+      this.defaultTimeout = defaultTimeout;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setPruningEnabled(boolean pruningEnabled) {
+      this.pruningEnabled = pruningEnabled;
+      return this;
+    }
+
+    public QueryConfig build() {
+      return new QueryConfig(
+          directory,
+          threadCount,
+          memoryLimitBytes,
+          diskCacheBytes,
+          decodedFileBytes,
+          executorMemoryBytes,
+          rowsPerWorker,
+          maxSerialRows,
+          defaultTimeout,
+          pruningEnabled);
+    }
   }
 }

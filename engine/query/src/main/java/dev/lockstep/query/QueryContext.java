@@ -1,5 +1,6 @@
 package dev.lockstep.query;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.common.TenantShare;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.FileLocation;
@@ -33,129 +34,22 @@ public record QueryContext(
     @Nullable Instant now) {
 
   public static QueryContext of(Snapshot snapshot, AccessPolicy accessPolicy) {
-    return new QueryContext(
-        snapshot,
-        accessPolicy,
-        null,
-        null,
-        new Cancellation(),
-        _ -> Optional.empty(),
-        () -> {},
-        TenantShare.UNATTRIBUTED,
-        QueryLogRows.UNAVAILABLE,
-        null);
+    return builder(snapshot, accessPolicy).build();
   }
 
-  public QueryContext withSnapshot(Snapshot newSnapshot) {
-    return new QueryContext(
-        newSnapshot,
-        accessPolicy,
-        defaultDataset,
-        timeout,
-        cancellation,
-        localFiles,
-        yieldPoint,
-        tenantShare,
-        queryLog,
-        now);
+  public static Builder builder(Snapshot snapshot, AccessPolicy accessPolicy) {
+    return new Builder(snapshot, accessPolicy);
   }
 
-  public QueryContext withDefaultDataset(@Nullable String dataset) {
-    return new QueryContext(
-        snapshot,
-        accessPolicy,
-        dataset,
-        timeout,
-        cancellation,
-        localFiles,
-        yieldPoint,
-        tenantShare,
-        queryLog,
-        now);
-  }
-
-  public QueryContext withTimeout(@Nullable Duration newTimeout) {
-    return new QueryContext(
-        snapshot,
-        accessPolicy,
-        defaultDataset,
-        newTimeout,
-        cancellation,
-        localFiles,
-        yieldPoint,
-        tenantShare,
-        queryLog,
-        now);
-  }
-
-  public QueryContext withCancellation(Cancellation newCancellation) {
-    return new QueryContext(
-        snapshot,
-        accessPolicy,
-        defaultDataset,
-        timeout,
-        newCancellation,
-        localFiles,
-        yieldPoint,
-        tenantShare,
-        queryLog,
-        now);
-  }
-
-  public QueryContext withLocalFiles(Function<FileLocation, Optional<byte[]>> files) {
-    return new QueryContext(
-        snapshot,
-        accessPolicy,
-        defaultDataset,
-        timeout,
-        cancellation,
-        files,
-        yieldPoint,
-        tenantShare,
-        queryLog,
-        now);
-  }
-
-  public QueryContext withScheduling(TenantShare newShare, Runnable newYieldPoint) {
-    return new QueryContext(
-        snapshot,
-        accessPolicy,
-        defaultDataset,
-        timeout,
-        cancellation,
-        localFiles,
-        newYieldPoint,
-        newShare,
-        queryLog,
-        now);
-  }
-
-  public QueryContext withQueryLog(QueryLogRows rows) {
-    return new QueryContext(
-        snapshot,
-        accessPolicy,
-        defaultDataset,
-        timeout,
-        cancellation,
-        localFiles,
-        yieldPoint,
-        tenantShare,
-        rows,
-        now);
-  }
-
-  public QueryContext withNow(@Nullable Instant newNow) {
-    return new QueryContext(
-        snapshot,
-        accessPolicy,
-        defaultDataset,
-        timeout,
-        cancellation,
-        localFiles,
-        yieldPoint,
-        tenantShare,
-        queryLog,
-        newNow);
+  public Builder toBuilder() {
+    return builder(snapshot, accessPolicy)
+        .setDefaultDataset(defaultDataset)
+        .setTimeout(timeout)
+        .setCancellation(cancellation)
+        .setLocalFiles(localFiles)
+        .setScheduling(tenantShare, yieldPoint)
+        .setQueryLog(queryLog)
+        .setNow(now);
   }
 
   /**
@@ -166,5 +60,87 @@ public record QueryContext(
   public void runCheckpoint() {
     cancellation.checkActive();
     yieldPoint.run();
+  }
+
+  /** Has no setter for the access policy, so a copy keeps the rights of its original. */
+  public static final class Builder {
+    private Snapshot snapshot;
+    private final AccessPolicy accessPolicy;
+    private @Nullable String defaultDataset;
+    private @Nullable Duration timeout;
+    private Cancellation cancellation = new Cancellation();
+    private Function<FileLocation, Optional<byte[]>> localFiles = _ -> Optional.empty();
+    private Runnable yieldPoint = () -> {};
+    private TenantShare tenantShare = TenantShare.UNATTRIBUTED;
+    private QueryLogRows queryLog = QueryLogRows.UNAVAILABLE;
+    private @Nullable Instant now;
+
+    private Builder(Snapshot snapshot, AccessPolicy accessPolicy) {
+      this.snapshot = snapshot;
+      this.accessPolicy = accessPolicy;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setSnapshot(Snapshot snapshot) {
+      this.snapshot = snapshot;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setDefaultDataset(@Nullable String defaultDataset) {
+      this.defaultDataset = defaultDataset;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setTimeout(@Nullable Duration timeout) {
+      this.timeout = timeout;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setCancellation(Cancellation cancellation) {
+      this.cancellation = cancellation;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setLocalFiles(Function<FileLocation, Optional<byte[]>> localFiles) {
+      this.localFiles = localFiles;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setScheduling(TenantShare tenantShare, Runnable yieldPoint) {
+      this.tenantShare = tenantShare;
+      this.yieldPoint = yieldPoint;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setQueryLog(QueryLogRows queryLog) {
+      this.queryLog = queryLog;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setNow(@Nullable Instant now) {
+      this.now = now;
+      return this;
+    }
+
+    public QueryContext build() {
+      return new QueryContext(
+          snapshot,
+          accessPolicy,
+          defaultDataset,
+          timeout,
+          cancellation,
+          localFiles,
+          yieldPoint,
+          tenantShare,
+          queryLog,
+          now);
+    }
   }
 }

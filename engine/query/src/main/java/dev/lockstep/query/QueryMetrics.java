@@ -6,6 +6,7 @@ public record QueryMetrics(
     long javaStatementCount,
     long fallbackCount,
     long planCount,
+    long duckDbRequestCount,
     long scanCount,
     long coldScanCount,
     long cacheHitCount,

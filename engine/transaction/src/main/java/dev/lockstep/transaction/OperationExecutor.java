@@ -200,7 +200,7 @@ final class OperationExecutor {
                 sql.parameters().stream().map(SqlLiterals::render).toList(),
                 options.defaultDataset());
     return workspace.runStatement(
-        context -> context.withDefaultDataset(options.defaultDataset()),
+        context -> context.toBuilder().setDefaultDataset(options.defaultDataset()).build(),
         () ->
             switch (statement) {
               case CloneStatement clone -> {

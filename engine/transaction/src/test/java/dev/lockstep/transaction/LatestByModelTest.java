@@ -150,8 +150,9 @@ final class LatestByModelTest {
     rowsByVersion.put(warehouse.getLatestVersion(), List.copyOf(model.values()));
     compactUntilIdle();
 
-    checkAllVersions(warehouse.createQueryConfig("java").withRowsPerWorker(64));
-    checkAllVersions(warehouse.createQueryConfig("duckdb").withExecutorMemoryBytes(0));
+    checkAllVersions(warehouse.createQueryConfig("java").toBuilder().setRowsPerWorker(64).build());
+    checkAllVersions(
+        warehouse.createQueryConfig("duckdb").toBuilder().setExecutorMemoryBytes(0).build());
     assertThat(rejectedRowCount).isGreaterThan(STEP_COUNT);
     assertThat(compactor.listFailingTableIds()).isEmpty();
     assertThat(Verifier.verifyWarehouse(warehouse.createMaintenanceContext(), _ -> {}).problems())

@@ -106,7 +106,7 @@ public final class TestWarehouse implements AutoCloseable {
   }
 
   public QueryConfig createQueryConfig(String directoryName) {
-    return QueryConfig.createDefault(directory.resolve(directoryName)).withThreadCount(2);
+    return QueryConfig.builder(directory.resolve(directoryName)).setThreadCount(2).build();
   }
 
   public void putExternalObject(String uri, byte[] content) {

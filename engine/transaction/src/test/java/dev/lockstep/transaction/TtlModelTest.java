@@ -161,8 +161,9 @@ final class TtlModelTest {
     }
     compactUntilIdle();
 
-    checkAllVersions(warehouse.createQueryConfig("java").withRowsPerWorker(64));
-    checkAllVersions(warehouse.createQueryConfig("duckdb").withExecutorMemoryBytes(0));
+    checkAllVersions(warehouse.createQueryConfig("java").toBuilder().setRowsPerWorker(64).build());
+    checkAllVersions(
+        warehouse.createQueryConfig("duckdb").toBuilder().setExecutorMemoryBytes(0).build());
     assertThat(expiredRowCount).isPositive();
     assertThat(LongStream.rangeClosed(rowsByVersion.firstKey(), warehouse.getLatestVersion()))
         .as("the versions, of which some must read partial aggregates")

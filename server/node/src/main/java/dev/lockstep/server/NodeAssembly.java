@@ -202,7 +202,7 @@ final class NodeAssembly {
             new DuckDbQueryEngine(
                 isEnabled(Optimization.JAVA_EXECUTOR)
                     ? queryConfig
-                    : queryConfig.withExecutorMemoryBytes(0),
+                    : queryConfig.toBuilder().setExecutorMemoryBytes(0).build(),
                 store));
   }
 
@@ -440,17 +440,17 @@ final class NodeAssembly {
 
   private QueryConfig createQueryConfig() {
     NodeConfig.Resources resources = config.resources();
-    QueryConfig queryConfig =
-        QueryConfig.createDefault(config.dataDirectory().resolve("query"))
-            .withThreadCount(resources.queryThreadCount())
-            .withMemoryLimitBytes(resources.queryMemoryBytes())
-            .withDiskCacheBytes(resources.cacheBytes());
+    QueryConfig.Builder queryConfig =
+        QueryConfig.builder(config.dataDirectory().resolve("query"))
+            .setThreadCount(resources.queryThreadCount())
+            .setMemoryLimitBytes(resources.queryMemoryBytes())
+            .setDiskCacheBytes(resources.cacheBytes());
     if (!isEnabled(Optimization.MEMORY_CACHE)) {
-      queryConfig = queryConfig.withDecodedFileBytes(0);
+      queryConfig.setDecodedFileBytes(0);
     } else if (resources.memoryCacheBytes() != null) {
-      queryConfig = queryConfig.withDecodedFileBytes(resources.memoryCacheBytes());
+      queryConfig.setDecodedFileBytes(resources.memoryCacheBytes());
     }
-    return queryConfig;
+    return queryConfig.build();
   }
 
   private CommitService startCommitService(Future<ConflictChecker> recoveryChecker) {

@@ -103,7 +103,9 @@ abstract class EndpointTestBase {
     return readSnapshot(
         snapshot -> {
           QueryContext context =
-              QueryContext.of(snapshot, AccessPolicy.ALLOW_ALL).withDefaultDataset(dataset);
+              QueryContext.builder(snapshot, AccessPolicy.ALLOW_ALL)
+                  .setDefaultDataset(dataset)
+                  .build();
           return endpoint
               .node()
               .getServices()

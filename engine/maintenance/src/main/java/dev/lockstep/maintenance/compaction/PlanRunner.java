@@ -130,7 +130,9 @@ record PlanRunner(
     Scheduler scheduler = context.scheduler();
     Map<FileLocation, byte[]> inputs = fetchPackedInputs(plans);
     QueryContext queryContext =
-        createQueryContext(snapshot).withLocalFiles(file -> Optional.ofNullable(inputs.get(file)));
+        createQueryContext(snapshot).toBuilder()
+            .setLocalFiles(file -> Optional.ofNullable(inputs.get(file)))
+            .build();
     try (Attempt attempt = context.committer().openMaintenanceAttempt()) {
       Stager stager =
           new Stager(
@@ -166,7 +168,7 @@ record PlanRunner(
   }
 
   static QueryContext createQueryContext(Snapshot snapshot) {
-    return QueryContext.of(snapshot, AccessPolicy.ALLOW_ALL).withTimeout(TABLE_TIMEOUT);
+    return QueryContext.builder(snapshot, AccessPolicy.ALLOW_ALL).setTimeout(TABLE_TIMEOUT).build();
   }
 
   private Optional<Rewrite> rewriteTable(

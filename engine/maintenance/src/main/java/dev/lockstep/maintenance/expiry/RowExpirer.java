@@ -274,7 +274,7 @@ public final class RowExpirer {
       return false;
     }
     QueryContext queryContext =
-        QueryContext.of(snapshot, AccessPolicy.ALLOW_ALL).withTimeout(SEARCH_TIMEOUT);
+        QueryContext.builder(snapshot, AccessPolicy.ALLOW_ALL).setTimeout(SEARCH_TIMEOUT).build();
     try (InternalSession session = engine.openSession(queryContext)) {
       String sql =
           "SELECT 1 FROM %s WHERE %s LIMIT 1"

@@ -149,9 +149,10 @@ class RewriteLimitsTest {
         new MaintainedWarehouse(
             directory,
             DatasetCompactor.DEFAULT_MAX_OUTPUT_BYTES,
-            QueryConfig.createDefault(directory.resolve("query"))
-                .withThreadCount(16)
-                .withMemoryLimitBytes(1536L << 20));
+            QueryConfig.builder(directory.resolve("query"))
+                .setThreadCount(16)
+                .setMemoryLimitBytes(1536L << 20)
+                .build());
     List<Column> columns =
         List.of(new Column(1, "kind", VARCHAR, true), new Column(2, "payload", VARCHAR, true));
     TableName table =
@@ -510,8 +511,9 @@ class RewriteLimitsTest {
 
   private InternalSession openSession() {
     return warehouse.engine.openSession(
-        QueryContext.of(warehouse.getLatest(), AccessPolicy.ALLOW_ALL)
-            .withTimeout(Duration.ofMinutes(5)));
+        QueryContext.builder(warehouse.getLatest(), AccessPolicy.ALLOW_ALL)
+            .setTimeout(Duration.ofMinutes(5))
+            .build());
   }
 
   private List<List<Object>> computeDigest(TableName name) {

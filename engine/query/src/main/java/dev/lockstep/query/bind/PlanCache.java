@@ -16,6 +16,7 @@ import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.executor.operator.PlanExecution;
 import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.executor.plan.Planner;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.sql.SharedLoads;
 import dev.lockstep.query.sql.SlotLevel;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +91,8 @@ public final class PlanCache {
                   MIN_WEIGHT + outcome.weight + 10 * key.values.toString().length())
           .build();
   private final SharedLoads<Key, Outcome> loads = new SharedLoads<>(outcomes);
+  private final Cache<List<Object>, List<ResultColumn>> viewColumns =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_SHAPE_COUNT).build();
   private final LongAdder planCount = new LongAdder();
 
   PlanCache(Compiler compiler) {
@@ -153,6 +157,36 @@ public final class PlanCache {
       checkSupported(outcome.equals(SLOTS_REFUSED) && level != SlotLevel.ALWAYS, outcome.reason);
       shape.minSlotLevel = level == SlotLevel.EXPRESSION ? SlotLevel.PREDICATE : SlotLevel.ALWAYS;
     }
+  }
+
+  /** Returns the columns of a view. It calls {@code execution} only for a new shape. */
+  public List<ResultColumn> describeView(
+      Supplier<Execution> execution, QueryContext context, TableName name) {
+    Function<String, StatementParser.Parsed> parser =
+        sql -> compiler.getParser().parseForPlanning(execution, sql);
+    Supplier<List<ResultColumn>> describer =
+        () -> compiler.createBinder(execution.get(), context).describeView(name);
+    ResolvedStatement statement;
+    try {
+      statement =
+          new ResolvedStatement(
+              parser.apply("SELECT * FROM " + name.toSql()),
+              List.of(),
+              context,
+              compiler.resolveNow(context),
+              compiler.isFollowed,
+              parser);
+    } catch (UnsupportedPlanException _) {
+      return describer.get();
+    }
+    List<Object> key = new ArrayList<>(statement.shapeKey);
+    statement.values.stream().filter(value -> value.level() != SlotLevel.ALWAYS).forEach(key::add);
+    List<ResultColumn> columns = viewColumns.getIfPresent(key);
+    if (columns == null) {
+      columns = describer.get();
+      viewColumns.put(key, columns);
+    }
+    return columns;
   }
 
   private Outcome storeOutcome(Key key, Outcome outcome) {

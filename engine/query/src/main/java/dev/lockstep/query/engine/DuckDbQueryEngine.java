@@ -208,8 +208,8 @@ public final class DuckDbQueryEngine implements QueryEngine {
     if (table.isPresent()) {
       return ResultColumn.listColumns(table.get().table().getSchema());
     }
-    try (Execution execution = components.openExecution(context)) {
-      return components.compiler().createBinder(execution, context).describeView(name);
+    try (LazyExecution execution = new LazyExecution(components, context)) {
+      return components.compiler().getPlans().describeView(execution, context, name);
     }
   }
 
@@ -377,6 +377,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
         components.executorResources().statementCount.sum(),
         components.executorResources().fallbackCount.sum(),
         components.compiler().getPlans().getPlanCount(),
+        components.database().getRequestCount(),
         totals.get(ScanCounters.Counter.SCANS),
         totals.get(ScanCounters.Counter.COLD_SCANS),
         totals.get(ScanCounters.Counter.CACHE_HITS),

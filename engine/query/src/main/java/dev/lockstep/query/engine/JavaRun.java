@@ -65,7 +65,7 @@ final class JavaRun {
     this.resources = resources;
     this.execution = execution;
     // The fallback's scan filters come from the plan, so both need the same now().
-    this.context = context.withNow(components.compiler().resolveNow(context));
+    this.context = context.toBuilder().setNow(components.compiler().resolveNow(context)).build();
     this.runContext = new JavaRunContext(components, resources, execution, context);
     this.sql = sql;
     this.parameters = parameters;

@@ -26,8 +26,8 @@ final class BiStatementsTest extends EngineTestBase {
   void runsCommonStatementsInJava() throws IOException {
     createTables();
     engine = openEngine(config -> config);
-    DuckDbQueryEngine fallbackEngine = openEngine(config -> config.withExecutorMemoryBytes(0));
-    QueryContext context = createContext().withDefaultDataset("web");
+    DuckDbQueryEngine fallbackEngine = openEngine(config -> config.setExecutorMemoryBytes(0));
+    QueryContext context = createContext().toBuilder().setDefaultDataset("web").build();
     List<String> unexpectedExecutors = new ArrayList<>();
     for (String sql :
         Resources.readLines(Resources.getResource("bi-statements.sql"), StandardCharsets.UTF_8)) {

@@ -29,7 +29,8 @@ class CatalogQueriesTest extends EngineTestBase {
     assertThat(query("DESCRIBE f.v")).startsWith("id,INTEGER,YES");
     assertThat(query(before, "SHOW ALL TABLES")).isEqualTo("f,t,BASE TABLE;f,v,VIEW");
     assertThat(query("SHOW TABLES")).isEqualTo("t;u;v");
-    assertThat(query(createContext().withDefaultDataset("G"), "SHOW TABLES")).isEqualTo("u");
+    assertThat(query(createContext().toBuilder().setDefaultDataset("G").build(), "SHOW TABLES"))
+        .isEqualTo("u");
     assertThat(query("SHOW TABLES FROM f")).isEqualTo("t;v");
     assertThat(
             query(
@@ -48,7 +49,7 @@ class CatalogQueriesTest extends EngineTestBase {
   @Test
   void resolvesTheNamesOfAViewInItsOwnDataset() {
     warehouse.createTable("g.t", "k INTEGER");
-    QueryContext context = createContext().withDefaultDataset("g");
+    QueryContext context = createContext().toBuilder().setDefaultDataset("g").build();
 
     assertThat(query(context, "WITH t AS (SELECT 9 AS k, 9 AS price) FROM f.v"))
         .isEqualTo("1,2.50");

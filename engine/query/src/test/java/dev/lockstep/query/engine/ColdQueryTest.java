@@ -31,7 +31,7 @@ final class ColdQueryTest extends EngineTestBase {
   /** Writes a file for each day, sorted by tenant. The table exceeds the memory cache. */
   @BeforeEach
   void createHistory() {
-    engine = openEngine(config -> config.withDecodedFileBytes(4 << 20));
+    engine = openEngine(config -> config.setDecodedFileBytes(4 << 20));
     warehouse.createTable(
         "f.events", "tenant INTEGER, amount BIGINT, padding BIGINT, time TIMESTAMP");
     TableSchema schema = warehouse.getTable("f.events").getSchema();
@@ -175,7 +175,7 @@ final class ColdQueryTest extends EngineTestBase {
   void repeatsLookupsFromSlicesOfRowGroups() {
     // A slice of each file fits in this memory, and a row group of each does not.
     engine =
-        openEngine(config -> config.withDecodedFileBytes(1 << 20).withDiskCacheBytes(CHUNK_BYTES));
+        openEngine(config -> config.setDecodedFileBytes(1 << 20).setDiskCacheBytes(CHUNK_BYTES));
     String sql = "SELECT max(amount // 1) FROM f.events WHERE tenant = $1";
 
     for (long expectedRequestCount : List.of(3L * DAY_COUNT, 0L)) {

@@ -65,7 +65,7 @@ final class DerivedFilterTest extends EngineTestBase {
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void changesNoColumnByAnUnsupportedColumnOrByDerivedFilters(long seed) {
-    DuckDbQueryEngine unfiltered = openEngine(config -> config.withExecutorMemoryBytes(0));
+    DuckDbQueryEngine unfiltered = openEngine(config -> config.setExecutorMemoryBytes(0));
     Random random = new Random(seed);
     for (int round = 0; round < 80; round++) {
       String source = chooseElement(SOURCES, random);

@@ -165,7 +165,7 @@ final class DuckDbDefectsTest extends EngineTestBase {
 
   @Test
   void joinsOnlyTheRowsThatDistinctOnKeeps() {
-    engine = openEngine(config -> config.withMaxSerialRows(0).withThreadCount(1));
+    engine = openEngine(config -> config.setMaxSerialRows(0).setThreadCount(1));
     warehouse.createTable("f.events", "id INTEGER, vehicle INTEGER, status INTEGER");
     List<Object[]> events =
         IntStream.range(0, 20).mapToObj(i -> row(i, i % 10, i < 11 ? 3 : 0)).toList();
@@ -186,7 +186,7 @@ final class DuckDbDefectsTest extends EngineTestBase {
   void deduplicatesAFilteredFullJoin() {
     warehouse.createTable("f.t", "k INTEGER, x INTEGER");
     warehouse.insert("f.t", row(1, 4), row(2, 5), row(3, null));
-    engine = openEngine(config -> config.withExecutorMemoryBytes(0));
+    engine = openEngine(config -> config.setExecutorMemoryBytes(0));
 
     assertThat(
             query(

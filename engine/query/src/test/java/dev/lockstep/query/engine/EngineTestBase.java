@@ -52,7 +52,7 @@ abstract class EngineTestBase {
 
   @BeforeEach
   void openFileEngine() {
-    engine = openEngine(config -> config.withDecodedFileBytes(0));
+    engine = openEngine(config -> config.setDecodedFileBytes(0));
   }
 
   @AfterEach
@@ -63,15 +63,16 @@ abstract class EngineTestBase {
     }
   }
 
-  DuckDbQueryEngine openEngine(UnaryOperator<QueryConfig> customizer) {
+  DuckDbQueryEngine openEngine(UnaryOperator<QueryConfig.Builder> customizer) {
     return openEngine(customizer, warehouse.store);
   }
 
-  DuckDbQueryEngine openEngine(UnaryOperator<QueryConfig> customizer, ObjectStore store) {
-    QueryConfig config =
-        QueryConfig.createDefault(directory.resolve("engine-" + engines.size())).withThreadCount(2);
+  DuckDbQueryEngine openEngine(UnaryOperator<QueryConfig.Builder> customizer, ObjectStore store) {
+    QueryConfig.Builder config =
+        QueryConfig.builder(directory.resolve("engine-" + engines.size())).setThreadCount(2);
     engines.add(
-        new DuckDbQueryEngine(customizer.apply(config), store, clock, InstantSource.fixed(NOW)));
+        new DuckDbQueryEngine(
+            customizer.apply(config).build(), store, clock, InstantSource.fixed(NOW)));
     return engines.getLast();
   }
 

@@ -55,10 +55,9 @@ final class ExecutorBenchmark extends EngineTestBase {
 
   @Test
   void measureStatements() {
-    engine =
-        openEngine(config -> config.withThreadCount(Integer.getInteger("executor.threads", 1)));
+    engine = openEngine(config -> config.setThreadCount(Integer.getInteger("executor.threads", 1)));
     createTables();
-    QueryContext context = createContext().withDefaultDataset("f");
+    QueryContext context = createContext().toBuilder().setDefaultDataset("f").build();
     List<List<String>> statements =
         STATEMENTS
             .lines()

@@ -147,22 +147,25 @@ final class ExecutorDifferentialTest {
         Path.of(System.getProperty("executor.references", directory.toString()))
             .resolve(seed + "-" + GeneratedTables.LARGE_KEY_COUNT + (isTenant ? "-tenant" : ""));
     TestWarehouse warehouse = new TestWarehouse();
-    QueryConfig config = QueryConfig.createDefault(directory).withThreadCount(3);
+    QueryConfig config = QueryConfig.builder(directory).setThreadCount(3).build();
     try (var openedEngine =
             new DuckDbQueryEngine(
-                seed % 4 == 1 ? config.withRowsPerWorker(500) : config, warehouse.store);
+                seed % 4 == 1 ? config.toBuilder().setRowsPerWorker(500).build() : config,
+                warehouse.store);
         var openedParquetEngine =
             new DuckDbQueryEngine(
-                QueryConfig.createDefault(directory.resolve("parquet"))
-                    .withThreadCount(2)
-                    .withExecutorMemoryBytes(0)
-                    .withMaxSerialRows(0),
+                QueryConfig.builder(directory.resolve("parquet"))
+                    .setThreadCount(2)
+                    .setExecutorMemoryBytes(0)
+                    .setMaxSerialRows(0)
+                    .build(),
                 warehouse.store);
         var openedParallelEngine =
             new DuckDbQueryEngine(
-                QueryConfig.createDefault(directory.resolve("parallel"))
-                    .withThreadCount(4)
-                    .withRowsPerWorker(1 << Math.floorMod(seed - 1, 4)),
+                QueryConfig.builder(directory.resolve("parallel"))
+                    .setThreadCount(4)
+                    .setRowsPerWorker(1 << Math.floorMod(seed - 1, 4))
+                    .build(),
                 warehouse.store);
         var openedReference = new ReferenceResults(fingerprintFile)) {
       engine = openedEngine;
@@ -180,7 +183,9 @@ final class ExecutorDifferentialTest {
             context ->
                 warehouse
                     .createTenantContext(context.snapshot(), Map.of("a", "2", "b", "4"))
-                    .withDefaultDataset(context.defaultDataset());
+                    .toBuilder()
+                    .setDefaultDataset(context.defaultDataset())
+                    .build();
       }
       runRound(random, shapeCount);
     }
@@ -272,7 +277,9 @@ final class ExecutorDifferentialTest {
       }
       if (run < 2) {
         QueryContext padded =
-            contexts.getFirst().withDefaultDataset(GeneratedTables.PADDED_DATASET);
+            contexts.getFirst().toBuilder()
+                .setDefaultDataset(GeneratedTables.PADDED_DATASET)
+                .build();
         forcedOutcomes.add(
             runStatement("Parquet", statement, padded, version, parquetEngine::execute));
       }
@@ -291,7 +298,9 @@ final class ExecutorDifferentialTest {
           }
         };
     return parallelEngine.execute(
-        context.withScheduling(context.tenantShare(), checkpoint), sql, parameters);
+        context.toBuilder().setScheduling(context.tenantShare(), checkpoint).build(),
+        sql,
+        parameters);
   }
 
   /** {@code forms} chooses how each value is written, and so whether the cached plan is reused. */

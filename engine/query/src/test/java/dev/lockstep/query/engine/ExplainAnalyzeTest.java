@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 final class ExplainAnalyzeTest extends EngineTestBase {
   @Test
   void listsEachOperatorWithTheRowsOfAllWorkers() {
-    engine = openEngine(config -> config.withThreadCount(4).withRowsPerWorker(500));
+    engine = openEngine(config -> config.setThreadCount(4).setRowsPerWorker(500));
     warehouse.createTable("f.t", "id INTEGER");
     List<Object[]> rows = IntStream.range(0, 40_000).mapToObj(id -> new Object[] {id}).toList();
     Lists.partition(rows, 2_000)

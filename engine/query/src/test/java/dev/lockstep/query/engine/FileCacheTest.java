@@ -89,7 +89,7 @@ class FileCacheTest extends EngineTestBase {
     writeLegacyDelete("f.t", "c1 % 1000 = 1");
     String sql = "SELECT count(*), sum(a), sum(b), count(c) FROM f.t";
     String expected = query(sql);
-    engine = openEngine(config -> config.withDecodedFileBytes(0).withDiskCacheBytes(1 << 20));
+    engine = openEngine(config -> config.setDecodedFileBytes(0).setDiskCacheBytes(1 << 20));
 
     assertThat(query(sql)).isEqualTo(expected).startsWith("199800,");
     assertThat(query("SELECT count(*) FROM (FROM f.t LIMIT 3)")).isEqualTo("3");
@@ -98,7 +98,7 @@ class FileCacheTest extends EngineTestBase {
 
   @Test
   void joinsALargeScanWithATableThatIsInMemory() throws InterruptedException {
-    engine = openEngine(config -> config.withDecodedFileBytes(0));
+    engine = openEngine(config -> config.setDecodedFileBytes(0));
     DataFile file = insertLargeFile();
     warehouse.write(
         "f.t", Collections.nCopies(10, new EntryContent.Rows(file)).toArray(EntryContent[]::new));
@@ -144,7 +144,7 @@ class FileCacheTest extends EngineTestBase {
     assertThat(query(sql)).isEqualTo(expected);
     engine = openEngine(config -> config);
     assertThat(query(sql)).isEqualTo(expected);
-    engine = openEngine(config -> config.withDecodedFileBytes(0).withDiskCacheBytes(16 << 10));
+    engine = openEngine(config -> config.setDecodedFileBytes(0).setDiskCacheBytes(16 << 10));
     assertThat(query(sql)).isEqualTo(expected);
   }
 

@@ -64,7 +64,7 @@ class FollowCommitsTest extends EngineTestBase {
       assertThat(warehouse.store.getRequestCount()).isOne();
       assertThat(getStats("FROM f.t").cacheMissCount()).isZero();
     }
-    warehouse.compact(openEngine(config -> config.withDecodedFileBytes(0)), "f.t");
+    warehouse.compact(openEngine(config -> config.setDecodedFileBytes(0)), "f.t");
     engine.prefetch(warehouse.getSnapshot(), "f");
     awaitBackgroundWork(engine);
     assertThat(getStats("FROM f.t").cacheMissCount()).isZero();
@@ -78,7 +78,7 @@ class FollowCommitsTest extends EngineTestBase {
     query("FROM f.t");
     warehouse.insert("f.t", row(2));
     String pack = warehouse.getLastFileLocation("f.t").objectKey();
-    warehouse.compact(openEngine(config -> config.withDecodedFileBytes(0)), "f.t");
+    warehouse.compact(openEngine(config -> config.setDecodedFileBytes(0)), "f.t");
     warehouse.objects.deleteObjects(List.of(pack));
 
     assertThat(query("SELECT sum(v) FROM f.t")).isEqualTo("3");

@@ -91,7 +91,7 @@ final class GeneratedTables {
   /** Returns a context for each file layout. */
   List<QueryContext> listContexts(int version) {
     QueryContext context = QueryContext.of(snapshots.get(version), AccessPolicy.ALLOW_ALL);
-    return listDatasets().map(context::withDefaultDataset).toList();
+    return listDatasets().map(name -> context.toBuilder().setDefaultDataset(name).build()).toList();
   }
 
   /** Gives every table the policy {@code condition}, after all versions. */

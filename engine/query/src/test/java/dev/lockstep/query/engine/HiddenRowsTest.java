@@ -73,9 +73,9 @@ final class HiddenRowsTest extends EngineTestBase {
   }
 
   private QueryContext createTenant(String dataset) {
-    return warehouse
-        .createTenantContext(warehouse.getSnapshot(), Map.of("tenant", "7"))
-        .withDefaultDataset(dataset);
+    return warehouse.createTenantContext(warehouse.getSnapshot(), Map.of("tenant", "7")).toBuilder()
+        .setDefaultDataset(dataset)
+        .build();
   }
 
   private String getResponse(String dataset, String sql, Object parameter) {

@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 final class JavaExecutorTest extends EngineTestBase {
   @BeforeEach
   void createTable() {
-    engine = openEngine(config -> config.withThreadCount(4));
+    engine = openEngine(config -> config.setThreadCount(4));
     warehouse.createTable("f.t", "k INTEGER, v VARCHAR", "k");
     warehouse.insert("f.t", row(1, "a"), row(2, "b"), row(3, "3"));
   }
@@ -136,7 +136,7 @@ final class JavaExecutorTest extends EngineTestBase {
         "f.numbers", LongStream.range(0, 20_000).mapToObj(i -> row(i)).toArray(Object[][]::new));
     List<String> answers = statements.stream().map(sql -> queryInJava(sql)).toList();
 
-    engine = openEngine(config -> config.withExecutorMemoryBytes(0));
+    engine = openEngine(config -> config.setExecutorMemoryBytes(0));
     for (int i = 0; i < statements.size(); i++) {
       String expected = format(execute(statements.get(i)).readAllRows());
       assertThat(Arrays.mismatch(answers.get(i).toCharArray(), expected.toCharArray()))
@@ -306,7 +306,7 @@ final class JavaExecutorTest extends EngineTestBase {
 
   @Test
   void fallsBackBeyondItsMemoryAndReleasesIt() {
-    engine = openEngine(config -> config.withExecutorMemoryBytes(4 << 20));
+    engine = openEngine(config -> config.setExecutorMemoryBytes(4 << 20));
     String sql = "SELECT count(*) FROM (SELECT DISTINCT range FROM range($1))";
     for (int i = 0; i < 4; i++) {
       QueryResult result = execute(sql, 300_000L);
@@ -318,7 +318,7 @@ final class JavaExecutorTest extends EngineTestBase {
 
   @Test
   void chargesTheBuffersOfExpressions() {
-    engine = openEngine(config -> config.withExecutorMemoryBytes(4 << 20));
+    engine = openEngine(config -> config.setExecutorMemoryBytes(4 << 20));
     String padded =
         IntStream.range(0, 8)
             .mapToObj(i -> "length(lpad(range::VARCHAR, %d, 'x'))".formatted(1000 + i))
@@ -364,11 +364,17 @@ final class JavaExecutorTest extends EngineTestBase {
 
     assertThrows(
         QueryCancelledException.class,
-        () -> query(context.withScheduling(TenantShare.UNATTRIBUTED, yieldPoint), sql));
+        () ->
+            query(
+                context.toBuilder().setScheduling(TenantShare.UNATTRIBUTED, yieldPoint).build(),
+                sql));
     assertThat(
             assertFails(
                 ErrorCode.LIMIT_EXCEEDED,
-                () -> query(createContext().withTimeout(Duration.ofMillis(50)), sql)))
+                () ->
+                    query(
+                        createContext().toBuilder().setTimeout(Duration.ofMillis(50)).build(),
+                        sql)))
         .hasMessageContaining("timeout of 50 ms");
     assertThat(engine.getMetrics().fallbackCount()).isZero();
   }
@@ -450,15 +456,15 @@ final class JavaExecutorTest extends EngineTestBase {
         FROM f.e LEFT JOIN f.t USING (k) GROUP BY ROLLUP (e.k, v) ORDER BY ALL
         """;
     String actual = queryInJava(sql);
-    engine = openEngine(config -> config.withExecutorMemoryBytes(0));
+    engine = openEngine(config -> config.setExecutorMemoryBytes(0));
     assertThat(actual).isEqualTo(query(sql));
   }
 
   @Test
   void runsValidStatementsThatNeedRewritingOnBothExecutors() {
     for (long memoryBytes : new long[] {1 << 20, 0}) {
-      engine = openEngine(config -> config.withExecutorMemoryBytes(memoryBytes));
-      QueryContext context = createContext().withDefaultDataset("f");
+      engine = openEngine(config -> config.setExecutorMemoryBytes(memoryBytes));
+      QueryContext context = createContext().toBuilder().setDefaultDataset("f").build();
       """
       1,a;null,a|SELECT k, v FROM t WHERE k = 1 GROUP BY ROLLUP (k), v ORDER BY k
       null;1;2|SELECT lag(k RESPECT NULLS) OVER (ORDER BY k) FROM t ORDER BY k
@@ -483,7 +489,7 @@ final class JavaExecutorTest extends EngineTestBase {
           ErrorCode.INVALID_SQL,
           () ->
               query(
-                  createContext().withDefaultDataset("g" + memoryBytes),
+                  createContext().toBuilder().setDefaultDataset("g" + memoryBytes).build(),
                   "SELECT max(f.t.k) FROM t"));
     }
     warehouse.createTable("f.times", "ts TIMESTAMP");

@@ -52,7 +52,7 @@ class JavaStreamTest extends EngineTestBase {
   private static final String ENDLESS = "FROM range(1000000000000)";
 
   private void createTables() {
-    engine = openEngine(config -> config.withExecutorMemoryBytes(512 << 20));
+    engine = openEngine(config -> config.setExecutorMemoryBytes(512 << 20));
     warehouse.createTable("f.t", "id INTEGER, kind INTEGER");
     for (int first = 0; first < ROW_COUNT; first += FILE_ROW_COUNT) {
       List<Object[]> rows =
@@ -91,12 +91,13 @@ class JavaStreamTest extends EngineTestBase {
   @ValueSource(strings = {"SELECT %s FROM f.t", "SELECT %s FROM f.t ORDER BY -id"})
   void leavesAStatementThatWillNotFitEarly(String format) {
     createTables();
-    engine = openEngine(config -> config.withExecutorMemoryBytes(64 << 20).withThreadCount(1));
+    engine = openEngine(config -> config.setExecutorMemoryBytes(64 << 20).setThreadCount(1));
     String columns = "id + 1, id + 2, id + 3, id + 4, id + 5, id + 6, id + 7, id + 8, id + 9";
     AtomicLong maxBytes = new AtomicLong();
     Runnable checkpoint =
         () -> maxBytes.accumulateAndGet(engine.getMemoryBudget().getUsedBytes(), Math::max);
-    QueryContext context = createContext().withScheduling(TenantShare.UNATTRIBUTED, checkpoint);
+    QueryContext context =
+        createContext().toBuilder().setScheduling(TenantShare.UNATTRIBUTED, checkpoint).build();
 
     try (QueryResult result = engine.execute(context, format.formatted(columns), List.of())) {
       assertThat(result.getStats().fallbackReason())
@@ -111,7 +112,7 @@ class JavaStreamTest extends EngineTestBase {
     warehouse.editPolicy("f.t", "p", "kind = lockstep_claim('kind')");
     QueryContext tenant =
         warehouse.createTenantContext(warehouse.getSnapshot(), Map.of("kind", "1"));
-    DuckDbQueryEngine small = openEngine(config -> config.withExecutorMemoryBytes(1 << 20));
+    DuckDbQueryEngine small = openEngine(config -> config.setExecutorMemoryBytes(1 << 20));
 
     for (String sql : List.of("SELECT *, id FROM f.t", "FROM f.t ORDER BY -id")) {
       QueryResult result = small.execute(tenant, sql, List.of());
@@ -136,7 +137,7 @@ class JavaStreamTest extends EngineTestBase {
     createTables();
     engine =
         openEngine(
-            config -> config.withExecutorMemoryBytes(1 << 20).withMaxSerialRows(maxSerialRows));
+            config -> config.setExecutorMemoryBytes(1 << 20).setMaxSerialRows(maxSerialRows));
 
     try (var _ = execute(sql)) {
       try (Stream<Path> files = Files.list(directory.resolve("engine-2/query-cache/temporary"))) {
@@ -187,13 +188,13 @@ class JavaStreamTest extends EngineTestBase {
       value = "journal/bugs/stream-fetches-too-far-ahead.md",
       withExceptions = AssertionError.class)
   void fetchesAtMost32MibAheadOfDuckDb() {
-    engine = openEngine(config -> config.withExecutorMemoryBytes(0).withMaxSerialRows(1000));
+    engine = openEngine(config -> config.setExecutorMemoryBytes(0).setMaxSerialRows(1000));
     assertLimitedFetches("FROM f.blobs", "duckdb");
   }
 
   @Test
   void fetchesAtMost32MibAheadForASpool() {
-    engine = openEngine(config -> config.withExecutorMemoryBytes(0));
+    engine = openEngine(config -> config.setExecutorMemoryBytes(0));
     assertLimitedFetches("SELECT content, random() FROM f.blobs LIMIT 400000", "duckdb");
   }
 
@@ -288,7 +289,7 @@ class JavaStreamTest extends EngineTestBase {
             new byte[0],
             LocalDate.of(2024, 3, 10),
             Float.NEGATIVE_INFINITY));
-    DuckDbQueryEngine reference = openEngine(config -> config.withExecutorMemoryBytes(0));
+    DuckDbQueryEngine reference = openEngine(config -> config.setExecutorMemoryBytes(0));
 
     for (int limit : List.of(0, 3)) {
       String sql = "SELECT %s AS v FROM f.v ORDER BY k LIMIT %d".formatted(expression, limit);
@@ -314,7 +315,7 @@ class JavaStreamTest extends EngineTestBase {
       INTERVAL    | 0 days;14 months 1 day 100:02:03.04;-1 microsecond
       """)
   void writesTheSameArrowAsDuckDbForBoundaryValues(String type, String values) throws IOException {
-    DuckDbQueryEngine reference = openEngine(config -> config.withExecutorMemoryBytes(0));
+    DuckDbQueryEngine reference = openEngine(config -> config.setExecutorMemoryBytes(0));
 
     for (String value : values.split(";", -1)) {
       String sql = "SELECT if(range = 1, '%s'::%s, NULL) AS v FROM range(3)".formatted(value, type);
@@ -327,7 +328,7 @@ class JavaStreamTest extends EngineTestBase {
     String sql =
         "SELECT nullif(range % 7, 0) AS n, n = 3, n::VARCHAR FROM range(150000) WHERE range % 11 > 0";
 
-    List<Object> expected = readArrow(openEngine(config -> config.withExecutorMemoryBytes(0)), sql);
+    List<Object> expected = readArrow(openEngine(config -> config.setExecutorMemoryBytes(0)), sql);
 
     assertThat(Arrays.mismatch(readArrow(engine, sql).toArray(), expected.toArray())).isEqualTo(-1);
     assertThat(engine.getMetrics().fallbackCount()).isZero();
@@ -403,7 +404,7 @@ class JavaStreamTest extends EngineTestBase {
 
     assertThat(readArrow(engine, sql))
         .containsExactlyElementsOf(
-            readArrow(openEngine(config -> config.withExecutorMemoryBytes(0)), sql));
+            readArrow(openEngine(config -> config.setExecutorMemoryBytes(0)), sql));
     assertThat(engine.getMetrics().fallbackCount()).isZero();
   }
 

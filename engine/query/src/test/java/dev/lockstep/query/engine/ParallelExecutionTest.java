@@ -49,26 +49,28 @@ final class ParallelExecutionTest extends EngineTestBase {
         .forEach(file -> warehouse.write("f.t", warehouse.stageRows("f.t", file)));
   }
 
-  private void useEngine(int threadCount, UnaryOperator<QueryConfig> customizer) {
+  private void useEngine(int threadCount, UnaryOperator<QueryConfig.Builder> customizer) {
     engine =
         openEngine(
             config ->
                 customizer.apply(
-                    config.withThreadCount(threadCount).withRowsPerWorker(ROWS_PER_WORKER)));
+                    config.setThreadCount(threadCount).setRowsPerWorker(ROWS_PER_WORKER)));
     queryInJava("SELECT sum(k + step + v + copy) FROM t");
   }
 
   /** Records the threads that reach a checkpoint, and delays them so that each gets rows. */
   private QueryResult executeRecorded(String sql) {
     threads.clear();
-    QueryContext context = createContext().withDefaultDataset("f");
+    QueryContext context = createContext().toBuilder().setDefaultDataset("f").build();
     Runnable checkpoint =
         () -> {
           threads.add(Thread.currentThread());
           LockSupport.parkNanos(ThreadLocalRandom.current().nextInt(8) == 0 ? 1 : 0);
         };
     return engine.execute(
-        context.withScheduling(context.tenantShare(), checkpoint), sql, List.of());
+        context.toBuilder().setScheduling(context.tenantShare(), checkpoint).build(),
+        sql,
+        List.of());
   }
 
   private String queryInJava(String sql) {
@@ -121,12 +123,12 @@ final class ParallelExecutionTest extends EngineTestBase {
 
   @Test
   void boundsMemoryByRangesOfUncachedRows() {
-    compareKeyRanges(config -> config.withDecodedFileBytes(0));
+    compareKeyRanges(config -> config.setDecodedFileBytes(0));
   }
 
-  private void compareKeyRanges(UnaryOperator<QueryConfig> customizer) {
+  private void compareKeyRanges(UnaryOperator<QueryConfig.Builder> customizer) {
     for (int threadCount : List.of(1, 4)) {
-      useEngine(threadCount, config -> customizer.apply(config.withExecutorMemoryBytes(6 << 20)));
+      useEngine(threadCount, config -> customizer.apply(config.setExecutorMemoryBytes(6 << 20)));
       for (String template : KEYED_STATEMENTS) {
         QueryResult unclustered = executeRecorded(template.formatted("copy"));
         String expected = format(unclustered.readAllRows());
@@ -149,7 +151,7 @@ final class ParallelExecutionTest extends EngineTestBase {
 
   @Test
   void releasesTheStateOfAFinishedAggregation() {
-    useEngine(1, config -> config.withExecutorMemoryBytes(4 << 20));
+    useEngine(1, config -> config.setExecutorMemoryBytes(4 << 20));
     String sql =
         String.join(
             " UNION ALL ",
@@ -162,7 +164,7 @@ final class ParallelExecutionTest extends EngineTestBase {
   @Test
   void dividesIdleCoresAmongTenantsAndThenAmongTheirStatements() {
     ExecutorResources resources =
-        new ExecutorResources(QueryConfig.createDefault(directory).withThreadCount(15));
+        new ExecutorResources(QueryConfig.builder(directory).setThreadCount(15).build());
     TenantShares shares = new TenantShares(MonotonicClock.SYSTEM);
     TenantShare heavy = shares.getShare("heavy");
     TenantShare light = shares.getShare("light");
@@ -192,7 +194,7 @@ final class ParallelExecutionTest extends EngineTestBase {
   @Test
   void leavesHalfOfTheCoresIdleBesideShortStatements() {
     ExecutorResources resources =
-        new ExecutorResources(QueryConfig.createDefault(directory).withThreadCount(8));
+        new ExecutorResources(QueryConfig.builder(directory).setThreadCount(8).build());
     long endNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
     resources.recordShortStatement(endNanos);
     assertThat(resources.hasShortStatementSince(endNanos - 1, endNanos + 1)).isTrue();

@@ -21,7 +21,7 @@ class ParallelScanRestartTest extends EngineTestBase {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void continuesAScan(int deletedRowCount) {
-    engine = openEngine(config -> config.withMaxSerialRows(0).withThreadCount(4));
+    engine = openEngine(config -> config.setMaxSerialRows(0).setThreadCount(4));
     warehouse.createTable("f.t", "id INTEGER");
     for (int first = 0; first < ROW_COUNT; first += FILE_ROW_COUNT) {
       List<Object[]> rows =

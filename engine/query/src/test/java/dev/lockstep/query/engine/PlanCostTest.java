@@ -20,7 +20,7 @@ final class PlanCostTest extends EngineTestBase {
 
   @BeforeEach
   void createTables() {
-    engine = openEngine(config -> config.withThreadCount(1));
+    engine = openEngine(config -> config.setThreadCount(1));
     warehouse.createTable("f.trucks", "id INTEGER, fleet INTEGER");
     warehouse.write(
         "f.trucks",

@@ -31,7 +31,7 @@ final class PolicyBenchmark extends EngineTestBase {
 
   @Test
   void measureStatements() {
-    engine = openEngine(config -> config.withThreadCount(1));
+    engine = openEngine(config -> config.setThreadCount(1));
     createTable("f.events", "amount BIGINT", ROWS_PER_TENANT, index -> (long) index);
     createTable("f.kinds", "label VARCHAR", 10, index -> "label " + index % 3);
     Random random = new Random(1);

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class PruningTest extends EngineTestBase {
   /** Gives each value its own file, and compares every predicate with pruning on and off. */
   private void checkPredicates(String type, List<Object> values, String... constants) {
-    DuckDbQueryEngine unpruned = openEngine(config -> config.withPruningEnabled(false));
+    DuckDbQueryEngine unpruned = openEngine(config -> config.setPruningEnabled(false));
     DuckDbQueryEngine heapEngine = openEngine(config -> config);
     warehouse.createTable("f.t", "id INTEGER, v " + type);
     for (int i = 0; i < values.size(); i++) {

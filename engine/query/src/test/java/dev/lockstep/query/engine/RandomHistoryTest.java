@@ -50,7 +50,7 @@ class RandomHistoryTest extends EngineTestBase {
     keyed = hasPrimaryKey;
     DuckDbQueryEngine heapEngine = openEngine(config -> config);
     List<DuckDbQueryEngine> readers =
-        List.of(engine, heapEngine, openEngine(config -> config.withPruningEnabled(false)));
+        List.of(engine, heapEngine, openEngine(config -> config.setPruningEnabled(false)));
     warehouse.createTable(
         TABLE,
         "k INTEGER, n INTEGER, d DOUBLE, s VARCHAR",

@@ -55,7 +55,7 @@ final class RemovedRowsTest extends EngineTestBase {
     assertThat(format(javaResult.readAllRows())).isEqualTo("%d", ROW_COUNT - 1);
     assertThat(javaResult.getStats().fallbackReason()).isNull();
 
-    engine = openEngine(config -> config.withDecodedFileBytes(0).withExecutorMemoryBytes(0));
+    engine = openEngine(config -> config.setDecodedFileBytes(0).setExecutorMemoryBytes(0));
     QueryResult duckDbResult =
         execute("SELECT k::HUGEINT, v::INT::HUGEINT FROM f.t WHERE v::INT > 0");
     assertThat(duckDbResult.readAllRows())

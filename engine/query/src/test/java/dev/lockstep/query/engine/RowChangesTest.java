@@ -144,11 +144,12 @@ class RowChangesTest extends EngineTestBase {
       Change write =
           warehouse.createWrite("f.t", warehouse.stageRows("f.t", List.<Object[]>of(row(value))));
       QueryContext context =
-          QueryContext.of(
+          QueryContext.builder(
                   ProvisionalSnapshots.apply(warehouse.getSnapshot(), List.of(write)),
                   AccessPolicy.ALLOW_ALL)
-              .withLocalFiles(
-                  location -> Optional.ofNullable(warehouse.getStagedFiles().get(location)));
+              .setLocalFiles(
+                  location -> Optional.ofNullable(warehouse.getStagedFiles().get(location)))
+              .build();
       assertThat(query(context, "FROM f.t")).isEqualTo(Integer.toString(value));
     }
     assertThat(query("FROM f.t")).isEmpty();

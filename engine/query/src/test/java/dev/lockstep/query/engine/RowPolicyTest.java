@@ -45,7 +45,7 @@ final class RowPolicyTest extends EngineTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void countsAndBoundsOnlyVisibleRows(boolean usesJava) {
-    engine = openEngine(config -> usesJava ? config : config.withExecutorMemoryBytes(0));
+    engine = openEngine(config -> usesJava ? config : config.setExecutorMemoryBytes(0));
 
     assertThat(query(createTenant("7"), "SELECT count(*) FROM f.t")).isEqualTo("2");
     assertThat(query(createTenant("7"), "SELECT min(n), max(n) FROM f.t")).isEqualTo("10,20");
@@ -68,7 +68,7 @@ final class RowPolicyTest extends EngineTestBase {
     String sql = "SELECT count(*), sum(note::INTEGER) FROM f.large";
 
     assertThat(query(createTenant("1"), sql)).isEqualTo("2376000,2376000");
-    engine = openEngine(config -> config.withExecutorMemoryBytes(0));
+    engine = openEngine(config -> config.setExecutorMemoryBytes(0));
     assertThat(query(createTenant("1"), sql)).isEqualTo("2376000,2376000");
     assertThat(assertFails(ErrorCode.INVALID_SQL, () -> query(sql))).hasMessageContaining("secret");
   }

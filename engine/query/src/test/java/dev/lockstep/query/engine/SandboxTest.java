@@ -39,8 +39,9 @@ class SandboxTest extends EngineTestBase {
   }
 
   private QueryContext createRestrictedContext() {
-    return QueryContext.of(warehouse.getSnapshot(), AccessPolicy.ofDatasets("open"::equals))
-        .withDefaultDataset("open");
+    return QueryContext.builder(warehouse.getSnapshot(), AccessPolicy.ofDatasets("open"::equals))
+        .setDefaultDataset("open")
+        .build();
   }
 
   @Test

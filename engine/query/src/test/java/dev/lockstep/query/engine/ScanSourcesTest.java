@@ -67,7 +67,7 @@ final class ScanSourcesTest extends EngineTestBase {
   void readsRowGroupsThroughJavaOnceTheDiskSpaceIsUsed() {
     createLargeTable();
     delete("f.t", "id = 7");
-    engine = openEngine(config -> config.withDiskCacheBytes(4 << 20));
+    engine = openEngine(config -> config.setDiskCacheBytes(4 << 20));
     assertThat(query("SELECT [count(v::INT), count(DISTINCT id)] FROM f.t"))
         .isEqualTo("[%d, %d]", FILE_COUNT * (FILE_ROW_COUNT - 1), FILE_ROW_COUNT - 1);
   }

@@ -24,9 +24,11 @@ final class ShadowedTableTest extends EngineTestBase {
     QueryContext context = createContext();
 
     // Here the inner table is b.t, so a.t.id is a correlated column.
-    assertThat(query(context.withDefaultDataset("b"), sql)).isEqualTo("1");
+    assertThat(query(context.toBuilder().setDefaultDataset("b").build(), sql)).isEqualTo("1");
     assertThat(
-            assertFails(ErrorCode.INVALID_SQL, () -> query(context.withDefaultDataset("A"), sql)))
+            assertFails(
+                ErrorCode.INVALID_SQL,
+                () -> query(context.toBuilder().setDefaultDataset("A").build(), sql)))
         .hasMessageContaining("a.t is named both with and without its dataset");
   }
 
@@ -34,7 +36,7 @@ final class ShadowedTableTest extends EngineTestBase {
   void acceptsBothSpellingsIfTheQualifiedTableIsInnermost() {
     assertThat(
             query(
-                createContext().withDefaultDataset("a"),
+                createContext().toBuilder().setDefaultDataset("a").build(),
                 "SELECT id FROM t WHERE parent IN (SELECT a.t.id FROM a.t) ORDER BY id"))
         .isEqualTo("1;2");
   }
@@ -49,10 +51,12 @@ final class ShadowedTableTest extends EngineTestBase {
   void prefersATableWithoutItsDatasetToAGeneratedColumn() {
     String sql =
         "SELECT (SELECT a.t.id FROM (SELECT 't' AS k, {id: 44} AS v) PIVOT (first(v) FOR k IN ('t'))) FROM t";
-    QueryContext context = createContext().withDefaultDataset("a");
+    QueryContext context = createContext().toBuilder().setDefaultDataset("a").build();
 
     assertThat(query(context, sql + " ORDER BY 1")).isEqualTo("1;2;3");
-    assertFails(ErrorCode.INVALID_SQL, () -> query(context.withDefaultDataset("b"), sql));
+    assertFails(
+        ErrorCode.INVALID_SQL,
+        () -> query(context.toBuilder().setDefaultDataset("b").build(), sql));
   }
 
   @Test
@@ -60,7 +64,8 @@ final class ShadowedTableTest extends EngineTestBase {
     String sql =
         "SELECT (SELECT sum(e) FROM (SELECT unnest([1, 2]) e) WHERE e <= a.t.id AND e <= t.id) FROM t ORDER BY t.id";
 
-    assertThat(query(createContext().withDefaultDataset("a"), sql)).isEqualTo("1;3;3");
+    assertThat(query(createContext().toBuilder().setDefaultDataset("a").build(), sql))
+        .isEqualTo("1;3;3");
   }
 
   @Test
@@ -102,7 +107,8 @@ final class ShadowedTableTest extends EngineTestBase {
   void acceptsBothSpellingsInASubqueryOnAList() {
     String sql = "SELECT id FROM t WHERE EXISTS (FROM unnest([2]) u(x) WHERE x = a.t.id)";
 
-    assertThat(query(createContext().withDefaultDataset("a"), sql)).isEqualTo("2");
+    assertThat(query(createContext().toBuilder().setDefaultDataset("a").build(), sql))
+        .isEqualTo("2");
   }
 
   @Test

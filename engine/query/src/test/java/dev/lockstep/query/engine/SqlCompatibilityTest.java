@@ -219,7 +219,7 @@ class SqlCompatibilityTest extends EngineTestBase {
   void evaluatesSessionFunctionsInUtc() {
     assertThat(
             query(
-                createContext().withDefaultDataset("f"),
+                createContext().toBuilder().setDefaultDataset("f").build(),
                 "SELECT now(), current_date, localtimestamp, current_schema(), current_database()"))
         .isEqualTo("2027-01-07T12:00:00Z,2027-01-07,2027-01-07T12:00,f,lockstep");
     assertThat(query("SELECT TIMESTAMPTZ '2027-01-07 01:00:00+02'::VARCHAR"))

@@ -19,7 +19,7 @@ final class StatementClockTest extends EngineTestBase {
     AtomicLong readCount = new AtomicLong();
     engine =
         new DuckDbQueryEngine(
-            QueryConfig.createDefault(directory.resolve("advancing")).withThreadCount(2),
+            QueryConfig.builder(directory.resolve("advancing")).setThreadCount(2).build(),
             warehouse.store,
             clock,
             () -> NOW.plusSeconds(readCount.getAndIncrement()));
@@ -49,7 +49,7 @@ final class StatementClockTest extends EngineTestBase {
   @Test
   void takesTheClockValueFromTheContext() {
     Instant now = NOW.plusSeconds(42);
-    QueryContext context = createContext().withNow(now);
+    QueryContext context = createContext().toBuilder().setNow(now).build();
 
     assertThat(query(context, "SELECT id FROM f.events WHERE ts = now()")).isEqualTo("42");
     assertThat(query(context, "SELECT [id] FROM f.events WHERE ts = now()")).isEqualTo("[42]");
@@ -59,7 +59,7 @@ final class StatementClockTest extends EngineTestBase {
   void derivesAllClockFunctionsFromOneValue() {
     assertThat(
             query(
-                createContext().withNow(Instant.parse("2020-03-04T05:06:07Z")),
+                createContext().toBuilder().setNow(Instant.parse("2020-03-04T05:06:07Z")).build(),
                 "SELECT ago(INTERVAL 1 HOUR), ago('1 day'), age(TIMESTAMP '2020-03-01'),"
                     + " localtime, current_time::VARCHAR"))
         .isEqualTo("2020-03-04T04:06:07Z,2020-03-03T05:06:07Z,3 days,05:06:07,05:06:07+00");

@@ -162,7 +162,7 @@ class StreamingResultTest extends EngineTestBase {
 
   @Test
   void stopsAStatementAtItsTimeout() {
-    QueryContext context = createContext().withTimeout(Duration.ofMillis(300));
+    QueryContext context = createContext().toBuilder().setTimeout(Duration.ofMillis(300)).build();
     assertThat(assertFails(ErrorCode.LIMIT_EXCEEDED, () -> query(context, ENDLESS)))
         .hasMessageContaining("300 ms");
     assertThatThrownBy(
@@ -206,7 +206,7 @@ class StreamingResultTest extends EngineTestBase {
 
   @Test
   void answersPanelsWhileLongStatementsOutnumberTheThreads() {
-    engine = openEngine(config -> config.withThreadCount(1));
+    engine = openEngine(config -> config.setThreadCount(1));
     QueryContext context = createContext();
     List<CompletableFuture<String>> scans =
         Stream.generate(
@@ -229,7 +229,7 @@ class StreamingResultTest extends EngineTestBase {
 
   @Test
   void spillsOrRefusesAtTheMemoryLimit() {
-    engine = openEngine(config -> config.withMemoryLimitBytes(100 << 20));
+    engine = openEngine(config -> config.setMemoryLimitBytes(100 << 20));
     assertThat(query("SELECT count(*) FROM (SELECT DISTINCT range FROM range(8000000))"))
         .isEqualTo("8000000");
     assertThat(

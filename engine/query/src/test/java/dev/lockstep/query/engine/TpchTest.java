@@ -53,7 +53,8 @@ class TpchTest extends EngineTestBase {
       String sql = readQuery(number);
       RowBatch expected = new RowReader(plain, sql, Long.MAX_VALUE).readAllRows();
       QueryResult result =
-          engine.execute(createContext().withDefaultDataset("tpch"), sql, List.of());
+          engine.execute(
+              createContext().toBuilder().setDefaultDataset("tpch").build(), sql, List.of());
       assertThat(result.getStats().getExecutor()).as(sql).isEqualTo("java");
       assertThat(result.getColumns()).as(sql).isEqualTo(expected.columns());
       assertThat(result.readAllRows()).as(sql).isEqualTo(expected.rows());

@@ -162,8 +162,9 @@ public final class ExactConflictChecker implements ConflictChecker {
       return Optional.empty();
     }
     QueryContext context =
-        QueryContext.of(snapshot, AccessPolicy.ALLOW_ALL)
-            .withLocalFiles(location -> Optional.ofNullable(ownFiles.get(location)));
+        QueryContext.builder(snapshot, AccessPolicy.ALLOW_ALL)
+            .setLocalFiles(location -> Optional.ofNullable(ownFiles.get(location)))
+            .build();
     try {
       TableCheck check =
           new TableCheck(

@@ -33,7 +33,9 @@ record MaterializedViews(Workspace workspace) {
     DefinedRollup defined =
         workspace
             .getEngine()
-            .defineRollup(workspace.getQueryContext().withDefaultDataset(view.dataset()), sql);
+            .defineRollup(
+                workspace.getQueryContext().toBuilder().setDefaultDataset(view.dataset()).build(),
+                sql);
     if (!defined.table().equals(new TableName(view.dataset(), defined.table().name()))) {
       throw new LockstepException(
           ErrorCode.INVALID_SQL,

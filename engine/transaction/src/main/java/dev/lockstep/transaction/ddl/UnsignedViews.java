@@ -71,8 +71,9 @@ final class UnsignedViews {
 
   /** Returns a context for binding views that the writer need not have the right to read. */
   static QueryContext createBindingContext(Workspace workspace) {
-    return QueryContext.of(workspace.getSnapshot(), AccessPolicy.ALLOW_ALL)
-        .withCancellation(workspace.getCancellation());
+    return QueryContext.builder(workspace.getSnapshot(), AccessPolicy.ALLOW_ALL)
+        .setCancellation(workspace.getCancellation())
+        .build();
   }
 
   private Multimap<TableName, TableName> searchViews() {

@@ -261,6 +261,7 @@ public record VersionComparator(
   }
 
   private InternalSession openSession() {
-    return engine.openReadSession(QueryContext.of(after, policy).withCancellation(cancellation));
+    return engine.openReadSession(
+        QueryContext.builder(after, policy).setCancellation(cancellation).build());
   }
 }

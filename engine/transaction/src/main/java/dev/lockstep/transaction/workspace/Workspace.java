@@ -207,18 +207,20 @@ public final class Workspace {
     }
     Map<FileLocation, byte[]> packedFiles = stager == null ? Map.of() : stager.getPackedFiles();
     return statementSettings.apply(
-        QueryContext.of(getSnapshot().withObserver(observer), rights.readPolicy())
-            .withNow(now)
-            .withCancellation(cancellation)
-            .withLocalFiles(location -> Optional.ofNullable(packedFiles.get(location))));
+        QueryContext.builder(getSnapshot().withObserver(observer), rights.readPolicy())
+            .setNow(now)
+            .setCancellation(cancellation)
+            .setLocalFiles(location -> Optional.ofNullable(packedFiles.get(location)))
+            .build());
   }
 
   /** Opens a session for SQL that reads no table, which is allowed with assumed tables too. */
   public InternalSession openFileSession(Duration timeout) {
     return engine.openSession(
-        QueryContext.of(baseSnapshot.get(), rights.readPolicy())
-            .withTimeout(timeout)
-            .withCancellation(cancellation));
+        QueryContext.builder(baseSnapshot.get(), rights.readPolicy())
+            .setTimeout(timeout)
+            .setCancellation(cancellation)
+            .build());
   }
 
   public TableSession openSession(BoundTable table) {

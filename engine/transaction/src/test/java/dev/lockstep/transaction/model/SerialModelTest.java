@@ -63,7 +63,7 @@ class SerialModelTest {
         new DuckDbQueryEngine(warehouse.createQueryConfig("pruned"), warehouse.getStore());
     unprunedEngine =
         new DuckDbQueryEngine(
-            warehouse.createQueryConfig("unpruned").withPruningEnabled(false),
+            warehouse.createQueryConfig("unpruned").toBuilder().setPruningEnabled(false).build(),
             warehouse.getStore());
   }
 

@@ -68,10 +68,12 @@ final class RollupModelTest {
     compactor = warehouse.createCompactor(MAX_OUTPUT_BYTES);
     javaEngine =
         new DuckDbQueryEngine(
-            warehouse.createQueryConfig("java").withRowsPerWorker(64), warehouse.getStore());
+            warehouse.createQueryConfig("java").toBuilder().setRowsPerWorker(64).build(),
+            warehouse.getStore());
     duckDbEngine =
         new DuckDbQueryEngine(
-            warehouse.createQueryConfig("duckdb").withExecutorMemoryBytes(0), warehouse.getStore());
+            warehouse.createQueryConfig("duckdb").toBuilder().setExecutorMemoryBytes(0).build(),
+            warehouse.getStore());
   }
 
   @AfterEach

@@ -57,6 +57,10 @@ public final class ComponentMetrics {
         "duckdb.cpu.seconds",
         "CPU time of the DuckDB processes",
         Supervisor.getInstance()::readCpuSeconds);
+    metrics.addCounter(
+        "duckdb.requests",
+        "SQL texts that DuckDB parsed, planned or ran",
+        () -> engine.getMetrics().duckDbRequestCount());
     metrics.addCounter("statements", "Statements run", () -> engine.getMetrics().statementCount());
     metrics.addCounter(
         "executor.statements",

@@ -371,14 +371,14 @@ public final class LocalExecutor {
 
     void setContext(QueryContext baseContext) {
       context =
-          baseContext
-              .withDefaultDataset(request.defaultDataset())
-              .withTimeout(request.timeout())
-              .withNow(request.now() != null ? request.now() : baseContext.now())
-              .withCancellation(caller.cancellation())
-              .withQueryLog(
-                  hasClient() ? recorder.clusterLog().apply(caller.principal()) : List::of)
-              .withScheduling(tenant, requireNonNull(slot)::yieldIfDue);
+          baseContext.toBuilder()
+              .setDefaultDataset(request.defaultDataset())
+              .setTimeout(request.timeout())
+              .setNow(request.now() != null ? request.now() : baseContext.now())
+              .setCancellation(caller.cancellation())
+              .setQueryLog(hasClient() ? recorder.clusterLog().apply(caller.principal()) : List::of)
+              .setScheduling(tenant, requireNonNull(slot)::yieldIfDue)
+              .build();
     }
 
     void checkSchemas() {

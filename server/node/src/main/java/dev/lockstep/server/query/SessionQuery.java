@@ -49,7 +49,7 @@ public final class SessionQuery implements AutoCloseable {
 
   /** Returns a context whose CPU time, memory and DuckDB permits count toward the tenant. */
   public QueryContext attributeContext(QueryContext context) {
-    return context.withScheduling(tenant, () -> {});
+    return context.toBuilder().setScheduling(tenant, () -> {}).build();
   }
 
   /** Ends the query. {@code rowCount} is negative if it was only described. */

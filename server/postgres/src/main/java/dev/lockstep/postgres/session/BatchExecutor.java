@@ -106,7 +106,8 @@ record BatchExecutor(
     }
     QueryRunner queries = writes.queries();
     ParsedStatement statement = template.statement();
-    QueryContext context = transaction.getQueryContext().withCancellation(cancellation);
+    QueryContext context =
+        transaction.getQueryContext().toBuilder().setCancellation(cancellation).build();
     String sql =
         queries
             .createTranslator(

@@ -258,11 +258,10 @@ record CopyReceiver(
 
   private long countRows(TableName name, QueryContext statementContext) {
     QueryContext context =
-        block
-            .openTransaction()
-            .getQueryContext()
-            .withTimeout(statementContext.timeout())
-            .withCancellation(statementContext.cancellation());
+        block.openTransaction().getQueryContext().toBuilder()
+            .setTimeout(statementContext.timeout())
+            .setCancellation(statementContext.cancellation())
+            .build();
     return (Long)
         requireNonNull(
             services

@@ -438,11 +438,12 @@ final class QueryRunner {
   }
 
   QueryContext configureContext(QueryContext context, Cancellation cancellation) {
-    return context
-        .withDefaultDataset(settings.getDefaultDataset())
-        .withTimeout(settings.getStatementTimeout())
-        .withNow(block.getStartTime())
-        .withCancellation(cancellation);
+    return context.toBuilder()
+        .setDefaultDataset(settings.getDefaultDataset())
+        .setTimeout(settings.getStatementTimeout())
+        .setNow(block.getStartTime())
+        .setCancellation(cancellation)
+        .build();
   }
 
   /** Opens the selected version at the first use, so that a warm translation reads nothing. */

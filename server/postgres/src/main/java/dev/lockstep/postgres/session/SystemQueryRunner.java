@@ -161,7 +161,7 @@ record SystemQueryRunner(
         openSystemRows(
             query,
             statement,
-            context.withSnapshot(snapshot.withAddedObserver(lookups::add)),
+            context.toBuilder().setSnapshot(snapshot.withAddedObserver(lookups::add)).build(),
             snapshot.withObserver(_ -> {}),
             enforcement,
             (session, result) -> {
@@ -188,7 +188,8 @@ record SystemQueryRunner(
       throw e;
     }
     try {
-      query.createObjects(session, createEnvironment(context.withSnapshot(catalogSnapshot)));
+      query.createObjects(
+          session, createEnvironment(context.toBuilder().setSnapshot(catalogSnapshot).build()));
       return calls.executeCalls(
           query,
           runSystemQuery(

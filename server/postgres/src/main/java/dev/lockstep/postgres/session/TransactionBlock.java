@@ -296,7 +296,8 @@ final class TransactionBlock {
   private void bindRoutedReads() {
     Transaction current = openTransaction();
     for (RoutedRead read : routedReads) {
-      QueryContext context = current.getQueryContext().withDefaultDataset(read.defaultDataset());
+      QueryContext context =
+          current.getQueryContext().toBuilder().setDefaultDataset(read.defaultDataset()).build();
       recordLookups(context, read.names());
       current.recordScans(services.engine().listScans(context, read.sql(), List.of()));
       hasReadStartTime = hasReadStartTime || services.engine().readsNow(context, read.sql());
@@ -537,7 +538,9 @@ final class TransactionBlock {
     }
     Transaction current = openTransaction();
     QueryContext context =
-        current.getQueryContext().withDefaultDataset(settings.getDefaultDataset());
+        current.getQueryContext().toBuilder()
+            .setDefaultDataset(settings.getDefaultDataset())
+            .build();
     recordLookups(context, names);
     try {
       current.recordScans(services.engine().listScans(context, sql, List.of()));
