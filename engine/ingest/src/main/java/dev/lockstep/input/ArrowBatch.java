@@ -8,7 +8,7 @@ import dev.lockstep.input.arrow.ArrowFingerprints;
 import dev.lockstep.input.reader.FlatteningReader;
 import dev.lockstep.input.reader.NamedRow;
 import dev.lockstep.input.reader.RowFingerprint;
-import dev.lockstep.parquet.ColumnReader;
+import dev.lockstep.parquet.write.ColumnReader;
 import dev.lockstep.staging.ColumnBatch;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;

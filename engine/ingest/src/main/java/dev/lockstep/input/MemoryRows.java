@@ -7,7 +7,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.reader.NamedRow;
 import dev.lockstep.input.reader.NamedRowReader;
 import dev.lockstep.input.reader.RowFingerprint;
-import dev.lockstep.parquet.NestedValue;
+import dev.lockstep.parquet.read.NestedValue;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
 import java.util.ArrayList;

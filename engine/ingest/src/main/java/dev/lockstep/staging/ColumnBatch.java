@@ -2,10 +2,10 @@ package dev.lockstep.staging;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.parquet.ColumnBuffer;
-import dev.lockstep.parquet.ColumnReader;
 import dev.lockstep.parquet.InvalidInputException;
-import dev.lockstep.parquet.ParquetEncoder;
+import dev.lockstep.parquet.write.ColumnBuffer;
+import dev.lockstep.parquet.write.ColumnReader;
+import dev.lockstep.parquet.write.ParquetEncoder;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

@@ -7,7 +7,7 @@ import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.parquet.ColumnBuffer;
+import dev.lockstep.parquet.write.ColumnBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.lockstep.staging;
 import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.parquet.ColumnReader;
+import dev.lockstep.parquet.write.ColumnReader;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;

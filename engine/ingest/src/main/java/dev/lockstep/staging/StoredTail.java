@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.lockstep.format.Checksums;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.parquet.InvalidInputException;
-import dev.lockstep.parquet.ParquetFooter;
+import dev.lockstep.parquet.metadata.ParquetFooter;
 import dev.lockstep.storage.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -8,7 +8,7 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.input.value.AsciiValues;
-import dev.lockstep.parquet.ColumnBuffer;
+import dev.lockstep.parquet.write.ColumnBuffer;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;

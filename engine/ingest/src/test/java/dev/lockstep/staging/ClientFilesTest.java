@@ -21,7 +21,7 @@ import dev.lockstep.format.table.Resolution;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.value.ValueConverter;
 import dev.lockstep.parquet.InvalidInputException;
-import dev.lockstep.parquet.ParquetEncoder;
+import dev.lockstep.parquet.write.ParquetEncoder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Collections;

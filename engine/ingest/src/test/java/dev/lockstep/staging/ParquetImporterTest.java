@@ -16,7 +16,7 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.input.InputFiles;
 import dev.lockstep.input.parquet.ParquetImporter;
 import dev.lockstep.parquet.InvalidInputException;
-import dev.lockstep.parquet.ParquetFooter;
+import dev.lockstep.parquet.metadata.ParquetFooter;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

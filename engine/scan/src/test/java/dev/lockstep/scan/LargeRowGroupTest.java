@@ -10,7 +10,7 @@ import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileLocation;
-import dev.lockstep.parquet.ParquetEncoder;
+import dev.lockstep.parquet.write.ParquetEncoder;
 import dev.lockstep.scan.vector.Batch;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -25,7 +25,7 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableManifest;
-import dev.lockstep.parquet.ParquetEncoder;
+import dev.lockstep.parquet.write.ParquetEncoder;
 import dev.lockstep.scan.ScanCounters.Counter;
 import dev.lockstep.scan.cache.CacheBudget;
 import dev.lockstep.scan.cache.CacheSlot;

@@ -7,7 +7,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputFiles;
-import dev.lockstep.parquet.ColumnReader;
+import dev.lockstep.parquet.write.ColumnReader;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
 import java.io.IOException;

@@ -4,6 +4,7 @@ import dev.lockstep.commit.outcome.FilterCache;
 import dev.lockstep.commit.outcome.KeyHash;
 import dev.lockstep.commit.outcome.OutcomeIndex;
 import dev.lockstep.commit.outcome.OutcomeWriter;
+import dev.lockstep.commit.sequencer.intent.OpenIntent;
 import dev.lockstep.commit.warehouse.CatalogFreshness;
 import dev.lockstep.commit.warehouse.LaterPacks;
 import dev.lockstep.common.ErrorCode;

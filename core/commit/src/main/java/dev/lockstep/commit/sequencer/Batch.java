@@ -3,6 +3,7 @@ package dev.lockstep.commit.sequencer;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.request.Responses;
+import dev.lockstep.commit.sequencer.intent.OpenIntent;
 import dev.lockstep.format.root.RootPointer;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.lockstep.commit.sequencer;
 
 import com.google.common.collect.Iterables;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.commit.sequencer.intent.OpenIntent;
 import dev.lockstep.format.edit.PendingCommit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * write their manifests, in version order within each dataset. See journal/commit-pipeline.md. Only
  * the serial section may add and remove commits.
  */
-final class CommitWindow {
+public final class CommitWindow {
   /** Each applies about 1,500 commits a second. */
   private static final int WORKER_COUNT = 4;
 
@@ -28,7 +29,7 @@ final class CommitWindow {
   /** Bounds by how much the pending commits can overfill a pack. */
   private static final int MAX_REQUEST_BYTES = 1 << 20;
 
-  record Task(Submission submission, PendingCommit commit) {}
+  public record Task(Submission submission, PendingCommit commit) {}
 
   private final Scheduler scheduler;
   private final TermFence fence;

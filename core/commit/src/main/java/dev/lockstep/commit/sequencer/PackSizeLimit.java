@@ -2,6 +2,8 @@ package dev.lockstep.commit.sequencer;
 
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.commit.sequencer.failover.StoreProbe;
+import dev.lockstep.commit.sequencer.intent.OpenIntent;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import java.time.Duration;

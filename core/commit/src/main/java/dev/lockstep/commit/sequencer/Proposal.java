@@ -1,6 +1,7 @@
 package dev.lockstep.commit.sequencer;
 
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
+import dev.lockstep.commit.sequencer.screen.WriteLog;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.edit.AttachedPack;
 import dev.lockstep.format.pack.PinnedNodes;
@@ -9,7 +10,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** How a request asks the serial section to resolve an intent. */
-sealed interface Proposal {
+public sealed interface Proposal {
   /**
    * Applies {@code changeSet} unless it conflicts.
    *

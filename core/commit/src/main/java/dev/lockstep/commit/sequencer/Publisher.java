@@ -5,6 +5,8 @@ import dev.lockstep.catalog.TransactionResult.Applied;
 import dev.lockstep.commit.outcome.OutcomeIndex;
 import dev.lockstep.commit.outcome.OutcomeUpdate;
 import dev.lockstep.commit.runtime.Signal;
+import dev.lockstep.commit.sequencer.failover.StandbyFeed;
+import dev.lockstep.commit.sequencer.intent.IntentTable;
 import dev.lockstep.commit.warehouse.CatalogFreshness;
 import dev.lockstep.commit.warehouse.LaterPacks;
 import dev.lockstep.commit.warehouse.PackHistory;
@@ -35,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * Nothing is acknowledged before that transaction is known to have been applied and a majority of
  * the witnesses has its pointer. Thread-safe.
  */
-final class Publisher {
+public final class Publisher {
   /** What a batch with outcomes adds to the warehouse. */
   record Content(SealedPack pack, OutcomeUpdate outcomes) {}
 
@@ -44,7 +46,7 @@ final class Publisher {
   private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
 
   /** Keeps a transaction below the catalog's size limit. */
-  static final int MAX_INTENTS_PER_TRANSACTION = 1024;
+  public static final int MAX_INTENTS_PER_TRANSACTION = 1024;
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(2);

@@ -5,6 +5,7 @@ import dev.lockstep.commit.outcome.OutcomePolicy;
 import dev.lockstep.commit.request.CandidateLoader;
 import dev.lockstep.commit.runtime.ClusterClock;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.commit.sequencer.intent.DowntimeEstimator;
 import dev.lockstep.commit.witness.WitnessQuorum;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.storage.ObjectStore;

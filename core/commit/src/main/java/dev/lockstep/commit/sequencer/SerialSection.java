@@ -5,6 +5,8 @@ import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.request.Responses;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.Signal;
+import dev.lockstep.commit.sequencer.intent.OpenIntent;
+import dev.lockstep.commit.sequencer.screen.Reservations;
 import dev.lockstep.format.root.RootPointer;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,10 +1,11 @@
 package dev.lockstep.commit.sequencer;
 
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
+import dev.lockstep.commit.sequencer.intent.OpenIntent;
 import java.util.concurrent.CompletableFuture;
 
 /** A proposal in the queue of the serial section. Compared by identity. */
-final class Submission {
+public final class Submission {
   final OpenIntent intent;
   final Proposal proposal;
   final CompletableFuture<SequencerResponse> response = new CompletableFuture<>();
@@ -14,7 +15,7 @@ final class Submission {
     this.proposal = proposal;
   }
 
-  Proposal.Commit getCommit() {
+  public Proposal.Commit getCommit() {
     return (Proposal.Commit) proposal;
   }
 

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * <p>A failure that {@link TermStore} does not retry ends the term. Its memory is dropped, the next
  * epoch fences its transactions that are still in flight, and callers resend their requests.
  */
-final class TermFence {
+public final class TermFence {
   private static final Logger LOG = LoggerFactory.getLogger(TermFence.class);
   private static final Duration MAX_WAIT = Duration.ofSeconds(10);
 
@@ -47,7 +47,7 @@ final class TermFence {
     return lease.epoch();
   }
 
-  boolean hasEnded() {
+  public boolean hasEnded() {
     return endCause.isDone();
   }
 
@@ -57,23 +57,23 @@ final class TermFence {
   }
 
   /** Throws {@code UNAVAILABLE} if the term is known to have ended. */
-  void checkActive() {
+  public void checkActive() {
     if (hasEnded()) {
       throw createEndedError();
     }
   }
 
   /** Returns whether the term has ended, after waiting up to {@code timeout} for that. */
-  boolean waitForEnd(Duration timeout) {
+  public boolean waitForEnd(Duration timeout) {
     return scheduler.waitFor(endCause, timeout);
   }
 
   /** Runs {@code listener} when the term ends, unless it has already ended. */
-  synchronized void addEndListener(Runnable listener) {
+  public synchronized void addEndListener(Runnable listener) {
     endListeners.add(listener);
   }
 
-  void endTerm(String cause) {
+  public void endTerm(String cause) {
     if (!endCause.complete(cause)) {
       return;
     }
@@ -86,7 +86,7 @@ final class TermFence {
   }
 
   /** Runs {@code task} concurrently, and ends the term if it fails. */
-  void startTask(String name, Runnable task) {
+  public void startTask(String name, Runnable task) {
     startTask(scheduler, name, task);
   }
 
@@ -119,7 +119,7 @@ final class TermFence {
    * Applies {@code operations} if the epoch is current. Otherwise, or if the result is unknown, the
    * term ends and this throws {@code UNAVAILABLE}.
    */
-  Applied transact(List<Operation> operations) {
+  public Applied transact(List<Operation> operations) {
     checkActive();
     TransactionResult result;
     try {
@@ -141,7 +141,7 @@ final class TermFence {
   }
 
   /** Returns the result of {@code future}; throws {@code UNAVAILABLE} on timeout or term end. */
-  <T> T waitForResult(CompletableFuture<T> future) {
+  public <T> T waitForResult(CompletableFuture<T> future) {
     CompletableFuture<T> waiter = future.copy();
     Runnable interruption = () -> waiter.completeExceptionally(createEndedError());
     addEndListener(interruption);

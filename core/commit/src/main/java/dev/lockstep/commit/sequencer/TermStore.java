@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * with a cold cache. If only this node has lost the store, a {@link SequencerMonitor} replaces it.
  * Thread-safe.
  */
-final class TermStore extends ForwardingObjectStore {
+public final class TermStore extends ForwardingObjectStore {
   private static final Logger LOG = LoggerFactory.getLogger(TermStore.class);
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
   private static final Duration SLOW_CALL_THRESHOLD = Duration.ofMillis(500);
@@ -130,7 +130,7 @@ final class TermStore extends ForwardingObjectStore {
     return hasCallOlderThan(SLOW_CALL_THRESHOLD);
   }
 
-  boolean isStalled() {
+  public boolean isStalled() {
     return hasCallOlderThan(STALLED_CALL_THRESHOLD);
   }
 

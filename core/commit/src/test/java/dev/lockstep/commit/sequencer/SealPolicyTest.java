@@ -2,6 +2,7 @@ package dev.lockstep.commit.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.commit.sequencer.screen.ExpectedReruns;
 import dev.lockstep.commit.testing.TestCommits;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.DataPack;

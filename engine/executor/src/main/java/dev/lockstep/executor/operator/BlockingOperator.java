@@ -7,20 +7,20 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An operator that computes all its rows before it returns the first. */
-abstract class BlockingOperator implements Operator {
-  final ExecutionContext context;
+public abstract class BlockingOperator implements Operator {
+  public final ExecutionContext context;
   private ProgressListener listener = ProgressListener.NONE;
   private @Nullable ChunkReader reader;
 
-  BlockingOperator(ExecutionContext context) {
+  public BlockingOperator(ExecutionContext context) {
     this.context = context;
   }
 
   /** Called once. Chunks may be empty, and their memory must be accounted for. */
-  abstract List<Batch> computeChunks();
+  protected abstract List<Batch> computeChunks();
 
   /** Returns whether a consumer may depend on the order of the rows. */
-  boolean isOrdered() {
+  protected boolean isOrdered() {
     return false;
   }
 

@@ -9,7 +9,7 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Returns computed rows in batches. Its forks share one cursor. */
-final class ChunkReader implements Operator {
+public final class ChunkReader implements Operator {
   /** Guarded by itself. */
   private static final class Cursor {
     final Queue<Batch> chunks;
@@ -28,7 +28,7 @@ final class ChunkReader implements Operator {
   private final ExecutionContext context;
   private int position;
 
-  ChunkReader(List<Batch> chunks, ExecutionContext context) {
+  public ChunkReader(List<Batch> chunks, ExecutionContext context) {
     this(new Cursor(chunks), context);
   }
 

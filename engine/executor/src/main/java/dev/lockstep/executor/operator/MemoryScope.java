@@ -5,27 +5,27 @@ import dev.lockstep.scan.ScanRequest;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A part of a statement's memory, which is released as a whole. Thread-safe. */
-final class MemoryScope implements ExecutionContext, AutoCloseable {
+public final class MemoryScope implements ExecutionContext, AutoCloseable {
   private final ExecutionContext parent;
   private final Workers workers;
   private final AtomicLong reservedBytes = new AtomicLong();
 
   private final AtomicLong peakBytes = new AtomicLong();
 
-  MemoryScope(ExecutionContext parent) {
+  public MemoryScope(ExecutionContext parent) {
     this(parent, parent.getWorkers());
   }
 
-  MemoryScope(ExecutionContext parent, Workers workers) {
+  public MemoryScope(ExecutionContext parent, Workers workers) {
     this.parent = parent;
     this.workers = workers;
   }
 
-  long getPeakBytes() {
+  public long getPeakBytes() {
     return peakBytes.get();
   }
 
-  long getReservedBytes() {
+  public long getReservedBytes() {
     return reservedBytes.get();
   }
 

@@ -5,7 +5,7 @@ import dev.lockstep.scan.vector.Batch;
 import org.jspecify.annotations.Nullable;
 
 /** One node of a running plan. It serves one thread. */
-interface Operator {
+public interface Operator {
   /** Returns at least one row, valid until the next call, or null after the last row. */
   @Nullable Batch readBatch();
 

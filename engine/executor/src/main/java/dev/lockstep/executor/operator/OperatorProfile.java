@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** What one operator and its forks have returned, for EXPLAIN ANALYZE. Counting is thread-safe. */
-final class OperatorProfile {
+public final class OperatorProfile {
   private final String description;
   private final List<OperatorProfile> inputs = new ArrayList<>();
   private final LongAdder rowCount = new LongAdder();

@@ -11,9 +11,9 @@ import java.util.function.LongSupplier;
  * Consumes an operator. Once its source proves large, idle cores consume forks of it. See
  * journal/parallel-operators.md.
  */
-final class ParallelReader {
+public final class ParallelReader {
   /** What the consumer needs from its input. */
-  enum Mode {
+  public enum Mode {
     UNORDERED,
     /** It restores the order of one thread from {@link Operator#getPosition}. */
     ORDERED,
@@ -29,7 +29,7 @@ final class ParallelReader {
   private volatile boolean hasForks;
   private long rowsUntilAttempt;
 
-  ParallelReader(Operator input, ExecutionContext context, Mode mode) {
+  public ParallelReader(Operator input, ExecutionContext context, Mode mode) {
     this.input = input;
     this.mode = mode;
 
@@ -42,7 +42,7 @@ final class ParallelReader {
    * Applies {@code consumer} to {@code input} on this thread, and to each fork on another. Returns
    * the results, that of this thread first.
    */
-  <R> List<R> consumeInput(Function<Operator, R> consumer) {
+  public <R> List<R> consumeInput(Function<Operator, R> consumer) {
     return consumeInput(consumer, ProgressListener.NONE);
   }
 
@@ -67,7 +67,7 @@ final class ParallelReader {
     return copy;
   }
 
-  boolean hasForks() {
+  public boolean hasForks() {
     return hasForks;
   }
 

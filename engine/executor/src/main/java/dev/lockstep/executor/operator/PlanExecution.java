@@ -10,6 +10,18 @@ import dev.lockstep.executor.expression.Constants;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
+import dev.lockstep.executor.operator.group.AggregateOperator;
+import dev.lockstep.executor.operator.group.RollupDecision;
+import dev.lockstep.executor.operator.group.RollupScans;
+import dev.lockstep.executor.operator.join.JoinOperator;
+import dev.lockstep.executor.operator.join.MarkJoinOperator;
+import dev.lockstep.executor.operator.join.MultiJoinOperator;
+import dev.lockstep.executor.operator.keyrange.KeyRangeOperator;
+import dev.lockstep.executor.operator.keyrange.KeyRangePlan;
+import dev.lockstep.executor.operator.order.SortOperator;
+import dev.lockstep.executor.operator.order.TopRowsOperator;
+import dev.lockstep.executor.operator.order.WindowFunction;
+import dev.lockstep.executor.operator.order.WindowOperator;
 import dev.lockstep.executor.plan.AggregateCall;
 import dev.lockstep.executor.plan.FirstRowsDemand;
 import dev.lockstep.executor.plan.JoinGraph;
@@ -73,7 +85,7 @@ public final class PlanExecution implements BatchSource {
   }
 
   /** Only if it {@code rewritesPlan} does it use rollups and key ranges. */
-  PlanExecution(
+  public PlanExecution(
       PlanNode plan,
       List<Table> tables,
       List<List<Constant>> parameters,
@@ -149,7 +161,7 @@ public final class PlanExecution implements BatchSource {
   /**
    * Returns another execution of {@code node}, which ends with this one at the latest. Thread-safe.
    */
-  PlanExecution openPart(PlanNode node, ExecutionContext partContext) {
+  public PlanExecution openPart(PlanNode node, ExecutionContext partContext) {
     PlanExecution part =
         new PlanExecution(node, tables, parameters, partContext, /* rewritesPlan= */ false);
     parts.add(part);
@@ -157,7 +169,7 @@ public final class PlanExecution implements BatchSource {
   }
 
   /** Also adds the counts of its operators to those below {@code nodeProfile}. Thread-safe. */
-  void closePart(PlanExecution part, @Nullable OperatorProfile nodeProfile) {
+  public void closePart(PlanExecution part, @Nullable OperatorProfile nodeProfile) {
     parts.remove(part);
     part.close();
     if (nodeProfile != null) {
@@ -165,24 +177,24 @@ public final class PlanExecution implements BatchSource {
     }
   }
 
-  Operator getRoot() {
+  public Operator getRoot() {
     return root;
   }
 
-  List<ScanOperator> getScanOperators() {
+  public List<ScanOperator> getScanOperators() {
     return scans;
   }
 
-  ExecutionContext getContext() {
+  public ExecutionContext getContext() {
     return context;
   }
 
   /** Substitutes the parameters. */
-  Expression bindExpression(Expression expression) {
+  public Expression bindExpression(Expression expression) {
     return Constants.fold(expression, parameters);
   }
 
-  List<Expression> bindExpressions(List<Expression> expressions) {
+  public List<Expression> bindExpressions(List<Expression> expressions) {
     List<Expression> bound = new ArrayList<>(expressions.size());
     for (Expression expression : expressions) {
       bound.add(bindExpression(expression));
@@ -190,14 +202,14 @@ public final class PlanExecution implements BatchSource {
     return bound;
   }
 
-  Projection createProjection(List<Expression> expressions) {
+  public Projection createProjection(List<Expression> expressions) {
     return new Projection(bindExpressions(expressions), context);
   }
 
   /**
    * Evaluates a limit, offset or distance. DuckDB handles one that is NULL, negative or variable.
    */
-  long evaluateRowCount(Expression expression) {
+  public long evaluateRowCount(Expression expression) {
     if (bindExpression(expression) instanceof Constant constant
         && constant.value() instanceof Long count
         && count >= 0) {
@@ -206,7 +218,7 @@ public final class PlanExecution implements BatchSource {
     throw new UnsupportedPlanException("row count that is negative, NULL or not constant");
   }
 
-  Operator createOperator(PlanNode node) {
+  public Operator createOperator(PlanNode node) {
     if (profile == null) {
       return createUnprofiledOperator(node);
     }
@@ -248,7 +260,7 @@ public final class PlanExecution implements BatchSource {
   /**
    * Returns whether {@code node} reads the groups of a rollup, and not the columns of its table.
    */
-  boolean isRollupScan(PlanNode.TableScan node) {
+  public boolean isRollupScan(PlanNode.TableScan node) {
     return rollups != null && rollups.findOperator(node) != null;
   }
 
@@ -312,16 +324,16 @@ public final class PlanExecution implements BatchSource {
     return groups != null ? groups : addScan(planScan(node), null);
   }
 
-  Table getTable(int tableIndex) {
+  public Table getTable(int tableIndex) {
     return tables.get(tableIndex);
   }
 
-  ScanPlan planScan(PlanNode.TableScan node) {
+  public ScanPlan planScan(PlanNode.TableScan node) {
     return ScanPlan.create(node, bindExpressions(node.conjuncts()), tables.get(node.tableIndex()));
   }
 
   /** Returns the rows of {@code plan}, which come from {@code openedScan} if there is one. */
-  Operator addScan(ScanPlan plan, @Nullable Scan openedScan) {
+  public Operator addScan(ScanPlan plan, @Nullable Scan openedScan) {
     scans.add(new ScanOperator(plan.node().tableIndex(), plan.request(), openedScan, context));
     Optional.ofNullable(demandsByScan.remove(plan.node()))
         .flatMap(demand -> demand.toRequest(plan.request().columns(), plan.residual()))
@@ -330,7 +342,7 @@ public final class PlanExecution implements BatchSource {
   }
 
   /** Applies {@code demand} to the next operator that is created for its scan. */
-  void addDemand(FirstRowsDemand demand) {
+  public void addDemand(FirstRowsDemand demand) {
     demandsByScan.put(demand.node(), demand);
   }
 
@@ -350,17 +362,18 @@ public final class PlanExecution implements BatchSource {
         });
   }
 
-  Operator createSource(boolean isOrdered, Supplier<Long> estimatedRowCount, Supplier<Batch> rows) {
+  public Operator createSource(
+      boolean isOrdered, Supplier<Long> estimatedRowCount, Supplier<Batch> rows) {
     return new BlockingOperator(context) {
       @Override
-      List<Batch> computeChunks() {
+      protected List<Batch> computeChunks() {
         Batch batch = rows.get();
         batch.vectors().forEach(Vector::decodeValues); // The scans of a CTE share them.
         return List.of(batch);
       }
 
       @Override
-      boolean isOrdered() {
+      protected boolean isOrdered() {
         return isOrdered;
       }
 

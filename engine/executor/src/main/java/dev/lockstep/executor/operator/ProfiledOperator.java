@@ -5,7 +5,7 @@ import dev.lockstep.scan.vector.Batch;
 import org.jspecify.annotations.Nullable;
 
 /** Records the rows and the time of an operator. It must forward every method. */
-final class ProfiledOperator implements Operator {
+public final class ProfiledOperator implements Operator {
   private final Operator delegate;
   private final OperatorProfile profile;
 
@@ -19,7 +19,7 @@ final class ProfiledOperator implements Operator {
   }
 
   /** Profiles a join that was planned after its inputs were created, if those are profiled. */
-  static Operator profileJoin(Operator join, Operator probe, Operator build) {
+  public static Operator profileJoin(Operator join, Operator probe, Operator build) {
     return probe instanceof ProfiledOperator first && build instanceof ProfiledOperator second
         ? new ProfiledOperator(
             join, first.profile.insertParent("inner_join", second.profile), /* isFork= */ false)

@@ -4,7 +4,7 @@ import java.util.function.LongSupplier;
 
 /** Learns how much the source of a pipeline has read, on the thread that reads it. */
 @FunctionalInterface
-interface ProgressListener {
+public interface ProgressListener {
   ProgressListener NONE = (_, _) -> {};
 
   /**

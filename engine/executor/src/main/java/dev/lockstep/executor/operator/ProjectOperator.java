@@ -7,12 +7,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Computes one column per expression. */
-final class ProjectOperator extends StreamingOperator {
+public final class ProjectOperator extends StreamingOperator {
   private final List<Expression> expressions;
   private final EvaluationContext context;
   private final Projection projection;
 
-  ProjectOperator(Operator input, List<Expression> expressions, EvaluationContext context) {
+  public ProjectOperator(Operator input, List<Expression> expressions, EvaluationContext context) {
     super(input, expressions);
     this.context = context;
     this.expressions = expressions;

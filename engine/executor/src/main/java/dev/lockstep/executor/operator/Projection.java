@@ -9,12 +9,12 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Evaluates a list of expressions without parameters. It serves one thread. */
-final class Projection {
+public final class Projection {
   private final Evaluator[] evaluators;
   private final Vector[] results;
   private final List<Vector> resultList;
 
-  Projection(List<? extends Expression> expressions, EvaluationContext context) {
+  public Projection(List<? extends Expression> expressions, EvaluationContext context) {
     evaluators = new Evaluator[expressions.size()];
     for (int i = 0; i < evaluators.length; i++) {
       evaluators[i] = Evaluator.create(expressions.get(i), context);
@@ -24,7 +24,7 @@ final class Projection {
   }
 
   /** Returns one vector per expression, valid until the next call and while {@code batch} is. */
-  Batch evaluate(Batch batch) {
+  public Batch evaluate(Batch batch) {
     for (int i = 0; i < evaluators.length; i++) {
       results[i] = evaluators[i].evaluate(batch);
     }

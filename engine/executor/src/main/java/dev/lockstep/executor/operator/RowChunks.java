@@ -16,7 +16,7 @@ import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 
 /** Collects, concatenates and partitions lists of batches, on idle cores. */
-final class RowChunks {
+public final class RowChunks {
   /** The objects of one vector, which matter in a chunk of few rows. */
   private static final int VECTOR_BYTES = 96;
 
@@ -30,7 +30,7 @@ final class RowChunks {
   /**
    * Returns copies of the batches of {@code input}, in the order in which one thread reads them.
    */
-  static List<Batch> readChunks(Operator input, ExecutionContext context) {
+  public static List<Batch> readChunks(Operator input, ExecutionContext context) {
     input.expectFullRead();
     MemoryForecast forecast =
         new MemoryForecast(context.getMemoryLimitBytes(), UnsupportedPlanException.MEMORY_LIMIT);
@@ -63,7 +63,7 @@ final class RowChunks {
     return chunks;
   }
 
-  static int countRows(List<Batch> chunks) {
+  public static int countRows(List<Batch> chunks) {
     int rowCount = 0;
     for (Batch chunk : chunks) {
       rowCount = Math.addExact(rowCount, chunk.rowCount());
@@ -102,7 +102,7 @@ final class RowChunks {
    * Returns a number that depends only on the rows, so that a result's order does not depend on
    * idle cores.
    */
-  static int countPartitions(List<Batch> chunks, ExecutionContext context) {
+  public static int countPartitions(List<Batch> chunks, ExecutionContext context) {
     return Math.clamp(2L * countRows(chunks) / context.getRowsPerWorker(), 1, MAX_PARTITION_COUNT);
   }
 
@@ -113,7 +113,7 @@ final class RowChunks {
    * @param partitioner returns the partition of each row of a chunk
    * @param mapper gets the rows of a partition in their order, and a context for temporary memory
    */
-  static List<Batch> mapPartitions(
+  public static List<Batch> mapPartitions(
       List<Batch> chunks,
       int partitionCount,
       Function<Batch, int[]> partitioner,
@@ -154,7 +154,7 @@ final class RowChunks {
   }
 
   /** Returns for each partition the ascending indexes at which {@code partitions} names it. */
-  static int[][] groupIndexes(int[] partitions, int partitionCount) {
+  public static int[][] groupIndexes(int[] partitions, int partitionCount) {
     int[] counts = new int[partitionCount];
     for (int partition : partitions) {
       counts[partition]++;

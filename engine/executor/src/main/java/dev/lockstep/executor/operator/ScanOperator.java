@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a table. It opens the scan on first use. */
-final class ScanOperator implements Operator {
+public final class ScanOperator implements Operator {
   /** Testing this many rows in the scan costs about as much as one row in the operators. */
   private static final int TESTED_ROWS_PER_ROW = 8;
 
@@ -38,7 +38,7 @@ final class ScanOperator implements Operator {
   private long testableRowCount = -1;
   private volatile boolean hasFinishedFork;
 
-  ScanOperator(
+  public ScanOperator(
       int tableIndex, ScanRequest request, @Nullable Scan openedScan, ExecutionContext context) {
     this.scan = openedScan;
     this.tableIndex = tableIndex;
@@ -47,7 +47,7 @@ final class ScanOperator implements Operator {
     this.context = context;
   }
 
-  ScanRequest getRequest() {
+  public ScanRequest getRequest() {
     return request;
   }
 
@@ -56,7 +56,7 @@ final class ScanOperator implements Operator {
   }
 
   /** Returns the request's filter, as narrowed before the first row was read. */
-  Filter getInitialFilter() {
+  public Filter getInitialFilter() {
     return initialFilter;
   }
 
@@ -89,7 +89,7 @@ final class ScanOperator implements Operator {
     return getScan();
   }
 
-  Scan getScan() {
+  public Scan getScan() {
     if (scan == null) {
       scan = context.openScan(request);
     }
@@ -220,7 +220,7 @@ final class ScanOperator implements Operator {
     };
   }
 
-  void close() {
+  public void close() {
     forks.forEach(BatchSource::close);
     if (scan != null) {
       scan.close();

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param residual a predicate over the columns of {@code request}; null if it needs none
  */
-record ScanPlan(PlanNode.TableScan node, ScanRequest request, @Nullable Expression residual) {
+public record ScanPlan(
+    PlanNode.TableScan node, ScanRequest request, @Nullable Expression residual) {
   /** {@code conjuncts} are those of {@code node}, without parameters. */
   static ScanPlan create(PlanNode.TableScan node, List<Expression> conjuncts, Table table) {
     ScanFilters.Split split = ScanFilters.split(conjuncts, node.columns());
@@ -37,7 +38,7 @@ record ScanPlan(PlanNode.TableScan node, ScanRequest request, @Nullable Expressi
   }
 
   /** Returns the rows of {@code node}, given those of {@code request}. */
-  Operator applyResidual(Operator scan, EvaluationContext context) {
+  public Operator applyResidual(Operator scan, EvaluationContext context) {
     return residual == null
         ? scan
         : new FilterOperator(scan, residual, node.listColumnRefs(), context);

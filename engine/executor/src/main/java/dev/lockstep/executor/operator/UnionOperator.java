@@ -8,15 +8,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Returns the rows of each input in turn. */
-final class UnionOperator implements Operator {
+public final class UnionOperator implements Operator {
   /** Exceeds the positions within an input, unless that has a union too. */
-  static final long POSITIONS_PER_INPUT = 1L << 40;
+  public static final long POSITIONS_PER_INPUT = 1L << 40;
 
   private final Deque<Operator> inputs;
   private long firstPosition;
   private long position;
 
-  UnionOperator(List<Operator> inputs) {
+  public UnionOperator(List<Operator> inputs) {
     this(inputs, 0);
   }
 

@@ -10,7 +10,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** The workers of one step. Closing it ends them, so none outlives the scans that it reads. */
-final class WorkerGroup implements AutoCloseable {
+public final class WorkerGroup implements AutoCloseable {
   private final Workers workers;
   private final List<CompletableFuture<?>> completions = new ArrayList<>();
 
@@ -24,7 +24,7 @@ final class WorkerGroup implements AutoCloseable {
    *
    * @param rowCount the rows that all tasks together process
    */
-  static <R> List<R> computeAll(
+  public static <R> List<R> computeAll(
       ExecutionContext context, int taskCount, long rowCount, IntFunction<R> task) {
     AtomicReferenceArray<R> results = new AtomicReferenceArray<>(taskCount);
     runAll(context, taskCount, rowCount, index -> results.set(index, task.apply(index)));
@@ -32,7 +32,8 @@ final class WorkerGroup implements AutoCloseable {
   }
 
   /** Like {@link #computeAll}, without results. */
-  static void runAll(ExecutionContext context, int taskCount, long rowCount, IntConsumer task) {
+  public static void runAll(
+      ExecutionContext context, int taskCount, long rowCount, IntConsumer task) {
     AtomicInteger nextIndex = new AtomicInteger();
     long maxThreadCount = rowCount / context.getRowsPerWorker();
     Runnable worker = () -> runTasks(context, nextIndex, taskCount, task);

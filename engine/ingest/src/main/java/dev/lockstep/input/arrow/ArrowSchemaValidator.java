@@ -2,7 +2,7 @@ package dev.lockstep.input.arrow;
 
 import com.google.common.base.Strings;
 import dev.lockstep.parquet.InvalidInputException;
-import dev.lockstep.parquet.NestedValue;
+import dev.lockstep.parquet.read.NestedValue;
 import java.util.HashSet;
 import java.util.Set;
 import org.apache.arrow.flatbuf.Endianness;

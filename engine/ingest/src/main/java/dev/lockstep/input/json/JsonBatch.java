@@ -6,7 +6,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.MemoryRows;
 import dev.lockstep.input.reader.NamedRow;
 import dev.lockstep.input.reader.RowFingerprint;
-import dev.lockstep.parquet.ColumnReader;
+import dev.lockstep.parquet.write.ColumnReader;
 import dev.lockstep.staging.ColumnBatch;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;

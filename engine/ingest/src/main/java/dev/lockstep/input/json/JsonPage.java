@@ -13,7 +13,7 @@ import dev.lockstep.input.reader.RowFingerprint;
 import dev.lockstep.input.value.AsciiValues;
 import dev.lockstep.input.value.JsonText;
 import dev.lockstep.input.value.ValueConverter;
-import dev.lockstep.parquet.ColumnBuffer;
+import dev.lockstep.parquet.write.ColumnBuffer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;

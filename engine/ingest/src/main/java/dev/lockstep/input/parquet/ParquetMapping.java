@@ -6,7 +6,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.reader.ImpliedColumn;
 import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.input.reader.PandasIndex;
-import dev.lockstep.parquet.ParquetFooter;
+import dev.lockstep.parquet.metadata.ParquetFooter;
 import dev.lockstep.staging.ColumnMatcher;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

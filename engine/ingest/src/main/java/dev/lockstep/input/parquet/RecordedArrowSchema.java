@@ -1,6 +1,6 @@
 package dev.lockstep.input.parquet;
 
-import dev.lockstep.parquet.ParquetFooter;
+import dev.lockstep.parquet.metadata.ParquetFooter;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.Optional;

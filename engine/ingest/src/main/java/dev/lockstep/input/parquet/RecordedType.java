@@ -6,7 +6,7 @@ import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableList;
 import dev.lockstep.input.value.ExtensionNumber;
 import dev.lockstep.parquet.InvalidInputException;
-import dev.lockstep.parquet.NestedValue;
+import dev.lockstep.parquet.read.NestedValue;
 import dev.lockstep.staging.ColumnMatcher;
 import java.util.ArrayList;
 import java.util.List;

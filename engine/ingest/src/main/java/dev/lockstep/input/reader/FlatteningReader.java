@@ -12,7 +12,7 @@ import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.value.ColumnInference;
 import dev.lockstep.input.value.JsonText;
 import dev.lockstep.parquet.InvalidInputException;
-import dev.lockstep.parquet.NestedValue;
+import dev.lockstep.parquet.read.NestedValue;
 import dev.lockstep.staging.ColumnMatcher;
 import java.io.IOException;
 import java.util.ArrayList;

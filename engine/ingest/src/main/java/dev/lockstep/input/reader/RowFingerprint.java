@@ -12,7 +12,7 @@ import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.input.value.ArrowUuid;
 import dev.lockstep.input.value.ExtensionNumber;
 import dev.lockstep.input.value.JsonText;
-import dev.lockstep.parquet.NestedValue;
+import dev.lockstep.parquet.read.NestedValue;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

@@ -2,7 +2,7 @@ package dev.lockstep.input.value;
 
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
-import dev.lockstep.parquet.ColumnBuffer;
+import dev.lockstep.parquet.write.ColumnBuffer;
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.Year;

@@ -6,7 +6,7 @@ import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.parquet.InvalidInputException;
-import dev.lockstep.parquet.NestedValue;
+import dev.lockstep.parquet.read.NestedValue;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import dev.lockstep.parquet.InvalidInputException;
-import dev.lockstep.parquet.NestedValue;
+import dev.lockstep.parquet.read.NestedValue;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.ArrayList;

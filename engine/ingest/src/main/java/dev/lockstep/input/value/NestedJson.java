@@ -5,7 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Ascii;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.parquet.InvalidInputException;
-import dev.lockstep.parquet.NestedValue;
+import dev.lockstep.parquet.read.NestedValue;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigDecimal;

@@ -15,7 +15,7 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MaintenanceMetrics;
-import dev.lockstep.parquet.RowGroupLimits;
+import dev.lockstep.parquet.write.RowGroupLimits;
 import dev.lockstep.query.QueryEngine;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -11,7 +11,7 @@ import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
-import dev.lockstep.parquet.RowGroupLimits;
+import dev.lockstep.parquet.write.RowGroupLimits;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.sql.SqlLiterals;
 import java.util.Collection;

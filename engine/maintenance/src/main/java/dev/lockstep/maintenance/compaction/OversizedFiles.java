@@ -5,7 +5,7 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
-import dev.lockstep.parquet.RowGroupLimits;
+import dev.lockstep.parquet.write.RowGroupLimits;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.staging.StoredTail;

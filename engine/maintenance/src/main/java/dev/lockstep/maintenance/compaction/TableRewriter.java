@@ -14,7 +14,7 @@ import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.format.table.Table;
-import dev.lockstep.parquet.RowGroupLimits;
+import dev.lockstep.parquet.write.RowGroupLimits;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.staging.StagedFile;

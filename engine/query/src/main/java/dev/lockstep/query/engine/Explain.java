@@ -2,7 +2,7 @@ package dev.lockstep.query.engine;
 
 import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.RowBatch;
-import dev.lockstep.executor.operator.RollupDecision;
+import dev.lockstep.executor.operator.group.RollupDecision;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;

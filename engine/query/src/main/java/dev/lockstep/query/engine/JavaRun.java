@@ -9,7 +9,7 @@ import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.operator.FilterDeriver;
 import dev.lockstep.executor.operator.PlanExecution;
-import dev.lockstep.executor.operator.RollupDecision;
+import dev.lockstep.executor.operator.group.RollupDecision;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.ColumnarResult;

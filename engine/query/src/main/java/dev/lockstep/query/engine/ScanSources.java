@@ -6,7 +6,7 @@ import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowSource;
 import dev.lockstep.duckdb.StoredValues;
-import dev.lockstep.executor.operator.RollupAggregator;
+import dev.lockstep.executor.operator.group.RollupAggregator;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;

@@ -16,7 +16,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
-import dev.lockstep.parquet.RowGroupLimits;
+import dev.lockstep.parquet.write.RowGroupLimits;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;

@@ -4,7 +4,7 @@ import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
-import dev.lockstep.executor.operator.RollupDecision;
+import dev.lockstep.executor.operator.group.RollupDecision;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;

@@ -7,7 +7,7 @@ import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowSource;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.expression.ValueType;
-import dev.lockstep.executor.operator.RollupDecision;
+import dev.lockstep.executor.operator.group.RollupDecision;
 import dev.lockstep.executor.rollup.RollupDefinition;
 import dev.lockstep.executor.rows.Batches;
 import dev.lockstep.executor.rows.MemoryAccount;

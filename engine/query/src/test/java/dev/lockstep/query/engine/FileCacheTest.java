@@ -13,7 +13,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileLocation;
-import dev.lockstep.parquet.ParquetFooter;
+import dev.lockstep.parquet.metadata.ParquetFooter;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.storage.RequestType;
 import java.io.IOException;

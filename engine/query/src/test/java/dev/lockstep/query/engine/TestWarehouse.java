@@ -26,7 +26,7 @@ import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
-import dev.lockstep.parquet.ParquetEncoder;
+import dev.lockstep.parquet.write.ParquetEncoder;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;

@@ -2,7 +2,7 @@ package dev.lockstep.scan.column;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.filter.Value;
-import dev.lockstep.parquet.VectorDecoder;
+import dev.lockstep.parquet.read.VectorDecoder;
 import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
 import java.math.BigInteger;

@@ -1,6 +1,6 @@
 package dev.lockstep.scan.file;
 
-import dev.lockstep.parquet.ParquetEncoder;
+import dev.lockstep.parquet.write.ParquetEncoder;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 

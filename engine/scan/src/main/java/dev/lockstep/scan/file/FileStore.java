@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import dev.lockstep.format.Checksums;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
-import dev.lockstep.parquet.ChunkLocation;
+import dev.lockstep.parquet.metadata.ChunkLocation;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.scan.ScanCounters.Counter;

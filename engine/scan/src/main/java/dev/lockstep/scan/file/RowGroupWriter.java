@@ -5,7 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.io.CountingOutputStream;
 import com.google.common.primitives.Ints;
 import dev.lockstep.format.schema.Column;
-import dev.lockstep.parquet.ParquetFooter;
+import dev.lockstep.parquet.metadata.ParquetFooter;
 import dev.lockstep.scan.ParquetSplit;
 import dev.lockstep.scan.ScanContext;
 import java.io.ByteArrayOutputStream;

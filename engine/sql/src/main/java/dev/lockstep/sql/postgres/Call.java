@@ -3,6 +3,7 @@ package dev.lockstep.sql.postgres;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.sql.postgres.function.Templates;
+import dev.lockstep.sql.postgres.operator.Operators;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -193,7 +194,7 @@ public record Call(Context context, String name, List<Expression> arguments, Cla
     return context.inferType(probe, clauses.window() == null ? sql : sql + " OVER ()");
   }
 
-  static String renderOrder(List<SortKey> keys) {
+  public static String renderOrder(List<SortKey> keys) {
     return keys.stream().map(SortKey::getSql).collect(joining(", ", "ORDER BY ", ""));
   }
 

@@ -4,16 +4,24 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Streams;
 import dev.lockstep.sql.postgres.SqlType.Kind;
+import dev.lockstep.sql.postgres.cast.Coercions;
+import dev.lockstep.sql.postgres.cast.Numerics;
+import dev.lockstep.sql.postgres.cast.OidAliases;
+import dev.lockstep.sql.postgres.cast.OpaqueValues;
+import dev.lockstep.sql.postgres.cast.Scales;
 import dev.lockstep.sql.postgres.function.FunctionRules;
 import dev.lockstep.sql.postgres.function.Templates;
+import dev.lockstep.sql.postgres.operator.Comparisons;
+import dev.lockstep.sql.postgres.operator.VolatileOperands;
+import dev.lockstep.sql.postgres.parser.TypeName;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Dispatches a call to its rule, and translates the calls that are syntax in PostgreSQL. */
-final class Calls {
+public final class Calls {
   private Calls() {}
 
-  static Expression translateCall(Call call) {
+  public static Expression translateCall(Call call) {
     return VolatileOperands.translateCall(call, Calls::applyRule);
   }
 

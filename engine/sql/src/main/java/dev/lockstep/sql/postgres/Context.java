@@ -3,8 +3,18 @@ package dev.lockstep.sql.postgres;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.primitives.Ints;
 import dev.lockstep.sql.SqlLiterals;
+import dev.lockstep.sql.postgres.cast.Casts;
+import dev.lockstep.sql.postgres.cast.Coercions;
+import dev.lockstep.sql.postgres.cast.Numbers;
+import dev.lockstep.sql.postgres.cast.Numerics;
+import dev.lockstep.sql.postgres.cast.OpaqueValues;
 import dev.lockstep.sql.postgres.function.JsonRules;
 import dev.lockstep.sql.postgres.function.Templates;
+import dev.lockstep.sql.postgres.operator.FloatArithmetic;
+import dev.lockstep.sql.postgres.operator.Operators;
+import dev.lockstep.sql.postgres.operator.VolatileOperands;
+import dev.lockstep.sql.postgres.scope.ColumnUsage;
+import dev.lockstep.sql.postgres.scope.Relation;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -231,7 +241,7 @@ public final class Context {
     return format(SqlType.UNKNOWN, "error(%s)", Expression.ofString(sqlState + ": " + message));
   }
 
-  Expression parseLiteral(String text, SqlType type) {
+  public Expression parseLiteral(String text, SqlType type) {
     if (TimeZones.needsSessionZone(text, type)) {
       sessionInputs.add(SessionInput.TIME_ZONE);
     }
@@ -249,7 +259,7 @@ public final class Context {
         : environment.parseLiteral(text, type);
   }
 
-  Expression getParameter(String token) {
+  public Expression getParameter(String token) {
     Optional<Expression> literal = parameterUsage.findLiteralSlot(token);
     if (literal.isPresent()) {
       return literal.get();
@@ -268,12 +278,12 @@ public final class Context {
   }
 
   /** Also true for a parameter that is declared as text. */
-  boolean isUntypedParameter(Expression value) {
+  public boolean isUntypedParameter(Expression value) {
     return value.getKind() == SqlType.Kind.UNKNOWN && parameters.contains(value);
   }
 
   /** Records the first type that the context of an unbound parameter gives it. */
-  void recordParameterType(Expression value, SqlType type) {
+  public void recordParameterType(Expression value, SqlType type) {
     if (value.getSql().startsWith("$")) {
       parameterTypes.putIfAbsent(Integer.parseInt(value.getSql().substring(1)), type);
     }
@@ -284,20 +294,20 @@ public final class Context {
   }
 
   /** Makes later table names qualified, because readers of a view have other search paths. */
-  void startView(List<String> name) {
+  public void startView(List<String> name) {
     isInView = true;
     defaultQualifier = name.subList(0, name.size() - 1);
   }
 
   /** Qualifies the name of an existing relation, unless the engine resolves it alike. */
-  List<String> resolveName(List<String> name) {
+  public List<String> resolveName(List<String> name) {
     return name.size() > 1 || (getSearchPath().size() < 2 && !isInView) ? name : qualifyName(name);
   }
 
   /**
    * Qualifies a bare {@code name} with the first dataset of the search path that has it, if any.
    */
-  List<String> qualifyName(List<String> name) {
+  public List<String> qualifyName(List<String> name) {
     return getSearchPath().stream()
         .map(dataset -> List.of(dataset, name.getFirst()))
         .filter(path -> environment.findStoredName(path).isPresent())
@@ -306,7 +316,7 @@ public final class Context {
   }
 
   /** Qualifies the name of a new relation with the first dataset of the search path that exists. */
-  List<String> resolveNewName(List<String> name) {
+  public List<String> resolveNewName(List<String> name) {
     return name.size() > 1
         ? name
         : findCurrentDataset().map(dataset -> List.of(dataset, name.getFirst())).orElse(name);
@@ -320,11 +330,11 @@ public final class Context {
         .findFirst();
   }
 
-  Optional<ViewDraft> findViewDraft() {
+  public Optional<ViewDraft> findViewDraft() {
     return Optional.ofNullable(viewDraft);
   }
 
-  ViewExpander getViewExpander() {
+  public ViewExpander getViewExpander() {
     if (viewExpander == null) {
       viewExpander = new ViewExpander(this, environment, viewDraft);
     }
@@ -332,13 +342,13 @@ public final class Context {
   }
 
   /** Qualifies a bare {@code name} in a view with the dataset of that view. */
-  List<String> addViewDataset(List<String> name) {
+  public List<String> addViewDataset(List<String> name) {
     return name.size() > 1
         ? name
         : Stream.concat(defaultQualifier.stream(), name.stream()).toList();
   }
 
-  Relation createRelation(List<String> name) {
+  public Relation createRelation(List<String> name) {
     List<String> path = addViewDataset(name);
     return new Relation(
         name.getLast(),
@@ -365,7 +375,7 @@ public final class Context {
         : column;
   }
 
-  Optional<String> findStoredName(List<String> relation) {
+  public Optional<String> findStoredName(List<String> relation) {
     return relation.size() > 1
         ? environment.findStoredName(relation)
         : getSearchPath().stream()
@@ -373,51 +383,51 @@ public final class Context {
             .flatMap(dataset -> environment.findStoredName(List.of(dataset, relation.getFirst())));
   }
 
-  boolean hasPrimaryKey(List<String> relation) {
+  public boolean hasPrimaryKey(List<String> relation) {
     return findStoredName(relation).isPresent() && environment.hasPrimaryKey(relation);
   }
 
-  Optional<String> findStoredDatasetName(String dataset) {
+  public Optional<String> findStoredDatasetName(String dataset) {
     return environment.findStoredName(List.of(dataset));
   }
 
-  List<Column> describeTarget(List<String> name) {
+  public List<Column> describeTarget(List<String> name) {
     return environment.describeTarget(name);
   }
 
-  void recordSchemaRead(List<String> name) {
+  public void recordSchemaRead(List<String> name) {
     environment.recordSchemaRead(name);
   }
 
-  FloatArithmetic getFloatArithmetic() {
+  public FloatArithmetic getFloatArithmetic() {
     return floatArithmetic;
   }
 
-  static List<Expression> convertColumns(List<Column> columns) {
+  public static List<Expression> convertColumns(List<Column> columns) {
     return columns.stream()
         .map(column -> Expression.of("", column.type()::decodeStoredType).withLabel(column.name()))
         .toList();
   }
 
   /** Records that DuckDB resolves table names in text that the translation copies. */
-  void markCopiedTableNames() {
+  public void markCopiedTableNames() {
     sessionInputs.add(SessionInput.SEARCH_PATH);
   }
 
   /** Returns the columns of {@code sql}, a query that names no table. */
-  List<Column> describeQuery(String sql) {
+  public List<Column> describeQuery(String sql) {
     return environment.describeQuery(sql);
   }
 
-  ColumnUsage getColumnUsage() {
+  public ColumnUsage getColumnUsage() {
     return columnUsage;
   }
 
-  void addGroupKey(Expression key) {
+  public void addGroupKey(Expression key) {
     numericUsage.addGroupKey(key);
   }
 
-  boolean needsExactKeys(BigDecimal constant) {
+  public boolean needsExactKeys(BigDecimal constant) {
     return numericUsage.needsExactKeys(constant);
   }
 
@@ -426,7 +436,7 @@ public final class Context {
   }
 
   /** Returns the columns that the SELECT whose list starts at {@code position} must qualify. */
-  Set<String> getQualifiedNames(int position) {
+  public Set<String> getQualifiedNames(int position) {
     return qualifiedNames.computeIfAbsent(position, _ -> new HashSet<>());
   }
 
@@ -436,7 +446,7 @@ public final class Context {
   }
 
   /** Counts the SQL of {@code value} against the limits of the statement. */
-  void chargeText(Expression value) {
+  public void chargeText(Expression value) {
     runCheckpoint();
     if (!value.isConstant()) {
       textBudget.chargeCharacters(value.getBareSql().length());
@@ -444,16 +454,16 @@ public final class Context {
   }
 
   /** Makes later tables tell which of their columns have a declared precision or length. */
-  void startNewTable() {
+  public void startNewTable() {
     isInNewTable = true;
   }
 
-  boolean isInView() {
+  public boolean isInView() {
     return isInView;
   }
 
   /** Refuses to rename a table, or its {@code column}, that a view may read by its old name. */
-  void checkRename(List<String> name, Optional<String> column) {
+  public void checkRename(List<String> name, Optional<String> column) {
     Optional<String> view = environment.findDependentView(name, column, List.of());
     if (view.isPresent()) {
       throw DialectException.createUnsupported(
@@ -471,7 +481,7 @@ public final class Context {
    *
    * @param droppedNames the relations that the statement drops, which are no obstacle
    */
-  void checkNoDependentView(
+  public void checkNoDependentView(
       List<String> name, Optional<String> column, List<List<String>> droppedNames) {
     Optional<String> view =
         findStoredName(name)
@@ -484,11 +494,11 @@ public final class Context {
     }
   }
 
-  int evaluateOid(String lookup) {
+  public int evaluateOid(String lookup) {
     return environment.evaluateOid(lookup);
   }
 
-  void countRecursiveTable() {
+  public void countRecursiveTable() {
     if (++recursiveTableCount > MAX_RECURSIVE_TABLE_COUNT) {
       throw new DialectException(
           "54001", "WITH RECURSIVE is nested too deep or has too many tables");

@@ -4,6 +4,11 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import dev.lockstep.sql.postgres.cast.Casts;
+import dev.lockstep.sql.postgres.cast.Coercions;
+import dev.lockstep.sql.postgres.cast.Numbers;
+import dev.lockstep.sql.postgres.cast.Numerics;
+import dev.lockstep.sql.postgres.parser.Cursor;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
@@ -89,16 +94,16 @@ public final class Expression {
   }
 
   /** Returns an expression that gets parentheses where it is an operand. */
-  static Expression ofOperation(String sql, Supplier<SqlType> type) {
+  public static Expression ofOperation(String sql, Supplier<SqlType> type) {
     return new Expression(sql, Suppliers.memoize(type::get), null, Form.OPERATION);
   }
 
   /** Returns a condition that binds tighter than AND. */
-  static Expression ofPredicate(String sql) {
+  public static Expression ofPredicate(String sql) {
     return new Expression(sql, () -> SqlType.BOOLEAN, null, Form.PREDICATE);
   }
 
-  static Expression ofRow(Context context, List<Expression> fields) {
+  public static Expression ofRow(Context context, List<Expression> fields) {
     return new Expression(
         "row("
             + joinSql(Lists.transform(fields, field -> Numerics.replaceKeys(context, field)))
@@ -111,7 +116,7 @@ public final class Expression {
   }
 
   /** Returns {@code name => value}, whose label is the name and whose only element is the value. */
-  static Expression ofNamedArgument(String name, Expression value) {
+  public static Expression ofNamedArgument(String name, Expression value) {
     return new Expression(
         Cursor.quoteName(name) + " := " + value,
         () -> SqlType.OPAQUE,
@@ -124,7 +129,7 @@ public final class Expression {
   /**
    * Returns a lambda, whose label is the text before its body and whose only element is the body.
    */
-  static Expression ofLambda(List<String> parameterNames, Expression body) {
+  public static Expression ofLambda(List<String> parameterNames, Expression body) {
     String header =
         "lambda " + String.join(", ", Lists.transform(parameterNames, Cursor::quoteName)) + ": ";
     return new Expression(
@@ -188,7 +193,7 @@ public final class Expression {
   }
 
   /** Returns the SQL for a position that delimits it, such as a clause. */
-  String getBareSql() {
+  public String getBareSql() {
     return sql;
   }
 
@@ -211,7 +216,7 @@ public final class Expression {
     return constant != null;
   }
 
-  Optional<Slots.Slot> findSlot() {
+  public Optional<Slots.Slot> findSlot() {
     return constant instanceof Slots.Slot slot ? Optional.of(slot) : Optional.empty();
   }
 
@@ -242,11 +247,11 @@ public final class Expression {
   }
 
   /** Returns the SQL as an operand of AND or OR. */
-  String getConjunctSql() {
+  public String getConjunctSql() {
     return form == Form.PREDICATE ? sql : getSql();
   }
 
-  static String joinSql(List<Expression> values) {
+  public static String joinSql(List<Expression> values) {
     return values.stream().map(Expression::getBareSql).collect(joining(", "));
   }
 
@@ -287,12 +292,12 @@ public final class Expression {
     return label.name();
   }
 
-  Expression withLabel(String name) {
+  public Expression withLabel(String name) {
     return new Expression(sql, type, constant, form, new Label(name, false), elements);
   }
 
   /** Like {@link #withLabel}, for another name of the same column. */
-  Expression withAlias(String name) {
+  public Expression withAlias(String name) {
     return new Expression(
         sql,
         type,
@@ -303,7 +308,7 @@ public final class Expression {
   }
 
   /** Makes this a reference to {@code column}. */
-  Expression withLabelOf(Expression column) {
+  public Expression withLabelOf(Expression column) {
     return new Expression(sql, type, constant, form, column.label, elements)
         .withAlias(column.getLabel());
   }
@@ -314,12 +319,12 @@ public final class Expression {
     return new Expression(NULL.sql, () -> resolved, null, Form.OPERAND, label, List.of());
   }
 
-  Expression withDeclaredPrecision() {
+  public Expression withDeclaredPrecision() {
     return new Expression(
         sql, type, constant, form, new Label(label.name(), label.isDefault(), true, 0), elements);
   }
 
-  Expression withMaxLength(int maxLength) {
+  public Expression withMaxLength(int maxLength) {
     return new Expression(
         sql,
         type,
@@ -332,14 +337,14 @@ public final class Expression {
   /**
    * Gives a value that is one of {@code sources} their {@code varchar(n)} length, if they agree.
    */
-  Expression withCommonMaxLength(List<Expression> sources) {
+  public Expression withCommonMaxLength(List<Expression> sources) {
     int maxLength = sources.isEmpty() ? 0 : sources.getFirst().getMaxLength();
     return maxLength > 0 && sources.stream().allMatch(source -> source.getMaxLength() == maxLength)
         ? withMaxLength(maxLength)
         : this;
   }
 
-  int getMaxLength() {
+  public int getMaxLength() {
     return label.maxLength();
   }
 
@@ -349,7 +354,7 @@ public final class Expression {
   }
 
   /** Takes the label of {@code operand}, or {@code name} if that is only a default. */
-  Expression withDefaultLabel(Expression operand, String name) {
+  public Expression withDefaultLabel(Expression operand, String name) {
     return new Expression(
         sql,
         type,
@@ -359,7 +364,7 @@ public final class Expression {
         elements);
   }
 
-  Expression withoutLabel() {
+  public Expression withoutLabel() {
     return new Expression(sql, type, constant, form, Label.NONE, elements);
   }
 

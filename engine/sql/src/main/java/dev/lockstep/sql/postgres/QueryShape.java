@@ -3,6 +3,7 @@ package dev.lockstep.sql.postgres;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import dev.lockstep.sql.lexer.Token;
+import dev.lockstep.sql.postgres.cast.Numbers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -107,7 +108,7 @@ public record QueryShape(
     return index >= 0 && Iterables.any(texts, tokens.get(index)::matches);
   }
 
-  static boolean isLiteralPlaceholder(Token token) {
+  public static boolean isLiteralPlaceholder(Token token) {
     return token.kind() == Token.Kind.PARAMETER && token.text().indexOf(Slots.DELIMITER) >= 0;
   }
 

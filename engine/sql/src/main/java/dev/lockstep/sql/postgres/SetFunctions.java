@@ -4,8 +4,11 @@ import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.sql.postgres.SqlType.Kind;
+import dev.lockstep.sql.postgres.cast.Coercions;
+import dev.lockstep.sql.postgres.cast.RowValues;
 import dev.lockstep.sql.postgres.function.JsonRules;
 import dev.lockstep.sql.postgres.function.Templates;
+import dev.lockstep.sql.postgres.scope.Query;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +17,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /** Translates set-returning functions, in FROM and in a select list. */
-final class SetFunctions {
+public final class SetFunctions {
   private static final String UNNEST = "unnest(";
   private static final Pattern NAMES =
       Pattern.compile(
@@ -29,7 +32,7 @@ final class SetFunctions {
 
   private SetFunctions() {}
 
-  static boolean isSetReturning(String name) {
+  public static boolean isSetReturning(String name) {
     return NAMES.matcher(name).matches();
   }
 
@@ -39,7 +42,7 @@ final class SetFunctions {
   }
 
   /** Returns the query that a function in FROM stands for. Any scalar function gives one row. */
-  static Query translateSource(Call call, String columnName, boolean hasOrdinality) {
+  public static Query translateSource(Call call, String columnName, boolean hasOrdinality) {
     String suffix =
         hasOrdinality
             ? " WITH ORDINALITY AS series(series_value, series_index)"

@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  * Expression#findConstant}, which records that the translation depends on it. So a rule that knows
  * nothing of slots can make a statement slower, but not wrong.
  */
-final class Slots {
+public final class Slots {
   /** Surrounds the index of a slot, whose sign tells it from a marker of {@link TypeProbe}. */
   static final char DELIMITER = '\0';
 
   /** Converts one constant to another. Equal conversions of a slot share their result. */
-  interface Conversion {
+  public interface Conversion {
     Expression convertConstant(Context context, Expression constant);
   }
 
@@ -35,7 +35,7 @@ final class Slots {
       int inputIndex, SqlType inputType, @Nullable Conversion conversion, SqlType type) {}
 
   /** Supplies the text of a constant. */
-  final class Slot implements Supplier<String> {
+  public final class Slot implements Supplier<String> {
     private final int index;
     private final int parameterIndex;
     private final Expression sample;
@@ -58,7 +58,7 @@ final class Slots {
     }
 
     /** Returns the slot for the converted value, or empty if that is no plain constant. */
-    Optional<Expression> convertSlot(Context context, SqlType type, Conversion conversion) {
+    public Optional<Expression> convertSlot(Context context, SqlType type, Conversion conversion) {
       Expression result = conversion.convertConstant(context, sample.withType(type));
       return fitsSlot(result)
           ? Optional.of(

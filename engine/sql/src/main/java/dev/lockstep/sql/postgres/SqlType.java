@@ -1,6 +1,7 @@
 package dev.lockstep.sql.postgres;
 
 import com.google.common.base.Ascii;
+import dev.lockstep.sql.postgres.cast.OidAliases;
 import java.util.UUID;
 import java.util.regex.Pattern;
 
@@ -174,16 +175,16 @@ public record SqlType(Kind kind, String engineName, boolean hasVariableScale) {
    * Returns whether this is a row, or an array of rows, with a field that {@link
    * #holdsNumericKeys}.
    */
-  boolean hasNestedNumericKeys() {
+  public boolean hasNestedNumericKeys() {
     return engineName.startsWith("STRUCT(") && NUMERIC_KEY_FIELD.matcher(engineName).find();
   }
 
-  SqlType withVariableScale() {
+  public SqlType withVariableScale() {
     return engineName.startsWith("DECIMAL(") ? new SqlType(kind, engineName, true) : this;
   }
 
   /** Returns the type of a stored column that {@link #decodeStoredType} gives a variable scale. */
-  SqlType encodeStoredType() {
+  public SqlType encodeStoredType() {
     return ofDecimal(VARIABLE_SCALE_PRECISION, Math.min(getScale(), VARIABLE_SCALE_PRECISION));
   }
 

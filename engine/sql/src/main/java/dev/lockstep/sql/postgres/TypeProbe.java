@@ -2,6 +2,7 @@ package dev.lockstep.sql.postgres;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.sql.postgres.parser.Cursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Collects a {@link ViewTemplate.Body} while CREATE VIEW is translated for one time zone. */
-final class ViewDraft {
+public final class ViewDraft {
   /** Zones with clock changes, for which a translation has its most general form. */
   private static final List<String> PROBE_ZONES = List.of("Antarctica/Troll", "Pacific/Chatham");
 
@@ -69,7 +69,7 @@ final class ViewDraft {
     return ViewExpander.renderPlaceholder(sources.indexOf(source));
   }
 
-  void setQuery(String sql, List<Integer> keyIndexes, List<Integer> scaledIndexes) {
+  public void setQuery(String sql, List<Integer> keyIndexes, List<Integer> scaledIndexes) {
     body = new ViewTemplate.Body(sql, keyIndexes, scaledIndexes, List.copyOf(sources));
     sources.clear(); // Another pass may follow.
   }

@@ -1,6 +1,8 @@
 package dev.lockstep.sql.postgres;
 
 import com.google.common.collect.Lists;
+import dev.lockstep.sql.postgres.parser.Cursor;
+import dev.lockstep.sql.postgres.scope.Relation;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -12,14 +14,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces a view with its {@link ViewTemplate}, if its stored SQL would give another result. */
-final class ViewExpander {
+public final class ViewExpander {
   /** No statement can have a NUL character. */
   static final String ZONE_PLACEHOLDER = "\0zone\0";
 
   private static final int SECONDS_PER_HOUR = 3_600;
 
   /** A subquery that substitutes for a view. */
-  record Expansion(String sql, Relation relation) {}
+  public record Expansion(String sql, Relation relation) {}
 
   private final Context context;
   private final Environment environment;
@@ -37,14 +39,14 @@ final class ViewExpander {
   }
 
   /** Returns whether the table or view {@code path} becomes a subquery. */
-  boolean isExpanded(List<String> path) {
+  public boolean isExpanded(List<String> path) {
     return draft == null
         ? !context.isInView() && findNeededTemplate(path).isPresent()
         : environment.findStoredName(path).isPresent() && !environment.isTable(path);
   }
 
   /** Expands the view {@code path}, whose stored SQL has the columns of {@code stored}. */
-  Expansion expandView(List<String> path, Relation stored) {
+  public Expansion expandView(List<String> path, Relation stored) {
     Optional<ViewTemplate.Body> withKeys =
         findNeededTemplate(path)
             .map(ViewTemplate::query)

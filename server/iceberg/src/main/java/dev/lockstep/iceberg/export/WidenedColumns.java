@@ -5,7 +5,7 @@ import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
-import dev.lockstep.parquet.ParquetFooter;
+import dev.lockstep.parquet.metadata.ParquetFooter;
 import java.util.List;
 
 /**

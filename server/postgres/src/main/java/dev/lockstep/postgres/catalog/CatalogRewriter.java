@@ -3,7 +3,7 @@ package dev.lockstep.postgres.catalog;
 import com.google.common.base.Ascii;
 import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.sql.lexer.Token.Kind;
-import dev.lockstep.sql.postgres.OidAliases;
+import dev.lockstep.sql.postgres.cast.OidAliases;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -6,7 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.io.Resources;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
-import dev.lockstep.sql.postgres.OidAliases;
+import dev.lockstep.sql.postgres.cast.OidAliases;
 import dev.lockstep.transaction.sql.SqlStatements;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -8,10 +8,10 @@ import static dev.lockstep.sql.postgres.function.Templates.resolveArgument;
 import dev.lockstep.sql.postgres.Call;
 import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
-import dev.lockstep.sql.postgres.OidAliases;
-import dev.lockstep.sql.postgres.RowValues;
 import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.SqlType.Kind;
+import dev.lockstep.sql.postgres.cast.OidAliases;
+import dev.lockstep.sql.postgres.cast.RowValues;
 import java.util.List;
 import java.util.Optional;
 

@@ -12,7 +12,7 @@ import dev.lockstep.sql.postgres.Call;
 import dev.lockstep.sql.postgres.Context;
 import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
-import dev.lockstep.sql.postgres.Numerics;
+import dev.lockstep.sql.postgres.cast.Numerics;
 import java.util.List;
 
 /** Aggregates that sum squares or products. */

@@ -1,0 +1,143 @@
+package dev.lockstep.parquet.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.DataInput;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** A growable little-endian buffer. Unlike {@link ByteArrayOutputStream}, it takes no lock. */
+public final class ByteSink extends OutputStream {
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private static final int MAX_VARINT_BYTES = 10;
+
+  private byte[] bytes;
+  private int size;
+
+  public ByteSink(int initialCapacity) {
+    bytes = new byte[initialCapacity];
+  }
+
+  @Override
+  public void write(int value) {
+    reserve(1);
+    bytes[size++] = (byte) value;
+  }
+
+  @Override
+  public void write(byte[] source) {
+    write(source, 0, source.length);
+  }
+
+  @Override
+  public void write(byte[] source, int offset, int length) {
+    reserve(length);
+    System.arraycopy(source, offset, bytes, size, length);
+    size += length;
+  }
+
+  public void copyFrom(DataInput source, int length) throws IOException {
+    reserve(length);
+    source.readFully(bytes, size, length);
+    size += length;
+  }
+
+  /** Returns a little-endian view of the content. */
+  public ByteBuffer toBuffer() {
+    return ByteBuffer.wrap(bytes, 0, size).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** Allocates nothing for ASCII text. */
+  public void writeUtf8(String text) {
+    reserve(text.length());
+    int allBits = 0;
+    for (int i = 0; i < text.length(); i++) {
+      allBits |= text.charAt(i);
+      bytes[size + i] = (byte) text.charAt(i);
+    }
+    if (allBits <= Byte.MAX_VALUE) {
+      size += text.length();
+    } else {
+      write(text.getBytes(UTF_8));
+    }
+  }
+
+  public void writeVarint(long value) {
+    reserve(MAX_VARINT_BYTES);
+    int offset = size;
+    long rest = value;
+    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+      bytes[offset++] = (byte) (rest | 0x80);
+    }
+    bytes[offset] = (byte) rest;
+    size = offset + 1;
+  }
+
+  public void writeInt(int value) {
+    reserve(Integer.BYTES);
+    INT.set(bytes, size, value);
+    size += Integer.BYTES;
+  }
+
+  public void writeLong(long value) {
+    reserve(Long.BYTES);
+    LONG.set(bytes, size, value);
+    size += Long.BYTES;
+  }
+
+  public void writeLongs(long[] source, int offset, int count) {
+    reserve(count * Long.BYTES);
+    ByteBuffer.wrap(bytes, size, count * Long.BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asLongBuffer()
+        .put(source, offset, count);
+    size += count * Long.BYTES;
+  }
+
+  /** Returns up to 8 bytes of the content as a number. */
+  public long readWord(int offset, int length) {
+    if (offset + Long.BYTES <= bytes.length) {
+      long word = (long) LONG.get(bytes, offset);
+      return length < Long.BYTES ? word & ~(-1L << (Byte.SIZE * length)) : word;
+    }
+    long word = 0;
+    for (int index = length - 1; index >= 0; index--) {
+      word = word << Byte.SIZE | Byte.toUnsignedLong(bytes[offset + index]);
+    }
+    return word;
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  /** Returns the backing array, of which the first {@link #getSize} bytes are valid. */
+  public byte[] getArray() {
+    return bytes;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  /** Makes room for {@code length} more bytes. */
+  public void reserve(int length) {
+    if (length > bytes.length - size) {
+      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, length), 2 * bytes.length));
+    }
+  }
+}

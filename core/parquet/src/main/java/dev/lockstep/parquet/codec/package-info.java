@@ -1,0 +1,5 @@
+/** Value encodings and compression of Parquet pages. */
+@NullMarked
+package dev.lockstep.parquet.codec;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,367 @@
+package dev.lockstep.parquet.write;
+
+import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.Timestamps;
+import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.parquet.codec.ByteSink;
+import dev.lockstep.parquet.codec.PageBytes;
+import dev.lockstep.parquet.metadata.ParquetTypes;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive values of one column, unboxed and in the form that Parquet stores. Not thread-safe.
+ *
+ * <p>As in a Parquet page, NULLs take no slot, so a value's index can be below its row's index.
+ */
+public final class ColumnBuffer {
+  private final Column column;
+  private final boolean isBinary;
+  private final int maxRowCount;
+  private final int maxBytes;
+  private final BitSet nullRows = new BitSet(0);
+  private final ByteSink bytes;
+
+  /** Each value's bits, sign-extended; for a binary type, its end offset in {@link #bytes}. */
+  private final long[] numbers;
+
+  private int valueCount;
+  private int nullCount;
+
+  /**
+   * The buffer is full at {@code maxRowCount} rows, or once binary values take {@code maxBytes}.
+   */
+  public ColumnBuffer(Column column, int maxRowCount, int maxBytes) {
+    this(column, new long[maxRowCount], new ByteSink(0), maxBytes);
+  }
+
+  private ColumnBuffer(Column column, long[] numbers, ByteSink bytes, int maxBytes) {
+    this.column = column;
+    this.isBinary = ParquetTypes.isBinary(column);
+    this.maxRowCount = numbers.length;
+    this.maxBytes = maxBytes;
+    this.numbers = numbers;
+    this.bytes = bytes;
+  }
+
+  public ColumnBuffer(Column column, int maxRowCount) {
+    this(column, maxRowCount, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Returns an empty buffer for {@code nextColumn} in the memory of this one, which it replaces.
+   */
+  ColumnBuffer reuseMemory(Column nextColumn) {
+    bytes.clear();
+    return new ColumnBuffer(nextColumn, numbers, bytes, maxBytes);
+  }
+
+  public Column getColumn() {
+    return column;
+  }
+
+  public int getRowCount() {
+    return valueCount + nullCount;
+  }
+
+  /** Returns this chunk's share of {@link DataFile#decodedBytes}. */
+  public long getDecodedBytes() {
+    return (long) getRowCount() * DataFile.BYTES_PER_VALUE + bytes.getSize();
+  }
+
+  /** Estimates the most heap that this buffer and its encoding take. */
+  public long estimateEncodingBytes() {
+    return Long.BYTES * (maxRowCount + 2L * valueCount)
+        + (long) ParquetEncoder.VALUE_COPY_COUNT * bytes.getSize();
+  }
+
+  public int getMaxRowCount() {
+    return maxRowCount;
+  }
+
+  public int getNullCount() {
+    return nullCount;
+  }
+
+  /** Returns how many rows may be added before the next call, which is zero if it is full. */
+  public int getWritableRowCount() {
+    int freeRowCount = maxRowCount - getRowCount();
+    return isBinary ? Math.min(freeRowCount, bytes.getSize() < maxBytes ? 1 : 0) : freeRowCount;
+  }
+
+  public void addNulls(int count) {
+    nullRows.set(getRowCount(), getRowCount() + count);
+    nullCount += count;
+  }
+
+  /** Adds NULLs until the buffer has {@code rowCount} rows. */
+  public void padWithNulls(int rowCount) {
+    if (getRowCount() < rowCount) {
+      addNulls(rowCount - getRowCount());
+    }
+  }
+
+  /** Adds an integer, a boolean (0 or 1), epoch days, epoch microseconds or an unscaled decimal. */
+  public void addLong(long value) {
+    numbers[valueCount++] = value;
+  }
+
+  /** Like {@link #addLong}, for the values of {@code source} at {@code indexes}. */
+  public void addLongs(long[] source, int[] indexes) {
+    for (int i = 0; i < indexes.length; i++) {
+      numbers[valueCount + i] = source[indexes[i]];
+    }
+    valueCount += indexes.length;
+  }
+
+  private void addInt(int value) {
+    addLong(value);
+  }
+
+  public void addFloat(float value) {
+    addLong(Float.floatToIntBits(value));
+  }
+
+  public void addDouble(double value) {
+    addLong(Double.doubleToLongBits(value));
+  }
+
+  public void addBytes(byte[] source, int offset, int length) {
+    bytes.write(source, offset, length);
+    addLong(bytes.getSize());
+  }
+
+  private void addBytes(byte[] value) {
+    addBytes(value, 0, value.length);
+  }
+
+  public void addString(String value) {
+    bytes.writeUtf8(value);
+    addLong(bytes.getSize());
+  }
+
+  /** Adds null, or an instance of the Java class of the column's type that is in its range. */
+  public void addObject(@Nullable Object value) {
+    if (value == null) {
+      addNulls(1);
+      return;
+    }
+    switch (column.type().kind()) {
+      case BOOLEAN -> addLong((Boolean) value ? 1 : 0);
+      case SMALLINT -> addLong((Short) value);
+      case INTEGER -> addLong((Integer) value);
+      case BIGINT -> addLong((Long) value);
+      case FLOAT -> addFloat((Float) value);
+      case DOUBLE -> addDouble((Double) value);
+      case DECIMAL -> addDecimal(((BigDecimal) value).setScale(column.type().scale()));
+      case VARCHAR, JSON -> addString((String) value);
+      case BLOB -> addBytes((byte[]) value);
+      case UUID -> addBytes(Value.ofUuid((UUID) value).bytes().toByteArray());
+      case DATE -> addInt(Math.toIntExact(((LocalDate) value).toEpochDay()));
+      case TIMESTAMP -> addLong(Timestamps.toMicros((LocalDateTime) value));
+      case TIMESTAMPTZ -> addLong(Timestamps.toMicros((Instant) value));
+    }
+  }
+
+  private void addDecimal(BigDecimal value) {
+    if (!isBinary) {
+      addLong(value.movePointRight(value.scale()).longValueExact());
+      return;
+    }
+    byte[] bigEndian = value.unscaledValue().toByteArray();
+    for (int i = bigEndian.length; i < ParquetTypes.LONG_DECIMAL_BYTES; i++) {
+      bytes.write(value.signum() < 0 ? -1 : 0);
+    }
+    addBytes(bigEndian);
+  }
+
+  /** Adds the next {@code count} PLAIN values of {@code input}, which have 8 bytes each. */
+  public void addLongs(ByteBuffer input, int count) {
+    PageBytes.readSlice(input, count * Long.BYTES).asLongBuffer().get(numbers, valueCount, count);
+    valueCount += count;
+  }
+
+  /** Like {@link #addLongs}, but gives every NaN the same bits, as {@link #addDouble} does. */
+  public void addDoubles(ByteBuffer input, int count) {
+    addLongs(input, count);
+    for (int i = valueCount - count; i < valueCount; i++) {
+      numbers[i] = Double.doubleToLongBits(Double.longBitsToDouble(numbers[i]));
+    }
+  }
+
+  /** Adds the values of {@code dictionary} at the first {@code count} of {@code indexes}. */
+  public void addEntries(ColumnBuffer dictionary, int[] indexes, int count) {
+    int entryCount = dictionary.valueCount;
+    if (isBinary) {
+      for (int i = 0; i < count; i++) {
+        addValueOf(dictionary, Objects.checkIndex(indexes[i], entryCount));
+      }
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      numbers[valueCount + i] = dictionary.numbers[Objects.checkIndex(indexes[i], entryCount)];
+    }
+    valueCount += count;
+  }
+
+  /** Like {@link #getWritableRowCount()}, if no binary value exceeds {@code length} bytes. */
+  public int getWritableRowCount(int length) {
+    int freeRowCount = maxRowCount - getRowCount();
+    return isBinary
+        ? Math.clamp(Math.ceilDiv(maxBytes - bytes.getSize(), Math.max(1, length)), 0, freeRowCount)
+        : freeRowCount;
+  }
+
+  /** Adds the value at {@code index} of {@code source}, which has the same type. */
+  void addValueOf(ColumnBuffer source, int index) {
+    if (isBinary) {
+      addBytes(source.getBytes(), source.getOffset(index), source.getLength(index));
+    } else {
+      addLong(source.numbers[index]);
+    }
+  }
+
+  /** Keeps the first {@code rowCount} rows, and returns a buffer that holds the others. */
+  ColumnBuffer splitOff(int rowCount) {
+    ColumnBuffer rest = new ColumnBuffer(column, maxRowCount, maxBytes);
+    int keptNullCount = nullRows.get(0, rowCount).cardinality();
+    int index = rowCount - keptNullCount;
+    for (int row = rowCount; row < getRowCount(); row++) {
+      if (nullRows.get(row)) {
+        rest.addNulls(1);
+      } else {
+        rest.addValueOf(this, index++);
+      }
+    }
+    nullRows.clear(rowCount, getRowCount());
+    nullCount = keptNullCount;
+    valueCount = rowCount - keptNullCount;
+    return rest;
+  }
+
+  /** Returns a buffer with the rows at {@code rowIndexes}. */
+  public ColumnBuffer selectRows(int[] rowIndexes) {
+    int[] valueIndexes = new int[getRowCount()];
+    for (int row = 1; row < valueIndexes.length; row++) {
+      valueIndexes[row] = valueIndexes[row - 1] + (nullRows.get(row - 1) ? 0 : 1);
+    }
+    ColumnBuffer selected = new ColumnBuffer(column, rowIndexes.length);
+    for (int row : rowIndexes) {
+      if (nullRows.get(row)) {
+        selected.addNulls(1);
+      } else {
+        selected.addValueOf(this, valueIndexes[row]);
+      }
+    }
+    return selected;
+  }
+
+  /** Returns the non-null value at {@code index} in the form of bounds and keys. */
+  public Value getValue(int index) {
+    TypeKind kind = column.type().kind();
+    if (isBinary) {
+      return kind == TypeKind.DECIMAL
+          ? Value.ofUnscaled(new BigInteger(copyBytes(index)))
+          : Value.ofBytes(getBytes(), getOffset(index), getLength(index));
+    }
+    return kind == TypeKind.FLOAT || kind == TypeKind.DOUBLE
+        ? Value.ofDouble(getDouble(index))
+        : Value.ofLong(numbers[index]);
+  }
+
+  double getDouble(int index) {
+    return column.type().kind() == TypeKind.FLOAT
+        ? Float.intBitsToFloat((int) numbers[index])
+        : Double.longBitsToDouble(numbers[index]);
+  }
+
+  public int getValueCount() {
+    return valueCount;
+  }
+
+  BitSet getNullRows() {
+    return nullRows;
+  }
+
+  /** Returns whether values are stored as bytes, as is a DECIMAL of more than 18 digits. */
+  public boolean isBinary() {
+    return isBinary;
+  }
+
+  long getNumber(int index) {
+    return numbers[index];
+  }
+
+  /** Returns the array that holds the result of {@link #getNumber} for all values. */
+  long[] getNumbers() {
+    return numbers;
+  }
+
+  /** Returns the array that holds all binary values. */
+  byte[] getBytes() {
+    return bytes.getArray();
+  }
+
+  int getOffset(int index) {
+    return index == 0 ? 0 : (int) numbers[index - 1];
+  }
+
+  int getLength(int index) {
+    return (int) numbers[index] - getOffset(index);
+  }
+
+  public int getMaxLength() {
+    return isBinary ? IntStream.range(0, valueCount).map(this::getLength).max().orElse(0) : 0;
+  }
+
+  /**
+   * Returns a number itself, and a hash of a binary value. For a binary value of fewer than 8
+   * bytes, the hash is non-negative and identifies it.
+   */
+  long computeKey(int index) {
+    if (!isBinary) {
+      return numbers[index];
+    }
+    int offset = getOffset(index);
+    int length = (int) numbers[index] - offset;
+    if (length < Long.BYTES) {
+      return bytes.readWord(offset, length) | (1L << (Byte.SIZE * length));
+    }
+    long hash = length;
+    int lastOffset = offset + length - Long.BYTES;
+    for (; offset < lastOffset; offset += Long.BYTES) {
+      hash =
+          Long.rotateLeft(
+              (hash ^ bytes.readWord(offset, Long.BYTES)) * Dictionary.HASH_MULTIPLIER,
+              Integer.SIZE);
+    }
+    return (hash ^ bytes.readWord(lastOffset, Long.BYTES)) | Long.MIN_VALUE;
+  }
+
+  /** Compares two binary values as unsigned bytes. */
+  int compareBytes(int leftIndex, int rightIndex) {
+    return Arrays.compareUnsigned(
+        getBytes(),
+        getOffset(leftIndex),
+        (int) numbers[leftIndex],
+        getBytes(),
+        getOffset(rightIndex),
+        (int) numbers[rightIndex]);
+  }
+
+  byte[] copyBytes(int index) {
+    return Arrays.copyOfRange(getBytes(), getOffset(index), (int) numbers[index]);
+  }
+}

@@ -1,0 +1,202 @@
+package dev.lockstep.parquet.write;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Lists;
+import dev.lockstep.format.filter.Bounds;
+import dev.lockstep.format.filter.ColumnBounds;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.parquet.codec.ByteSink;
+import dev.lockstep.parquet.metadata.ParquetFooter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds one Parquet file in memory. Not thread-safe.
+ *
+ * <p>Most files hold a few hundred rows, so the fixed cost per file dominates. This class therefore
+ * writes pages and the footer directly, with no page index, Bloom filter or schema copy. See
+ * journal/parquet-encoding.md.
+ */
+public final class ParquetEncoder {
+  /** DuckDB's own row group size, which is its unit of parallelism. */
+  public static final int MAX_ROW_GROUP_ROW_COUNT = 122_880;
+
+  /** Encoding holds a long value in a column buffer, a page and the output, which all double. */
+  public static final int VALUE_COPY_COUNT = 6;
+
+  private static final byte[] MAGIC = ParquetFooter.MAGIC.getBytes(US_ASCII);
+
+  /** parquet-java ignores string statistics unless it can parse the writer's name and version. */
+  public static final String CREATED_BY = "lockstep version 1.0.0";
+
+  /** A smaller row group is encoded sooner than its columns are handed to other threads. */
+  private static final int MIN_PARALLEL_ROW_COUNT = 16_384;
+
+  private static final long TYPICAL_CHUNK_METADATA_BYTES = 100;
+  private static final long TYPICAL_VALUE_BYTES = 4;
+  private static final long MAX_RESERVED_BYTES = 16 << 20;
+
+  /** The metadata of a chunk stays on the heap until the file is finished. */
+  private static final int MAX_CHUNK_COUNT = 32_768;
+
+  private final List<Column> columns;
+  private final EncodingProfile profile;
+  private final ByteSink output;
+  private final FooterWriter footer;
+
+  /** The bounds of each column, from the first row group on. */
+  private final List<ColumnBounds> bounds = new ArrayList<>();
+
+  private long rowCount;
+  private long decodedBytes;
+  private long drainedBytes;
+
+  public ParquetEncoder(List<Column> columns) {
+    this(columns, EncodingProfile.PORTABLE);
+  }
+
+  public ParquetEncoder(List<Column> columns, EncodingProfile profile) {
+    this.profile = profile;
+    this.output = new ByteSink(MAGIC.length);
+    this.columns = List.copyOf(columns);
+    this.footer = new FooterWriter(this.columns);
+    output.write(MAGIC);
+  }
+
+  /** Writes {@code rows}, which have the form of {@link RowReader#readRow} and are not empty. */
+  public void writeRowGroup(List<@Nullable Object[]> rows) {
+    ObjIntConsumer<ColumnBuffer> filler =
+        (values, columnIndex) -> {
+          for (@Nullable Object[] row : rows) {
+            values.addObject(row[columnIndex]);
+          }
+        };
+    if (rows.size() < MIN_PARALLEL_ROW_COUNT || profile == EncodingProfile.FAST) {
+      writeRowGroup(rows.size(), filler);
+      return;
+    }
+    writeChunks(
+        IntStream.range(0, columns.size())
+            .parallel()
+            .mapToObj(
+                index -> {
+                  ColumnBuffer values = new ColumnBuffer(columns.get(index), rows.size());
+                  filler.accept(values, index);
+                  return EncodedChunk.Buffered.encodeColumn(values);
+                })
+            .toList());
+  }
+
+  /**
+   * Writes a row group on this thread, with one set of buffers for all columns.
+   *
+   * @param filler adds {@code groupRowCount} values of the column at an index to an empty buffer
+   */
+  public void writeRowGroup(int groupRowCount, ObjIntConsumer<ColumnBuffer> filler) {
+    checkArgument(groupRowCount > 0, "groupRowCount=%s is not positive", groupRowCount);
+    long offset = getSize();
+    PageWriter writer = startRowGroup(groupRowCount);
+    ColumnBuffer values = new ColumnBuffer(columns.getFirst(), groupRowCount);
+    List<EncodedChunk> chunks = new ArrayList<>(columns.size());
+    for (int index = 0; index < columns.size(); index++) {
+      values = values.reuseMemory(columns.get(index));
+      filler.accept(values, index);
+      chunks.add(EncodedChunk.encodeColumn(values, profile, writer));
+    }
+    addRowGroup(chunks, offset);
+  }
+
+  /** Writes a row group, given the values of each column. */
+  public void writeColumns(List<ColumnBuffer> buffers) {
+    long offset = getSize();
+    PageWriter writer = startRowGroup(buffers.getFirst().getRowCount());
+    List<EncodedChunk> chunks = new ArrayList<>(buffers.size());
+    buffers.forEach(values -> chunks.add(EncodedChunk.encodeColumn(values, profile, writer)));
+    addRowGroup(chunks, offset);
+  }
+
+  /** Allocates the output for about {@code addedRowCount} more rows at once. */
+  public void reserveRows(int addedRowCount) {
+    long expectedBytes =
+        columns.size() * (TYPICAL_CHUNK_METADATA_BYTES + TYPICAL_VALUE_BYTES * addedRowCount);
+    output.reserve((int) Math.min(expectedBytes, MAX_RESERVED_BYTES));
+  }
+
+  private PageWriter startRowGroup(int groupRowCount) {
+    reserveRows(groupRowCount);
+    return new PageWriter(output);
+  }
+
+  /** Writes a row group, given the chunk of each column. */
+  void writeChunks(List<EncodedChunk.Buffered> chunks) {
+    long offset = getSize();
+    chunks.forEach(chunk -> output.write(chunk.pages().getArray(), 0, chunk.pages().getSize()));
+    addRowGroup(Lists.transform(chunks, EncodedChunk.Buffered::chunk), offset);
+  }
+
+  /** Records the metadata of chunks whose pages were written from {@code offset} on. */
+  private void addRowGroup(List<EncodedChunk> chunks, long offset) {
+    footer.addRowGroup(chunks, offset);
+    for (int index = 0; index < chunks.size(); index++) {
+      EncodedChunk chunk = chunks.get(index);
+      decodedBytes += chunk.decodedBytes();
+      if (index == bounds.size()) {
+        bounds.add(chunk.bounds());
+      } else {
+        bounds.set(index, bounds.get(index).union(chunk.bounds()));
+      }
+    }
+    rowCount += chunks.getFirst().rowCount();
+  }
+
+  /** Moves the bytes so far to {@code target}, so that they take no memory. */
+  public void drainTo(OutputStream target) throws IOException {
+    target.write(output.getArray(), 0, output.getSize());
+    drainedBytes = getSize();
+    output.clear();
+  }
+
+  /** Writes the footer and returns the file, without the bytes that were drained. */
+  public byte[] finish() {
+
+    int footerOffset = output.getSize();
+    footer.writeFooter(rowCount, output);
+    output.writeInt(output.getSize() - footerOffset);
+    output.write(MAGIC);
+    return output.toByteArray();
+  }
+
+  /** Returns whether the file should end here, however small it is. */
+  public boolean isFooterFull() {
+    return footer.getChunkCount() >= MAX_CHUNK_COUNT;
+  }
+
+  public long getSize() {
+    return drainedBytes + output.getSize();
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  public long getDecodedBytes() {
+    return decodedBytes;
+  }
+
+  public Bounds getBounds() {
+    ImmutableSortedMap.Builder<Integer, ColumnBounds> boundsById =
+        ImmutableSortedMap.naturalOrder();
+    for (int index = 0; index < bounds.size(); index++) {
+      boundsById.put(columns.get(index).id(), bounds.get(index));
+    }
+    return new Bounds(boundsById.buildOrThrow());
+  }
+}
