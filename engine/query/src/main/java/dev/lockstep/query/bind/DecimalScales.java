@@ -1,9 +1,9 @@
 package dev.lockstep.query.bind;
 
-import static dev.lockstep.query.bind.SerializedPlans.getName;
-import static dev.lockstep.query.bind.SerializedPlans.getScale;
-import static dev.lockstep.query.bind.SerializedPlans.getType;
-import static dev.lockstep.query.bind.SerializedPlans.listElementTypes;
+import static dev.lockstep.query.rewrite.SerializedPlans.getName;
+import static dev.lockstep.query.rewrite.SerializedPlans.getScale;
+import static dev.lockstep.query.rewrite.SerializedPlans.getType;
+import static dev.lockstep.query.rewrite.SerializedPlans.listElementTypes;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,12 +13,18 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.duckdb.Execution;
-import dev.lockstep.query.sql.CommonTypeOperands;
-import dev.lockstep.query.sql.CommonTypeOperands.Column;
-import dev.lockstep.query.sql.CommonTypeOperands.Rule;
-import dev.lockstep.query.sql.ListExtremes;
-import dev.lockstep.query.sql.NumericStrings;
-import dev.lockstep.query.sql.TextJoinKeys;
+import dev.lockstep.query.rewrite.RecursionKeys;
+import dev.lockstep.query.rewrite.SerializedPlans;
+import dev.lockstep.query.rewrite.cast.CommonTypeOperands;
+import dev.lockstep.query.rewrite.cast.CommonTypeOperands.Column;
+import dev.lockstep.query.rewrite.cast.CommonTypeOperands.Rule;
+import dev.lockstep.query.rewrite.cast.ComparedText;
+import dev.lockstep.query.rewrite.cast.NarrowingCasts;
+import dev.lockstep.query.rewrite.cast.NumericStrings;
+import dev.lockstep.query.rewrite.cast.RoundedStrings;
+import dev.lockstep.query.rewrite.cast.TextJoinKeys;
+import dev.lockstep.query.rewrite.defect.DefectivePlans;
+import dev.lockstep.query.rewrite.defect.ListExtremes;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.math.BigInteger;

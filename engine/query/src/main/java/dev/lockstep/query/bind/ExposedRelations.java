@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** The temporary relations of one connection that its statements may read. */
-final class ExposedRelations {
+public final class ExposedRelations {
   private final Execution execution;
   private final Set<String> names = new HashSet<>();
 
@@ -77,7 +77,7 @@ final class ExposedRelations {
   }
 
   /** The name of an ENUM type lacks its values. */
-  static String renderNull(ResultColumn column) {
+  public static String renderNull(ResultColumn column) {
     return SqlLiterals.cast("NULL", column.type().equals("ENUM") ? "VARCHAR" : column.type())
         + " AS "
         + Identifiers.quote(column.name());

@@ -4,7 +4,7 @@ import com.google.common.collect.Lists;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.Literals;
 import dev.lockstep.executor.expression.ValueType;
-import dev.lockstep.query.sql.SlotLevel;
+import dev.lockstep.query.sql.template.SlotLevel;
 import dev.lockstep.sql.SqlLiterals;
 import java.util.ArrayList;
 import java.util.List;

@@ -33,7 +33,7 @@ import dev.lockstep.query.bind.BoundStatement;
 import dev.lockstep.query.bind.RelationResolver;
 import dev.lockstep.query.bind.StatementBinder;
 import dev.lockstep.query.predicate.PredicateCompiler;
-import dev.lockstep.query.sql.ConstantFolder;
+import dev.lockstep.query.sql.filter.ConstantFolder;
 import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.SqlLiterals;

@@ -17,7 +17,7 @@ import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.StatementDescription;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.query.bind.PlannedStatement;
-import dev.lockstep.query.sql.StatementParser;
+import dev.lockstep.query.sql.template.StatementParser;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.vector.Batch;
 import java.time.DateTimeException;

@@ -26,7 +26,7 @@ import dev.lockstep.query.TableScan;
 import dev.lockstep.query.bind.BoundStatement;
 import dev.lockstep.query.bind.StatementBinder;
 import dev.lockstep.query.predicate.PredicateCompiler;
-import dev.lockstep.query.sql.FilterSql;
+import dev.lockstep.query.sql.filter.FilterSql;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;

@@ -7,7 +7,7 @@ import dev.lockstep.query.StatementDescription;
 import dev.lockstep.query.bind.BoundScan;
 import dev.lockstep.query.bind.BoundStatement;
 import dev.lockstep.query.bind.StatementBinder;
-import dev.lockstep.query.sql.StatementParser;
+import dev.lockstep.query.sql.template.StatementParser;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.sql.lexer.Lexer;

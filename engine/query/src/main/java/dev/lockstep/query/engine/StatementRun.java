@@ -12,7 +12,7 @@ import dev.lockstep.query.TableScan;
 import dev.lockstep.query.bind.BoundScan;
 import dev.lockstep.query.bind.BoundStatement;
 import dev.lockstep.query.bind.StatementBinder;
-import dev.lockstep.query.sql.StatementParser;
+import dev.lockstep.query.sql.template.StatementParser;
 import dev.lockstep.scan.ScanRequest;
 import java.time.Duration;
 import java.util.List;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.TableScan;
-import dev.lockstep.query.sql.FilterSql;
+import dev.lockstep.query.sql.filter.FilterSql;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;

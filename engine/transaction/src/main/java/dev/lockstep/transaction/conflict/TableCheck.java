@@ -18,7 +18,7 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.InternalSession;
-import dev.lockstep.query.sql.FilterSql;
+import dev.lockstep.query.sql.filter.FilterSql;
 import dev.lockstep.transaction.sql.SqlText;
 import dev.lockstep.transaction.sql.TrustedQueries;
 import java.util.ArrayList;

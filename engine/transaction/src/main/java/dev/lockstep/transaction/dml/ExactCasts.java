@@ -10,7 +10,7 @@ import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.value.ValueConverter;
 import dev.lockstep.parquet.InvalidInputException;
-import dev.lockstep.query.sql.HexLiterals;
+import dev.lockstep.query.rewrite.cast.HexLiterals;
 import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;

@@ -12,7 +12,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.query.sql.Scan;
+import dev.lockstep.query.sql.name.Scan;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.transaction.sql.DmlStatement.CopySourceRow;
 import dev.lockstep.transaction.sql.DmlStatement.DoNothing;

@@ -12,7 +12,7 @@ import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
-import dev.lockstep.query.sql.ConstantFolder;
+import dev.lockstep.query.sql.filter.ConstantFolder;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.lexer.Token;
 import dev.lockstep.transaction.sql.DmlStatement.CopySourceRow;

@@ -3,8 +3,8 @@ package dev.lockstep.transaction.sql;
 import static dev.lockstep.transaction.sql.ColumnTracer.isAt;
 
 import dev.lockstep.format.schema.Identifiers;
-import dev.lockstep.query.sql.ConstantFolder;
-import dev.lockstep.query.sql.Functions;
+import dev.lockstep.query.sql.filter.ConstantFolder;
+import dev.lockstep.query.sql.syntax.Functions;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;

@@ -13,7 +13,7 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.query.TableScan;
-import dev.lockstep.query.sql.FilterSql;
+import dev.lockstep.query.sql.filter.FilterSql;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -1,0 +1,104 @@
+package dev.lockstep.query.rewrite.defect;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lockstep.query.rewrite.SetOperationKeys;
+import dev.lockstep.query.sql.syntax.Ast;
+import dev.lockstep.query.sql.syntax.Functions;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Keeps the one row of a correlated aggregation without input. DuckDB omits it unless it sees an
+ * expression that can turn NULL into a value, and it does not look at an outer aggregate, a window,
+ * unnest, a join or a union. A filter with IS NOT NULL or coalesce is such an expression.
+ */
+public final class EmptyAggregates {
+  /** A macro takes no filter. The other aggregate macros expand to a CASE, which suffices. */
+  private static final Set<String> MACROS =
+      Set.of("geomean", "geometric_mean", "variant_group_array");
+
+  private final JsonNode query;
+  private final Set<JsonNode> calls = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** Only DuckDB's binder knows which subqueries are correlated, so this assumes that all are. */
+  public EmptyAggregates(JsonNode query) {
+    this.query = query;
+    for (JsonNode node : Ast.listNodes(query)) {
+      if (Ast.hasClass(node, "SUBQUERY")) {
+        collectCalls(node.at("/subquery/node"));
+      } else if (Ast.hasType(node, "JOIN")) {
+        Ast.listNodes(node.path("right"), child -> !child.has("cte_map"))
+            .forEach(item -> collectCalls(item.at("/subquery/node")));
+      }
+    }
+  }
+
+  private void collectCalls(JsonNode subquery) {
+    List<ObjectNode> parts = Ast.listNodes(subquery);
+    for (int index = 0; index < parts.size(); index++) {
+      JsonNode select = parts.get(index);
+      if (Ast.hasType(select, "SELECT_NODE") && hasEmptyGroupingSet(select)) {
+        List<ObjectNode> nodes = CorrelatedCounts.listOutputNodes(select);
+        // The missing row of the outermost query reads as NULL, and a count always keeps its row.
+        if ((index > 0 || nodes.stream().anyMatch(EmptyAggregates::ignoresNull))
+            && nodes.stream().noneMatch(CorrelatedCounts::isCount)) {
+          nodes.stream()
+              .filter(node -> Functions.isAggregate(node) || isMacro(node))
+              .forEach(calls::add);
+        }
+      }
+    }
+  }
+
+  private static boolean isMacro(JsonNode node) {
+    return Ast.hasClass(node, "FUNCTION")
+        && MACROS.contains(Ast.getFunctionName(node))
+        && !node.path("arguments").isEmpty();
+  }
+
+  private static boolean hasEmptyGroupingSet(JsonNode select) {
+    JsonNode sets = select.path("group_sets");
+    return sets.isEmpty() || sets.valueStream().anyMatch(JsonNode::isEmpty);
+  }
+
+  private static boolean ignoresNull(JsonNode node) {
+    return Ast.hasClass(node, "WINDOW")
+        || Ast.getFunctionName(node).matches("unnest|unlist")
+        || Ast.getText(node, "type").matches("COMPARE_(NOT_)?IN");
+  }
+
+  public boolean appliesTo(JsonNode node) {
+    return calls.contains(node);
+  }
+
+  public void rewriteCalls() {
+    if (calls.isEmpty()) {
+      return;
+    }
+    // A key of a set operation would no longer equal the item that it repeats.
+    Ast.listNodes(query).stream()
+        .filter(node -> node.has("setop_type") && Ast.containsNode(node, calls::contains))
+        .forEach(SetOperationKeys::replaceWithOrdinals);
+    for (JsonNode call : calls) {
+      if (isMacro(call)) {
+        ObjectNode argument = (ObjectNode) call.at("/arguments/0");
+        List<JsonNode> operands =
+            List.of(argument.path("expression"), Ast.createLiteral("NULL_LITERAL", ""));
+        argument.set("expression", Ast.createOperator("OPERATOR_COALESCE", operands));
+        continue;
+      }
+      JsonNode test = Ast.createOperator("OPERATOR_IS_NOT_NULL", List.of(Ast.createBoolean(true)));
+      JsonNode filter = call.path("filter");
+      ((ObjectNode) call)
+          .set(
+              "filter",
+              filter.isObject()
+                  ? Ast.createOperator(
+                      "OPERATOR_COALESCE", List.of(filter, Ast.createBoolean(false)))
+                  : test);
+    }
+  }
+}
