@@ -10,6 +10,14 @@ from typing import Any
 
 import pyarrow as pa
 from local_cluster import IMPORT_BUCKET, LocalCluster
+from telemetry_state import (
+    DATASET,
+    TAG,
+    TelemetryState,
+    check_later_operations,
+    read_definitions,
+    read_tables,
+)
 
 import lockstep
 
@@ -61,8 +69,11 @@ def read_state(cluster: LocalCluster, tokens: list[dict[str, str]]) -> dict[str,
             for table in ("keyed", "imported", "large")
             for tag in (None, "first")
         },
+        "telemetry": [read_tables(cluster, tag) for tag in (None, TAG)],
+        "tenant": read_tables(cluster, None, tokens[2]["token"]),
+        "definitions": read_definitions(cluster),
         "tags": cluster.read_records("tag", "list"),
-        "tokens": [try_token(cluster, token) for token in tokens],
+        "tokens": [try_token(cluster, token) for token in tokens[:2]],
         "positions": client.list_positions("d"),
         "outcomes": [client.find_outcome(key) for key in ("first", "second", "refused", "unused")],
     }
@@ -88,10 +99,14 @@ def main() -> None:
         node_options = [f"--node-option={option}" for option in prefixes]
         previous.run_command("cluster", "up", "--nodes=1", *CLUSTER_OPTIONS, *node_options)
         write_state(previous)
+        telemetry = TelemetryState()
+        telemetry.write_state(previous)
         tokens = [
             previous.read_records("token", "create", name, "--read=d")[0]
             for name in ("valid", "revoked")
         ]
+        tenant_options = [f"--read={DATASET}", "--claim=tenant=7"]
+        tokens += previous.read_records("token", "create", "tenant", *tenant_options)
         previous.run_command("token", "revoke", tokens[1]["id"])
         previous.run_command("backup", "create", BACKUP_URI)
         expected = read_state(previous, tokens)
@@ -103,6 +118,8 @@ def main() -> None:
         previous.stop_processes()
         upgraded.run_command("cluster", "up")
         check_state(upgraded, tokens, expected)
+        telemetry.check_retries(upgraded)
+        check_later_operations(upgraded)
         upgraded.run_command("backup", "verify", BACKUP_URI)
 
         backup_options = upgraded.list_backup_options()
@@ -111,8 +128,12 @@ def main() -> None:
         restored.stop_processes()
         restored.run_command("cluster", "up", "--nodes=1")
         assert try_token(restored, tokens[0]) == "UNAUTHENTICATED"
-        restored.run_command("token", "enable", tokens[0]["id"])
+        for token in tokens[::2]:
+            restored.run_command("token", "enable", token["id"])
         check_state(restored, tokens, expected)
+        telemetry.check_retries(restored)
+        # Maintenance has had time to resolve the later deletes and upserts.
+        check_later_operations(upgraded)
     print("The upgraded warehouse and the restored backup have the previous release's state")
 
 

@@ -47,6 +47,9 @@ RELEASES = {
     "c69b73ef": Release(
         "clients/python", "true", ["True", "IDEMPOTENCY_KEY_REUSED"], None, has_older_format=False
     ),
+    "b2c60c28": Release(
+        "clients/python", "true", ["True", "IDEMPOTENCY_KEY_REUSED"], None, has_older_format=False
+    ),
 }
 RELEASE = RELEASES[sys.argv[1]]
 PREVIOUS_TREE, CURRENT_TREE, CLUSTER_DIRECTORY = map(Path, sys.argv[2:])
