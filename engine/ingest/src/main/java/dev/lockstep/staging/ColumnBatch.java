@@ -1,8 +1,10 @@
 package dev.lockstep.staging;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.lockstep.common.LoadMemory;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.parquet.metadata.ParquetTypes;
 import dev.lockstep.parquet.write.ColumnBuffer;
 import dev.lockstep.parquet.write.ColumnReader;
 import dev.lockstep.parquet.write.ParquetEncoder;
@@ -12,6 +14,9 @@ import java.util.Optional;
 
 /** All rows of a small input, as one buffer for each column of a table. */
 public final class ColumnBatch {
+
+  /** A larger input is encoded by row groups, on several threads. */
+  public static final int MAX_INPUT_BYTES = 8 << 20;
 
   private static final int MAX_VALUE_COUNT = 1 << 20;
 
@@ -33,15 +38,22 @@ public final class ColumnBatch {
     return allocate(schema, rowCount, Integer.MAX_VALUE);
   }
 
-  /**
-   * For compressed input: a buffer is also full once its binary values take {@code maxColumnBytes}.
-   */
-  public static Optional<ColumnBatch> allocate(
+  /** For compressed input: a buffer is also full once its binary values take their share. */
+  public static Optional<ColumnBatch> allocateBounded(TableSchema schema, int rowCount) {
+    long binaryCount = schema.columns().stream().filter(ParquetTypes::isBinary).count();
+    return allocate(schema, rowCount, (int) (MAX_INPUT_BYTES / Math.max(1, binaryCount)));
+  }
+
+  private static Optional<ColumnBatch> allocate(
       TableSchema schema, int rowCount, int maxColumnBytes) {
 
-    return rowCount == 0 || rowCount > getMaxRowCount(schema)
-        ? Optional.empty()
-        : Optional.of(new ColumnBatch(schema, rowCount, maxColumnBytes));
+    if (rowCount == 0 || rowCount > getMaxRowCount(schema)) {
+      return Optional.empty();
+    }
+    LoadMemory.getCurrent()
+        .reserveBytes(
+            LoadMemory.Purpose.ROW_GROUPS, (long) Long.BYTES * rowCount * schema.columns().size());
+    return Optional.of(new ColumnBatch(schema, rowCount, maxColumnBytes));
   }
 
   public static int getMaxRowCount(TableSchema schema) {

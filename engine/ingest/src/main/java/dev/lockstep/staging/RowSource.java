@@ -59,6 +59,14 @@ public interface RowSource {
   void updateFingerprint(Hasher hasher);
 
   /**
+   * Returns the same rows with the fingerprint that the outcomes of formats 1 to 3 hold, if that
+   * differs from the current one.
+   */
+  default Optional<RowSource> findFormat3Source() {
+    return Optional.empty();
+  }
+
+  /**
    * Returns the result of {@code consumer}, which reads all rows, and adds the rows that it has
    * read to {@code hasher} as {@link #updateFingerprint} does.
    */

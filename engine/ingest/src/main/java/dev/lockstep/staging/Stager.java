@@ -159,17 +159,19 @@ public final class Stager {
    *     replaces rows of an earlier one, so the files must be committed in this order.
    */
   public List<StagedFile> stageRows(TableSchema schema, RowSource source) {
-    // The pipeline does not deduplicate keys.
-    try (ColumnReader reader =
-        schema.hasPrimaryKey() ? null : source.openColumnReader(schema).orElse(null)) {
-      if (reader != null) {
-        try (ColumnPipeline rowGroups = new ColumnPipeline(schema.columns(), reader)) {
-          return stageColumns(schema, rowGroups);
-        }
-      }
+    try {
       Optional<ColumnBatch> batch = source.readBatch(schema);
       if (batch.isPresent()) {
         return List.of(stageBuffers(schema, batch.get().finishBuffers()));
+      }
+      // The pipeline does not deduplicate keys.
+      try (ColumnReader reader =
+          schema.hasPrimaryKey() ? null : source.openColumnReader(schema).orElse(null)) {
+        if (reader != null) {
+          try (ColumnPipeline rowGroups = new ColumnPipeline(schema.columns(), reader)) {
+            return stageColumns(schema, rowGroups);
+          }
+        }
       }
     } catch (IOException | InvalidInputException e) {
       // The row path names the row of a bad value, and ignores unused dictionary entries.

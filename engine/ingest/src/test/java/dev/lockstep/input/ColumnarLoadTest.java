@@ -194,7 +194,7 @@ class ColumnarLoadTest {
 
   @ParameterizedTest
   @ValueSource(strings = {ROWS, "SELECT repeat('a', range) AS note FROM range(5000)"})
-  void parallelArrowFingerprintEqualsSerialOne(String rows) throws Exception {
+  void format3ArrowFingerprintIsThatOfTheRows(String rows) throws Exception {
     Path file = writeFile(rows, ARROW);
     Hasher hasher = Hashing.sha256().newHasher();
     RowFingerprint serial = new RowFingerprint(hasher);
@@ -205,7 +205,8 @@ class ColumnarLoadTest {
     }
     serial.finish();
 
-    assertThat(TestInput.computeFingerprint(InputFiles.open(file))).isEqualTo(hasher.hash());
+    RowSource source = InputFiles.open(file).findFormat3Source().orElseThrow();
+    assertThat(TestInput.computeFingerprint(source)).isEqualTo(hasher.hash());
   }
 
   @Test

@@ -79,8 +79,10 @@ class InputMemoryTest {
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 
     var _ = TestInput.computeFingerprint(source);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(valueBytes);
+    var _ = TestInput.computeFingerprint(source.findFormat3Source().orElseThrow());
 
-    // Each long value is copied from its vector, and then decoded.
+    // By row, each long value is copied from its vector, and then decoded.
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
         .isGreaterThan(2L * longRowCount * valueBytes);
   }

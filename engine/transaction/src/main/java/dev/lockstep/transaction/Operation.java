@@ -23,6 +23,14 @@ public sealed interface Operation {
   /** An operation that brings rows. */
   sealed interface WithRows extends OnTable {
     RowInput rows();
+
+    default WithRows withRows(RowInput newRows) {
+      return switch (this) {
+        case Append(var table, _) -> new Append(table, newRows);
+        case Upsert(var table, _) -> new Upsert(table, newRows);
+        case Overwrite(var table, String where, _) -> new Overwrite(table, where, newRows);
+      };
+    }
   }
 
   /** Adds rows to a table without a primary key. */

@@ -5,6 +5,7 @@ import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.staging.RowSource;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -18,28 +19,76 @@ final class ReplayMatcher {
 
   static boolean matchesOutcome(
       CommitRequest request, KeyReusedException recorded, MonotonicClock clock) {
+    List<Operation> operations =
+        request.operations().stream().map(ReplayMatcher::toFormat3Operation).toList();
+    if (operations.equals(request.operations())) {
+      return matchesOutcome(request, List.of(operations), recorded, clock);
+    }
+    return matchesFormat3(request, operations, recorded.getRecordedFingerprint())
+        || matchesOutcome(request, List.of(request.operations(), operations), recorded, clock);
+  }
+
+  private static Operation toFormat3Operation(Operation operation) {
+    return operation instanceof Operation.WithRows write
+            && write.rows() instanceof RowInput.Unstaged(RowSource source)
+        ? source
+            .findFormat3Source()
+            .<Operation>map(rows -> write.withRows(RowInput.of(rows)))
+            .orElse(operation)
+        : operation;
+  }
+
+  private static boolean matchesFormat3(
+      CommitRequest request, List<Operation> operations, Fingerprint recorded) {
+    Fingerprint writes = request.writesFingerprint();
+    if (writes == null) {
+      return RequestFingerprints.compute(
+                  request.base(), request.message(), request.reads(), operations)
+              .equals(recorded)
+          || matchesResolvedRestore(request, operations, recorded);
+    }
+    // A content digest does not depend on the operations.
+    return matchesWrites(RequestFingerprints.computeForWrites(operations), recorded)
+        && writes.equals(RequestFingerprints.computeForWrites(request.operations()));
+  }
+
+  private static boolean matchesWrites(Fingerprint writes, Fingerprint recorded) {
+    return RequestFingerprints.coversOnlyWrites(recorded)
+        && RequestFingerprints.markImplied(writes)
+            .equals(RequestFingerprints.markImplied(recorded));
+  }
+
+  /** {@code variants} are the operations of {@code request}, once for each way to hash rows. */
+  private static boolean matchesOutcome(
+      CommitRequest request,
+      List<List<Operation>> variants,
+      KeyReusedException recorded,
+      MonotonicClock clock) {
     Fingerprint fingerprint = recorded.getRecordedFingerprint();
     Fingerprint writes = request.writesFingerprint();
     if (writes != null && RequestFingerprints.coversOnlyWrites(fingerprint)) {
-      return RequestFingerprints.markImplied(writes)
-          .equals(RequestFingerprints.markImplied(fingerprint));
+      return matchesWrites(writes, fingerprint);
     }
     return writes == null
-        ? matchesResolvedRestore(request, fingerprint)
+        ? matchesResolvedRestore(request, request.operations(), fingerprint)
         : RunKeys.isRunKey(request.key())
             && request.clientAttemptId() == null
             && !request.operations().isEmpty()
             && recorded.getOutcome() instanceof Outcome.Committed(long version)
-            && matchesWithEarlierBase(request, fingerprint, version, clock);
+            && variants.stream()
+                .anyMatch(
+                    operations ->
+                        matchesWithEarlierBase(request, operations, fingerprint, version, clock));
   }
 
   /** Format 1 hashed the resolved version of a restore. */
-  private static boolean matchesResolvedRestore(CommitRequest request, Fingerprint recorded) {
-    if (request.operations().stream().noneMatch(Operation.Restore.class::isInstance)) {
+  private static boolean matchesResolvedRestore(
+      CommitRequest request, List<Operation> operations, Fingerprint recorded) {
+    if (operations.stream().noneMatch(Operation.Restore.class::isInstance)) {
       return false;
     }
     List<Operation> resolved =
-        request.operations().stream()
+        operations.stream()
             .map(
                 operation ->
                     operation instanceof Operation.Restore(var tables, _, var version)
@@ -52,7 +101,11 @@ final class ReplayMatcher {
 
   /** {@code recorded} covers a base version, which is unknown but precedes the commit. */
   private static boolean matchesWithEarlierBase(
-      CommitRequest request, Fingerprint recorded, long committedVersion, MonotonicClock clock) {
+      CommitRequest request,
+      List<Operation> operations,
+      Fingerprint recorded,
+      long committedVersion,
+      MonotonicClock clock) {
     List<DeclaredRead> reads =
         request.reads().stream().filter(DeclaredRead.Rows.class::isInstance).toList();
     Deadline deadline = Deadline.createAfter(clock, SEARCH_TIMEOUT);
@@ -61,9 +114,7 @@ final class ReplayMatcher {
             LongStream.rangeClosed(1, committedVersion)
                 .mapToObj(distance -> BaseVersion.of(committedVersion - distance)))
         .takeWhile(_ -> !deadline.hasPassed())
-        .map(
-            base ->
-                RequestFingerprints.compute(base, request.message(), reads, request.operations()))
+        .map(base -> RequestFingerprints.compute(base, request.message(), reads, operations))
         .anyMatch(recorded::equals);
   }
 }

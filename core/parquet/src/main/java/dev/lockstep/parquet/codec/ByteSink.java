@@ -21,6 +21,9 @@ public final class ByteSink extends OutputStream {
 
   private static final int MAX_VARINT_BYTES = 10;
 
+  /** A shorter value is copied sooner by words than by a call. */
+  private static final int MAX_WORDWISE_BYTES = 64;
+
   private byte[] bytes;
   private int size;
 
@@ -50,6 +53,25 @@ public final class ByteSink extends OutputStream {
     reserve(length);
     source.readFully(bytes, size, length);
     size += length;
+  }
+
+  /** Appends a range of the little-endian {@code source}, and returns true only if it is ASCII. */
+  public boolean copyFrom(ByteBuffer source, int offset, int length) {
+    if (length > MAX_WORDWISE_BYTES || source.limit() - offset < length + Long.BYTES) {
+      reserve(length);
+      source.get(offset, bytes, size, length);
+      size += length;
+      return false;
+    }
+    reserve(length + Long.BYTES);
+    long allBits = 0;
+    for (int index = 0; index < length; index += Long.BYTES) {
+      long word = source.getLong(offset + index);
+      LONG.set(bytes, size + index, word);
+      allBits |= word;
+    }
+    size += length;
+    return (allBits & 0x8080808080808080L) == 0;
   }
 
   /** Returns a little-endian view of the content. */

@@ -7,6 +7,7 @@ import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.parquet.codec.ByteSink;
 import dev.lockstep.parquet.codec.PageBytes;
+import dev.lockstep.parquet.codec.Utf8;
 import dev.lockstep.parquet.metadata.ParquetTypes;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -126,6 +127,12 @@ public final class ColumnBuffer {
     valueCount += indexes.length;
   }
 
+  /** Like {@link #addLong}, for {@code count} values of {@code source} from {@code offset} on. */
+  public void addLongs(long[] source, int offset, int count) {
+    System.arraycopy(source, offset, numbers, valueCount, count);
+    valueCount += count;
+  }
+
   private void addInt(int value) {
     addLong(value);
   }
@@ -140,6 +147,14 @@ public final class ColumnBuffer {
 
   public void addBytes(byte[] source, int offset, int length) {
     bytes.write(source, offset, length);
+    addLong(bytes.getSize());
+  }
+
+  /** Throws {@link InvalidInputException} if {@code isText} and the bytes are not UTF-8. */
+  public void addBytes(ByteBuffer source, int offset, int length, boolean isText) {
+    if (!bytes.copyFrom(source, offset, length) && isText) {
+      Utf8.checkWellFormed(getBytes(), bytes.getSize() - length, length);
+    }
     addLong(bytes.getSize());
   }
 

@@ -17,8 +17,12 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.BaseIntVector;
+import org.apache.arrow.vector.BaseLargeVariableWidthVector;
+import org.apache.arrow.vector.BaseVariableWidthVector;
 import org.apache.arrow.vector.DateDayVector;
 import org.apache.arrow.vector.DateMilliVector;
 import org.apache.arrow.vector.ExtensionTypeVector;
@@ -56,11 +60,15 @@ public final class ArrowCursor {
   /** Null for a scalar column. */
   private final NestedVectors.@Nullable Decoder[] nestedDecoders;
 
+  private final DictionaryProvider dictionaries;
+  private final @Nullable ByteValues[] byteValues;
   private final int rowCount;
   private int rowNumber;
 
   public ArrowCursor(VectorSchemaRoot batch, DictionaryProvider dictionaries) {
     this.vectors = batch.getFieldVectors();
+    this.dictionaries = dictionaries;
+    this.byteValues = new ByteValues[vectors.size()];
     this.names = vectors.stream().map(FieldVector::getName).map(Strings::nullToEmpty).toList();
     this.decoders = vectors.stream().map(vector -> createDecoder(vector, dictionaries)).toList();
     this.nestedDecoders = new NestedVectors.Decoder[vectors.size()];
@@ -79,6 +87,8 @@ public final class ArrowCursor {
   private ArrowCursor(ArrowCursor source, int rowNumber) {
     this.names = source.names;
     this.vectors = source.vectors;
+    this.dictionaries = source.dictionaries;
+    this.byteValues = new ByteValues[vectors.size()];
     this.decoders = source.decoders;
     this.nestedDecoders = source.nestedDecoders;
     this.rowCount = source.rowCount;
@@ -108,6 +118,29 @@ public final class ArrowCursor {
 
   FieldVector getVector(int columnIndex) {
     return vectors.get(columnIndex);
+  }
+
+  /** Returns the result of {@link ByteValues#find}, which only one thread may use. */
+  @Nullable ByteValues findByteValues(int columnIndex) {
+    if (byteValues[columnIndex] == null) {
+      byteValues[columnIndex] = ByteValues.find(vectors.get(columnIndex), dictionaries);
+    }
+    return byteValues[columnIndex];
+  }
+
+  /** Returns the size of the buffers, if no value is longer than its share of them. */
+  OptionalLong measurePlainBuffers() {
+    long byteCount = 0;
+    for (FieldVector vector : vectors) {
+      if (vector.getField().getDictionary() != null
+          || !(vector instanceof BaseFixedWidthVector
+              || vector instanceof BaseVariableWidthVector
+              || vector instanceof BaseLargeVariableWidthVector)) {
+        return OptionalLong.empty();
+      }
+      byteCount += vector.getBufferSize();
+    }
+    return OptionalLong.of(byteCount);
   }
 
   /** Returns the number of rows that have been read. */
@@ -187,11 +220,15 @@ public final class ArrowCursor {
         vector,
         index -> {
           long entry = indexes.getValueAsLong(index);
-          if (entry < 0 || entry >= entryCount) {
-            throw new InvalidInputException("the dictionary has no entry " + entry);
-          }
+          checkEntryIndex(entry, entryCount);
           return entries.decodeValue((int) entry);
         });
+  }
+
+  static void checkEntryIndex(long entryIndex, int entryCount) {
+    if (entryIndex < 0 || entryIndex >= entryCount) {
+      throw new InvalidInputException("the dictionary has no entry " + entryIndex);
+    }
   }
 
   private static Decoder skipNulls(ValueVector vector, Decoder values) {
@@ -234,22 +271,29 @@ public final class ArrowCursor {
   /** Checks the length first, because Arrow allocates whatever a damaged offset implies. */
   static byte[] readBytes(ValueVector vector, int index) {
     VariableWidthFieldVector values = (VariableWidthFieldVector) vector;
-    if (values.getValueLength(index) > MAX_VALUE_BYTES) {
+    checkValueLength(values.getValueLength(index));
+    return values.get(index);
+  }
+
+  static void checkValueLength(int length) {
+    if (length > MAX_VALUE_BYTES) {
       throw new InvalidInputException(
           "the value exceeds the limit of " + MAX_VALUE_BYTES + " bytes");
     }
-    return values.get(index);
+  }
+
+  static ChronoUnit getUnit(ArrowType.Timestamp type) {
+    return switch (type.getUnit()) {
+      case SECOND -> ChronoUnit.SECONDS;
+      case MILLISECOND -> ChronoUnit.MILLIS;
+      case MICROSECOND -> ChronoUnit.MICROS;
+      case NANOSECOND -> ChronoUnit.NANOS;
+    };
   }
 
   private static Decoder createTimestampDecoder(TimeStampVector vector) {
     ArrowType.Timestamp type = (ArrowType.Timestamp) vector.getField().getType();
-    ChronoUnit unit =
-        switch (type.getUnit()) {
-          case SECOND -> ChronoUnit.SECONDS;
-          case MILLISECOND -> ChronoUnit.MILLIS;
-          case MICROSECOND -> ChronoUnit.MICROS;
-          case NANOSECOND -> ChronoUnit.NANOS;
-        };
+    ChronoUnit unit = getUnit(type);
     return index -> {
       Instant instant = Instant.EPOCH.plus(vector.get(index), unit);
       return type.getTimezone() == null

@@ -35,12 +35,21 @@ public final class ArrowFileRows implements RowSource {
   private final InputFile file;
   private final InputOptions options;
 
+  private final boolean hashesByRow;
+
   /** Set by the fingerprint's pass, because opening a small stream costs more than its rows. */
-  private volatile boolean namesAllColumns;
+  private volatile @Nullable Summary summary;
+
+  private record Summary(BatchTotals totals, boolean mayIgnoreColumns) {}
 
   public ArrowFileRows(InputFile file, InputOptions options) {
+    this(file, options, /* hashesByRow= */ false);
+  }
+
+  private ArrowFileRows(InputFile file, InputOptions options, boolean hashesByRow) {
     this.file = file;
     this.options = options;
+    this.hashesByRow = hashesByRow;
   }
 
   @Override
@@ -92,11 +101,7 @@ public final class ArrowFileRows implements RowSource {
 
   private long countRows() {
     try (ArrowStream stream = new ArrowStream(file)) {
-      long rowCount = 0;
-      for (ArrowCursor batch = stream.readBatch(); batch != null; batch = stream.readBatch()) {
-        rowCount += batch.getRowCount();
-      }
-      return rowCount;
+      return stream.visitBatches(_ -> {}).rowCount();
     } catch (IOException e) {
       throw InputFailures.describeFailure(e);
     }
@@ -125,8 +130,9 @@ public final class ArrowFileRows implements RowSource {
 
   @Override
   public boolean mayIgnoreColumns() {
-    if (namesAllColumns) {
-      return false;
+    Summary known = summary;
+    if (known != null) {
+      return known.mayIgnoreColumns();
     }
     try (ArrowStream stream = new ArrowStream(file)) {
       return stream.readBatch() == null || mayIgnoreColumns(stream);
@@ -155,35 +161,63 @@ public final class ArrowFileRows implements RowSource {
 
   @Override
   public Optional<ColumnBatch> readBatch(TableSchema schema) throws IOException {
-    if (file.content().size() > ArrowColumnReader.MAX_BATCH_BYTES) {
+    if (file.content().size() > ColumnBatch.MAX_INPUT_BYTES) {
       return Optional.empty();
     }
+    BatchTotals totals = getTotals();
     try (ArrowStream stream = new ArrowStream(file)) {
       ArrowCursor batch = stream.readBatch();
       if (batch == null || !canReadByColumn(stream, batch, schema)) {
         return Optional.empty();
       }
-      Optional<ColumnBatch> columns = ArrowColumnReader.copySmallBatch(batch, schema, options);
-      return columns.isPresent() && stream.readBatch() == null ? columns : Optional.empty();
+      stream.startReadingByColumn();
+      return ArrowColumnReader.copySmallBatches(batch, stream, totals, schema, options);
     }
+  }
+
+  private BatchTotals getTotals() throws IOException {
+    Summary known = summary;
+    if (known != null) {
+      return known.totals();
+    }
+    try (ArrowStream stream = new ArrowStream(file)) {
+      return stream.visitBatches(_ -> {});
+    }
+  }
+
+  @Override
+  public Optional<RowSource> findFormat3Source() {
+    return Optional.of(new ArrowFileRows(file, options, /* hashesByRow= */ true));
   }
 
   /** Hashes values, because batch boundaries and padding vary between encodings of one table. */
   @Override
   public void updateFingerprint(Hasher hasher) {
-    RowFingerprint fingerprint = new RowFingerprint(hasher);
+    RowFingerprint rows = new RowFingerprint(hasher);
+    ColumnFingerprint columns = new ColumnFingerprint();
     ArrowStream stream = new ArrowStream(file);
     Optional<PandasIndex> index;
     try (stream) {
-      stream.addBatches(fingerprint);
+      BatchTotals totals =
+          stream.visitBatches(
+              batch -> {
+                if (hashesByRow || batch.hasNestedColumns()) {
+                  ArrowFingerprints.addRows(batch, batch.getRowCount(), rows);
+                } else {
+                  addColumns(batch, columns);
+                }
+              });
       index = stream.findPandasIndex();
-      namesAllColumns = !mayIgnoreColumns(stream);
+      summary = new Summary(totals, mayIgnoreColumns(stream));
     } catch (InvalidInputException e) {
       throw e.withPosition(stream.describePosition());
     } catch (IOException e) {
       throw InputFailures.describeFailure(e).withPosition(stream.describePosition());
     }
-    fingerprint.finish();
+    rows.finish();
+    if (!hashesByRow) {
+      columns.finish(hasher);
+    }
     index.ifPresent(
         range ->
             hasher.putUnencodedChars(range.name()).putLong(range.start()).putLong(range.step()));
@@ -191,6 +225,19 @@ public final class ArrowFileRows implements RowSource {
     // The defaults add nothing, so that stored outcomes keep their fingerprints.
     if (!options.equals(InputOptions.DEFAULT)) {
       hasher.putUnencodedChars(options.toFingerprintText());
+    }
+  }
+
+  private static void addColumns(ArrowCursor batch, ColumnFingerprint columns) {
+    try {
+      columns.addBatch(batch);
+      batch.skipRows(batch.getRowCount());
+    } catch (InvalidInputException e) {
+      // Decoding by row names the row and the column.
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        var _ = batch.readRow();
+      }
+      throw e;
     }
   }
 }

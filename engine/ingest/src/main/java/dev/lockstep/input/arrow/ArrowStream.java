@@ -7,11 +7,11 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.input.reader.NamedRow;
 import dev.lockstep.input.reader.PandasIndex;
-import dev.lockstep.input.reader.RowFingerprint;
 import dev.lockstep.parquet.InvalidInputException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.OutOfMemoryException;
 import org.apache.arrow.vector.FieldVector;
@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class ArrowStream implements ArrowColumnReader.Batches {
   private static final long MAX_BATCH_BYTES = 1L << 30;
 
-  /** Longer rows are hashed on one thread, because the load reserves the heap of only one. */
-  private static final long MAX_PARALLEL_ROW_BYTES = 1 << 20;
+  /** Up to this size, reserving all values is cheaper than finding the longest. */
+  private static final long MAX_UNMEASURED_BYTES = 2 << 20;
 
   private final InputFile file;
   private final BufferAllocator allocator = new ReclaimingAllocator(MAX_BATCH_BYTES);
@@ -35,9 +35,6 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
   private @Nullable ArrowCursor cursor;
   private long earlierRowCount;
   private boolean isReadByColumn;
-
-  /** The most bytes of the current batch's values that its reader holds at once. */
-  private long heldValueBytes;
 
   public ArrowStream(InputFile file) {
     this.file = file;
@@ -103,7 +100,10 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
 
   private void reserveBatch() throws IOException {
     BatchMemory memory = new BatchMemory(requireNonNull(reader).getVectorSchemaRoot(), reader);
-    heldValueBytes = isReadByColumn ? memory.measureLongestValues() : memory.measureLongestRow();
+    long heldValueBytes = memory.measureValueBuffers();
+    if (heldValueBytes > MAX_UNMEASURED_BYTES) {
+      heldValueBytes = isReadByColumn ? memory.measureLongestValues() : memory.measureLongestRow();
+    }
     BatchMemory.reserveBatch(allocator.getAllocatedMemory(), heldValueBytes);
   }
 
@@ -127,19 +127,18 @@ public final class ArrowStream implements ArrowColumnReader.Batches {
         .flatMap(PandasIndex::parse);
   }
 
-  /** Adds all remaining batches to {@code fingerprint}. */
-  void addBatches(RowFingerprint fingerprint) throws IOException {
-    translateErrors(
-        () -> {
-          for (ArrowCursor batch = readBatch(); batch != null; batch = readBatch()) {
-            if (heldValueBytes <= MAX_PARALLEL_ROW_BYTES && !batch.hasNestedColumns()) {
-              ArrowFingerprints.addBatch(batch, fingerprint);
-            } else {
-              ArrowFingerprints.addRows(batch, batch.getRowCount(), fingerprint);
-            }
-          }
-          return null;
-        });
+  /** Passes all remaining batches to {@code visitor}. */
+  BatchTotals visitBatches(Consumer<ArrowCursor> visitor) throws IOException {
+    return requireNonNull(
+        translateErrors(
+            () -> {
+              BatchTotals totals = BatchTotals.NONE;
+              for (ArrowCursor batch = readBatch(); batch != null; batch = readBatch()) {
+                visitor.accept(batch);
+                totals = totals.addBatch(batch);
+              }
+              return totals;
+            }));
   }
 
   private interface Read<T> {

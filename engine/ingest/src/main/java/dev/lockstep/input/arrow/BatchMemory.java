@@ -6,7 +6,9 @@ import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.arrow.vector.BaseIntVector;
+import org.apache.arrow.vector.BaseVariableWidthViewVector;
 import org.apache.arrow.vector.ExtensionTypeVector;
+import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.FixedSizeBinaryVector;
 import org.apache.arrow.vector.ValueVector;
 import org.apache.arrow.vector.VariableWidthFieldVector;
@@ -24,12 +26,16 @@ final class BatchMemory {
   private static final int VALUE_COPY_COUNT = 2;
 
   private final int rowCount;
+  private final List<FieldVector> vectors;
+  private final DictionaryProvider dictionaries;
 
   /** For each column of text or bytes, the length of the value in a row. */
   private final List<IntUnaryOperator> columnLengths;
 
   BatchMemory(VectorSchemaRoot batch, DictionaryProvider dictionaries) {
     this.rowCount = batch.getRowCount();
+    this.vectors = batch.getFieldVectors();
+    this.dictionaries = dictionaries;
     this.columnLengths =
         batch.getFieldVectors().stream()
             .flatMap(vector -> findLengths(vector, dictionaries).stream())
@@ -44,6 +50,22 @@ final class BatchMemory {
         .reserveBytes(
             LoadMemory.Purpose.INPUT,
             Math.max(Math.min(batchBytes, MAX_COUNTED_BATCH_BYTES), VALUE_COPY_COUNT * valueBytes));
+  }
+
+  /** Returns an upper bound of {@link #measureLongestValues}, without reading any value. */
+  long measureValueBuffers() {
+    long byteCount = 0;
+    for (FieldVector vector : vectors) {
+      DictionaryEncoding encoding = vector.getField().getDictionary();
+      Dictionary dictionary = encoding == null ? null : dictionaries.lookup(encoding.getId());
+      FieldVector values = dictionary == null ? vector : dictionary.getVector();
+      if (values instanceof BaseVariableWidthViewVector) {
+        // Views may overlap, and their size takes a pass.
+        return Long.MAX_VALUE;
+      }
+      byteCount += findLengths(values).isPresent() ? values.getBufferSize() : 0;
+    }
+    return byteCount;
   }
 
   /** Returns the sum of the columns' longest values, which a column reader can hold at once. */

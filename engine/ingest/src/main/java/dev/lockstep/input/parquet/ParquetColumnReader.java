@@ -12,6 +12,7 @@ import dev.lockstep.parquet.metadata.ParquetFooter;
 import dev.lockstep.parquet.read.ColumnCopier;
 import dev.lockstep.parquet.write.ColumnBuffer;
 import dev.lockstep.parquet.write.ColumnReader;
+import dev.lockstep.staging.ColumnBatch;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ final class ParquetColumnReader implements ColumnReader {
       throws IOException {
     ParquetMapping mapping = ParquetMapping.create(file, footer, schema);
     this.columns = mapping.columns().values().asList();
-    this.isParallel = footer.getRowCount() >= ParquetRows.MIN_BULK_ROW_COUNT;
+    this.isParallel = footer.getRowCount() > ColumnBatch.getMaxRowCount(schema);
     this.channel = FileChannel.open(file.getPath());
     ValueConverter valueConverter = new ValueConverter(schema, options);
     List<ParquetColumn> stored = footer.getColumns();

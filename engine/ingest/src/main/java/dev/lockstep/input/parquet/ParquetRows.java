@@ -42,11 +42,6 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
   /** For smaller files, setting up threads or a SQL statement costs more than it gains. */
   static final long MIN_BULK_ROW_COUNT = 20_000;
 
-  /**
-   * Bounds the pages of a batch, and separately its binary values, which a dictionary can expand.
-   */
-  private static final int MAX_BATCH_BYTES = 4 << 20;
-
   @Override
   public RowReader openReader(TableSchema schema) {
     return new FileReader(schema);
@@ -88,15 +83,13 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
     ParquetFooter footer;
     try (FileChannel channel = FileChannel.open(file.getPath())) {
       footer = ParquetFooter.read(channel);
-      if (footer.getRowCount() >= MIN_BULK_ROW_COUNT
-          || footer.getUncompressedBytes() > MAX_BATCH_BYTES) {
+      if (footer.getRowCount() > ColumnBatch.getMaxRowCount(schema)
+          || footer.getUncompressedBytes() > ColumnBatch.MAX_INPUT_BYTES) {
         return Optional.empty();
       }
       PageMemory.checkCopiersFit(channel, footer);
     }
-    Optional<ColumnBatch> batch =
-        ColumnBatch.allocate(
-            schema, (int) footer.getRowCount(), MAX_BATCH_BYTES / schema.columns().size());
+    Optional<ColumnBatch> batch = ColumnBatch.allocateBounded(schema, (int) footer.getRowCount());
     try (ColumnReader reader = new ParquetColumnReader(file, footer, schema, options)) {
       return batch.isPresent() && batch.get().fillBuffers(reader) ? batch : Optional.empty();
     }
