@@ -42,7 +42,8 @@ java_options=(
 case $command in
   catalog | store | node) java_options+=(-XX:+ExitOnOutOfMemoryError) ;;
   # A pause of the generator would count as the latency of its target.
-  bench) java_options+=(-XX:+UseZGC -XX:ZCollectionIntervalMinor=4 -XX:MaxTenuringThreshold=1) ;;
+  # So would the page faults of a heap that grows to its limit; see journal/volume-collapse.md.
+  bench) java_options+=(-XX:+UseZGC -XX:ZCollectionIntervalMinor=2 -XX:ZCollectionIntervalMajor=15 -XX:MaxTenuringThreshold=1) ;;
   cluster | sql | log | '' | -*) java_options+=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC) ;;
 esac
 # Less inlining halves C2's work, with which a new process competes; see journal/cold-start-capacity.md.

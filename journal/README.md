@@ -175,5 +175,6 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [where-time-goes](where-time-goes.md): The main job on 300 query nodes against its limits, and what gives way under more load
 - [correctness-cost](correctness-cost.md): What the fixes after 0.3.0 cost at the reference load
 - [volume-runs](volume-runs.md): Past results on a large history, and heavy ingest
+- [volume-collapse](volume-collapse.md): Why 30,000 rows per commit collapsed on 32 cores
 
 [Final checks of 0.3.0](final-checks.md) has the soak and the last fault runs.

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.io.ByteSource;
 import dev.lockstep.benchmark.data.Column;
 import dev.lockstep.benchmark.data.Commit;
 import dev.lockstep.benchmark.data.Dataset;
@@ -16,12 +17,10 @@ import dev.lockstep.benchmark.data.Row;
 import dev.lockstep.benchmark.data.Statement;
 import dev.lockstep.benchmark.data.TableShape;
 import dev.lockstep.benchmark.data.TableSpec;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.time.LocalDateTime;
-import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +35,7 @@ public final class ApiJson {
       new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
   private static final JsonFactory ROW_FACTORY =
       JsonFactory.builder().enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER).build();
-  private static final int ESTIMATED_BYTES_PER_ROW = 200;
+  private static final String TIME_PATTERN = "0000-00-00T00:00:00.000000";
 
   private ApiJson() {}
 
@@ -76,9 +75,8 @@ public final class ApiJson {
     }
   }
 
-  static byte[] encodeCommit(Commit commit) {
-    ByteArrayOutputStream output =
-        new ByteArrayOutputStream(commit.countRows() * ESTIMATED_BYTES_PER_ROW);
+  static ByteSource encodeCommit(Commit commit) {
+    ChunkedOutputStream output = new ChunkedOutputStream();
     try (JsonGenerator json = ROW_FACTORY.createGenerator(output)) {
       json.writeStartObject();
       if (commit.baseVersion().isPresent()) {
@@ -95,7 +93,7 @@ public final class ApiJson {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return output.toByteArray();
+    return output.toByteSource();
   }
 
   static JsonNode decodeObject(byte[] body) {
@@ -198,11 +196,29 @@ public final class ApiJson {
         case BigDecimal decimal -> json.writeString(decimal.toPlainString());
         case Number integer -> json.writeNumber(integer.longValue());
         case Boolean flag -> json.writeBoolean(flag);
-        case LocalDateTime time ->
-            json.writeString(DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time));
+        case LocalDateTime time -> writeTime(json, time);
         case Object text -> json.writeString(text.toString());
       }
     }
     json.writeEndObject();
+  }
+
+  /** A DateTimeFormatter takes longer than all other fields of a row together. */
+  private static void writeTime(JsonGenerator json, LocalDateTime time) throws IOException {
+    char[] text = TIME_PATTERN.toCharArray();
+    writeDigits(text, 3, time.getYear());
+    writeDigits(text, 6, time.getMonthValue());
+    writeDigits(text, 9, time.getDayOfMonth());
+    writeDigits(text, 12, time.getHour());
+    writeDigits(text, 15, time.getMinute());
+    writeDigits(text, 18, time.getSecond());
+    writeDigits(text, 25, time.getNano() / 1_000);
+    json.writeString(text, 0, time.getNano() == 0 ? TIME_PATTERN.indexOf('.') : text.length);
+  }
+
+  private static void writeDigits(char[] text, int lastIndex, int value) {
+    for (int index = lastIndex, rest = value; rest > 0; index--, rest /= 10) {
+      text[index] = (char) ('0' + rest % 10);
+    }
   }
 }

@@ -2,7 +2,10 @@ package dev.lockstep.benchmark.targets;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.ByteSource;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -22,6 +25,7 @@ import org.apache.hc.core5.http.impl.DefaultConnectionReuseStrategy;
 import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
 import org.apache.hc.core5.http.io.HttpClientResponseHandler;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.http.io.entity.EntityTemplate;
 import org.apache.hc.core5.http.io.entity.EntityUtils;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 import org.apache.hc.core5.http.message.MessageSupport;
@@ -34,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HttpEndpoint implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MS = 2_000;
+  private static final int MAX_WRITE_BYTES = 128 << 10;
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(25);
 
   /** A body of this size fits in the socket's buffer, so writing it cannot block. */
@@ -66,21 +71,34 @@ final class HttpEndpoint implements AutoCloseable {
       Duration timeout,
       HttpClientResponseHandler<T> handler)
       throws IOException {
+    return sendRequest(path, headers, ByteSource.wrap(body), timeout, handler);
+  }
+
+  <T> T sendRequest(
+      String path,
+      Map<String, String> headers,
+      ByteSource body,
+      Duration timeout,
+      HttpClientResponseHandler<T> handler)
+      throws IOException {
+    long bodyBytes = body.size();
     ClassicHttpRequest request =
-        new BasicClassicHttpRequest(body.length == 0 ? "GET" : "POST", null, null, path);
+        new BasicClassicHttpRequest(bodyBytes == 0 ? "GET" : "POST", null, null, path);
     headers.forEach(request::addHeader);
     request.addHeader("Host", url.getAuthority());
-    if (body.length > 0) {
+    if (bodyBytes > 0) {
       request.addHeader("Content-Type", "application/json");
-      request.addHeader("Content-Length", body.length);
-      request.setEntity(new ByteArrayEntity(body, ContentType.APPLICATION_JSON));
+      request.addHeader("Content-Length", bodyBytes);
+      request.setEntity(
+          new EntityTemplate(
+              bodyBytes, ContentType.APPLICATION_JSON, null, output -> copyBody(body, output)));
     }
     Channel idleChannel = idleChannels.pollConnection();
     Channel channel = idleChannel == null ? openChannel() : idleChannel;
     boolean isReusable = false;
     try {
       channel.socket().setSoTimeout(Math.toIntExact(timeout.toMillis()));
-      writeRequest(channel, request, body.length > MAX_BUFFERED_BYTES ? timeout : null);
+      writeRequest(channel, request, bodyBytes > MAX_BUFFERED_BYTES ? timeout : null);
       ClassicHttpResponse response = channel.http().receiveResponseHeader();
       if (MessageSupport.canResponseHaveBody(response)) {
         channel.http().receiveResponseEntity(response);
@@ -109,6 +127,16 @@ final class HttpEndpoint implements AutoCloseable {
   @Override
   public void close() {
     idleChannels.closeAll();
+  }
+
+  /** {@link ByteSource#copyTo} would make a system call for each 8 KiB. */
+  private static void copyBody(ByteSource body, OutputStream output) throws IOException {
+    byte[] buffer = new byte[(int) Math.min(body.size(), MAX_WRITE_BYTES)];
+    try (InputStream input = body.openStream()) {
+      for (int length; (length = input.readNBytes(buffer, 0, buffer.length)) > 0; ) {
+        output.write(buffer, 0, length);
+      }
+    }
   }
 
   /** Sockets have no write timeout, so a timer closes the socket after {@code timeout}. */

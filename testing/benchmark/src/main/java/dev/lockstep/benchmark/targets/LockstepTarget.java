@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
+import com.google.common.io.ByteSource;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.benchmark.data.Commit;
 import dev.lockstep.benchmark.data.Dataset;
@@ -200,7 +201,8 @@ public final class LockstepTarget implements Target {
 
   @Override
   public void createDataset(Dataset dataset) {
-    sendCommit(UUID.randomUUID().toString(), ApiJson.encodeDataset(dataset), _ -> {})
+    sendCommit(
+            UUID.randomUUID().toString(), ByteSource.wrap(ApiJson.encodeDataset(dataset)), _ -> {})
         .getSuccessBody();
     if (dataset.hasRowPolicy()) {
       tenantTokens.createTokens(dataset.tenantCount());
@@ -288,7 +290,8 @@ public final class LockstepTarget implements Target {
     String keyPrefix = datasetPrefix + "_shard_";
     sendCommit(
             keyPrefix + shardIndex,
-            ApiJson.encodeSqlCommit(Stream.of("CREATE SCHEMA " + keyPrefix + shardIndex)),
+            ByteSource.wrap(
+                ApiJson.encodeSqlCommit(Stream.of("CREATE SCHEMA " + keyPrefix + shardIndex))),
             _ -> {})
         .getSuccessBody();
     long startNanos = System.nanoTime();
@@ -437,7 +440,9 @@ public final class LockstepTarget implements Target {
 
   private Response sendQuery(
       Dataset dataset, Map<String, String> headers, byte[] body, RetryPolicy retries) {
-    Response response = sendWithRetries(retries, node -> sendOnce(node, QUERY_PATH, headers, body));
+    Response response =
+        sendWithRetries(
+            retries, node -> sendOnce(node, QUERY_PATH, headers, ByteSource.wrap(body)));
     if (followsPreferredNodes && !response.preferredNodesHeader().isEmpty()) {
       List<URI> preferredUrls =
           Splitter.on(',')
@@ -472,7 +477,7 @@ public final class LockstepTarget implements Target {
     return ApiJson.decodeObject(sendRead(COMMITS_PATH + "/" + key, new byte[0]));
   }
 
-  private Response sendCommit(String key, byte[] body, Consumer<Response> attemptListener) {
+  private Response sendCommit(String key, ByteSource body, Consumer<Response> attemptListener) {
     return sendWithRetries(
         new RetryPolicy(
             commitRetryTimeout, true, failedNode -> chooseNode(commitNodes, failedNode)),
@@ -504,7 +509,7 @@ public final class LockstepTarget implements Target {
     return sendWithRetries(
             new RetryPolicy(
                 QUERY_RETRY_TIMEOUT, true, failedNode -> chooseNode(queryNodes, failedNode)),
-            node -> sendOnce(node, path, addAuthorization(Map.of(), token), body))
+            node -> sendOnce(node, path, addAuthorization(Map.of(), token), ByteSource.wrap(body)))
         .getSuccessBody();
   }
 
@@ -537,7 +542,7 @@ public final class LockstepTarget implements Target {
     }
   }
 
-  private Response sendOnce(int node, String path, Map<String, String> headers, byte[] body) {
+  private Response sendOnce(int node, String path, Map<String, String> headers, ByteSource body) {
     nodes.recordRequestStart(node);
     try {
       return httpEndpoints
