@@ -335,6 +335,12 @@ final class ReadAhead {
     }
   }
 
+  void notifyAllWaiters() {
+    while (!waiters.isEmpty()) {
+      notifyWaiter();
+    }
+  }
+
   /** A running load keeps its reservation until it finishes. */
   void discardLoads() {
     preparer.close();

@@ -201,6 +201,22 @@ final class SplitQueue {
 
   /** Also gives {@code indexConsumer} the number of segments that were returned before. */
   @Nullable SegmentSplit pollSegment(boolean mayBlock, IntConsumer indexConsumer) {
+    try {
+      return awaitSegment(mayBlock, indexConsumer);
+    } catch (RuntimeException | Error e) {
+      // A finished load wakes one reader, which wakes the next. This one would end that chain.
+      notifyAllWaiters();
+      throw e;
+    }
+  }
+
+  private synchronized void notifyAllWaiters() {
+    if (readAhead != null) {
+      readAhead.notifyAllWaiters();
+    }
+  }
+
+  private @Nullable SegmentSplit awaitSegment(boolean mayBlock, IntConsumer indexConsumer) {
     while (true) {
       CompletableFuture<Boolean> completion;
       synchronized (this) {
