@@ -156,7 +156,7 @@ def is_valid_link(page: Path, link: str) -> bool:
 def test_links_name_existing_files_and_headings() -> None:
     broken_links = [
         f"{page.name}: {link}"
-        for page in (README, *ROOT.glob("docs/*.md"), *ROOT.glob("testing/*/*.md"))
+        for page in (*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("testing/*/*.md"))
         for link in re.findall(r"\]\((?!https?:)([^)]+)", page.read_text())
         if not is_valid_link(page, link)
     ]

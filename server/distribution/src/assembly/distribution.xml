@@ -7,6 +7,7 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>CHANGELOG.md</include>
+        <include>KNOWN_ISSUES.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
         <include>docs/**</include>

@@ -55,7 +55,8 @@ class ReaderFailureTest extends ScanTestBase {
           Stream.generate(() -> scan.fork(/* separatesSegments= */ false))
               .limit(READER_COUNT)
               .<CompletableFuture<?>>map(
-                  reader -> CompletableFuture.supplyAsync(reader::readBatch, Futures.VIRTUAL_THREADS))
+                  reader ->
+                      CompletableFuture.supplyAsync(reader::readBatch, Futures.VIRTUAL_THREADS))
               .toList();
       waitingReaders.acquire(READER_COUNT);
       hasFailed = true;
