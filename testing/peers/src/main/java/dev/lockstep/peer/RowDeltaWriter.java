@@ -67,7 +67,7 @@ final class RowDeltaWriter {
                 switch (operation) {
                   case Operation.Append _ -> Optional.empty();
                   case Operation.Upsert upsert ->
-                      Optional.of(writeDeletes(table, shape.getKeyColumns(), upsert.rows()));
+                      Optional.of(writeDeletes(table, shape.keyColumns(), upsert.rows()));
                   case Operation.Overwrite overwrite ->
                       Optional.of(writeScopeDeletes(table, overwrite.scope()));
                 },

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.lockstep.benchmark.run.RetentionChecks;
 import dev.lockstep.benchmark.run.RunSettings;
+import dev.lockstep.benchmark.targets.CommitFormat;
 import dev.lockstep.benchmark.targets.DuckDbTarget;
 import dev.lockstep.benchmark.targets.LockstepTarget;
 import dev.lockstep.benchmark.targets.PostgresTarget;
@@ -11,6 +12,7 @@ import dev.lockstep.benchmark.targets.Probe;
 import dev.lockstep.benchmark.targets.Probes;
 import dev.lockstep.benchmark.targets.QueryProtocol;
 import dev.lockstep.benchmark.targets.Target;
+import dev.lockstep.benchmark.workload.TelemetryWorkload;
 import dev.lockstep.benchmark.workload.WorkloadSettings;
 import dev.lockstep.benchmark.workload.dashboards.DashboardsWorkload;
 import dev.lockstep.cli.CommandPlugin;
@@ -90,10 +92,17 @@ public final class BenchCommand implements CommandPlugin {
   private QueryProtocol protocol = QueryProtocol.JSON;
 
   @Option(
+      names = "--commit-format",
+      paramLabel = "FORMAT",
+      description =
+          "How commits carry their rows: json, arrow or parquet (default: arrow for telemetry, otherwise json).")
+  private @Nullable CommitFormat commitFormat;
+
+  @Option(
       names = "--long-query",
       paramLabel = "DURATION",
       description =
-          "How long each query of the long reader runs; 0s for none (default: the measured time, up to 30m).")
+          "How long each query of the long reader runs; 0s for none (default: 0s for telemetry, otherwise the measured time, up to 30m).")
   private @Nullable Duration longQueryDuration;
 
   @Option(
@@ -129,17 +138,25 @@ public final class BenchCommand implements CommandPlugin {
     if (isLimit || postgresUrl != null) {
       return runOnOtherSystem(settings);
     }
+    boolean isTelemetry = settings.workload().workload() instanceof TelemetryWorkload;
     RetentionChecks checks =
         new RetentionChecks(
             Objects.requireNonNullElse(
                 longQueryDuration,
-                Collections.min(List.of(settings.duration(), Duration.ofMinutes(30)))),
+                isTelemetry
+                    ? Duration.ZERO
+                    : Collections.min(List.of(settings.duration(), Duration.ofMinutes(30)))),
             pinTime,
             Objects.requireNonNullElse(pinReadTime, settings.duration()),
             pinReadUrl);
 
     try (LockstepTarget target =
-        endpoints.createTarget(connection, followsPreferredNodes, protocol)) {
+        endpoints.createTarget(
+            connection,
+            followsPreferredNodes,
+            protocol,
+            Objects.requireNonNullElse(
+                commitFormat, isTelemetry ? CommitFormat.ARROW : CommitFormat.JSON))) {
       List<Probe> probes = endpoints.createProbes(connection, target);
       if (connection.getDirectory().isEmpty()) {
         return report.runBench(settings, target, probes, checks);

@@ -6,6 +6,7 @@ import dev.lockstep.benchmark.data.Dataset;
 import dev.lockstep.benchmark.members.MemberProcesses;
 import dev.lockstep.benchmark.run.RetentionChecks;
 import dev.lockstep.benchmark.run.RunSettings;
+import dev.lockstep.benchmark.targets.CommitFormat;
 import dev.lockstep.benchmark.targets.LockstepTarget;
 import dev.lockstep.benchmark.targets.Probe;
 import dev.lockstep.benchmark.targets.Probes;
@@ -103,7 +104,10 @@ final class BenchCommitsCommand implements Callable<Integer> {
     checkArgument(faultsByTime.isEmpty() && memberCount == 0, "--faults and --members need --dir");
     try (LockstepTarget target =
         endpoints.createTarget(
-            connection, /* followsPreferredNodes= */ false, QueryProtocol.JSON)) {
+            connection,
+            /* followsPreferredNodes= */ false,
+            QueryProtocol.JSON,
+            CommitFormat.JSON)) {
       return report.runBench(
           settings, target, endpoints.createProbes(connection, target), RetentionChecks.NONE);
     }

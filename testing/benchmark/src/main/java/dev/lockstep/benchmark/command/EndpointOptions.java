@@ -2,6 +2,7 @@ package dev.lockstep.benchmark.command;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.lockstep.benchmark.targets.CommitFormat;
 import dev.lockstep.benchmark.targets.LockstepTarget;
 import dev.lockstep.benchmark.targets.Probe;
 import dev.lockstep.benchmark.targets.Probes;
@@ -56,7 +57,10 @@ final class EndpointOptions {
   }
 
   LockstepTarget createTarget(
-      ConnectionOptions connection, boolean followsPreferredNodes, QueryProtocol protocol) {
+      ConnectionOptions connection,
+      boolean followsPreferredNodes,
+      QueryProtocol protocol,
+      CommitFormat commitFormat) {
     List<URI> urls = connection.getUrls();
     String token = connection.getToken();
     checkArgument(
@@ -70,7 +74,8 @@ final class EndpointOptions {
         commitUrls.isEmpty() ? urls : commitUrls,
         token,
         followsPreferredNodes,
-        protocol);
+        protocol,
+        commitFormat);
   }
 
   List<Probe> createProbes(ConnectionOptions connection, LockstepTarget target) {

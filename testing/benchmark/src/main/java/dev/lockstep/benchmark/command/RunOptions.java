@@ -10,6 +10,7 @@ import dev.lockstep.benchmark.workload.FleetWorkload;
 import dev.lockstep.benchmark.workload.MeteringWorkload;
 import dev.lockstep.benchmark.workload.RetailWorkload;
 import dev.lockstep.benchmark.workload.RollupsWorkload;
+import dev.lockstep.benchmark.workload.TelemetryWorkload;
 import dev.lockstep.benchmark.workload.Workload;
 import dev.lockstep.benchmark.workload.WorkloadSettings;
 import dev.lockstep.benchmark.workload.dashboards.DashboardsWorkload;
@@ -37,6 +38,7 @@ public final class RunOptions {
   private static final int HEAVY_FACTOR = 10;
 
   enum WorkloadName {
+    TELEMETRY,
     FLEET,
     RETAIL,
     METERING,
@@ -142,8 +144,11 @@ public final class RunOptions {
           "Multiplies the commit rate likewise. While a factor is above 1, a writer skips a batch if its next one is already due.")
   private Map<Duration, Double> commitSteps = new HashMap<>();
 
-  @Option(names = "--rows-per-commit", paramLabel = "N", description = "The mean number of rows.")
-  private int rowsPerCommit = 1_000;
+  @Option(
+      names = "--rows-per-commit",
+      paramLabel = "N",
+      description = "The mean number of rows (default: 36000 for telemetry, otherwise 1000).")
+  private @Nullable Integer rowsPerCommit;
 
   @Option(
       names = "--min-tables-per-commit",
@@ -160,8 +165,8 @@ public final class RunOptions {
   @Option(
       names = "--tenants-per-writer",
       paramLabel = "N",
-      description = "The customers that a writer owns.")
-  private int tenantsPerWriter = 10;
+      description = "The customers that a writer owns (default: 500 for telemetry, otherwise 10).")
+  private @Nullable Integer tenantsPerWriter;
 
   @Option(
       names = "--tenants-per-commit",
@@ -172,7 +177,7 @@ public final class RunOptions {
   @Option(
       names = "--late-fraction",
       paramLabel = "FRACTION",
-      description = "Events that are up to five minutes late.")
+      description = "Events that are up to five minutes late, or seven days in telemetry.")
   private double lateFraction = 0.02;
 
   @Option(
@@ -184,8 +189,9 @@ public final class RunOptions {
   @Option(
       names = "--delete-fraction",
       paramLabel = "FRACTION",
-      description = "Commits that delete a customer.")
-  private double deleteFraction = 0.001;
+      description =
+          "Commits that delete a customer (default: 0.001), or in telemetry a vehicle, an hour or old days (0.01).")
+  private @Nullable Double deleteFraction;
 
   @Option(
       names = "--skew",
@@ -193,14 +199,18 @@ public final class RunOptions {
       description = "The Zipf exponent (default: 1.3 for retail, 0.6 for metering, otherwise 1).")
   private @Nullable Double skew;
 
-  @Option(names = "--history-rows", paramLabel = "N", description = "Preloaded events at scale 1.")
-  private long historyRowCount = 10_000_000;
+  @Option(
+      names = "--history-rows",
+      paramLabel = "N",
+      description =
+          "Preloaded events at scale 1 (default: 450 million rows for telemetry, otherwise 10 million).")
+  private @Nullable Long historyRowCount;
 
   @Option(
       names = "--history-days",
       paramLabel = "N",
       description =
-          "The days that the preloaded events cover (default: 90 for rollups, otherwise 30).")
+          "The days that the preloaded events cover (default: 90 for telemetry and rollups, otherwise 30).")
   private @Nullable Integer historyDayCount;
 
   @Option(
@@ -248,6 +258,7 @@ public final class RunOptions {
         shard);
     Workload workload =
         switch (workloadName) {
+          case TELEMETRY -> new TelemetryWorkload();
           case FLEET -> new FleetWorkload();
           case RETAIL -> new RetailWorkload();
           case ROLLUPS -> new RollupsWorkload();
@@ -262,6 +273,7 @@ public final class RunOptions {
                 .formatted(
                     workloadName.name().toLowerCase(Locale.ROOT),
                     ThreadLocalRandom.current().nextInt(1 << 24)));
+    Workload.Sizes defaults = workload.getDefaultSizes();
     WorkloadSettings workloadSettings =
         new WorkloadSettings(
             workload,
@@ -271,16 +283,18 @@ public final class RunOptions {
             applyScale(datasetCount),
             applyScale(tableCount),
             applyScale(writerCount),
-            tenantsPerWriter,
+            Objects.requireNonNullElse(tenantsPerWriter, defaults.tenantsPerWriter()),
             tenantsPerCommit,
             minTablesPerCommit,
             maxTablesPerCommit,
-            rowsPerCommit * (isHeavy ? HEAVY_FACTOR : 1),
+            Objects.requireNonNullElse(rowsPerCommit, defaults.rowsPerCommit())
+                * (isHeavy ? HEAVY_FACTOR : 1),
             lateFraction,
             overlapFraction,
-            deleteFraction,
+            Objects.requireNonNullElse(deleteFraction, defaults.deleteFraction()),
             Objects.requireNonNullElse(skew, workload.getDefaultSkew()),
-            Math.round(historyRowCount * scale),
+            Math.round(
+                Objects.requireNonNullElse(historyRowCount, defaults.historyRowCount()) * scale),
             Objects.requireNonNullElse(historyDayCount, workload.getDefaultHistoryDayCount()));
     return new RunSettings(
         workloadSettings,

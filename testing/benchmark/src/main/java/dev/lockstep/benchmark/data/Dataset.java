@@ -6,7 +6,6 @@ import java.util.List;
  * One dataset. Its first fact table and its first rollup agree at every version.
  *
  * @param index the popularity rank; zero is the hottest dataset
- * @param hasRowPolicy whether each tenant has a token that reads only its rows
  */
 public record Dataset(
     int index,
@@ -14,7 +13,7 @@ public record Dataset(
     List<TableSpec> tables,
     int writerCount,
     int tenantCount,
-    boolean hasRowPolicy) {
+    TenantAccess tenantAccess) {
   public Dataset {
     tables = List.copyOf(tables);
   }
@@ -29,6 +28,11 @@ public record Dataset(
 
   public TableSpec getDimensionTable() {
     return tables.get(2);
+  }
+
+  /** Returns the value that stands for {@code tenant} in the tables. */
+  public Object getTenantId(int tenant) {
+    return getFactTable().shape().getColumn(Row.Field.TENANT).encoder().apply(tenant);
   }
 
   public List<TableSpec> listTables(TableKind kind) {

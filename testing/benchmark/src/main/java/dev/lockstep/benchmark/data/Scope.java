@@ -1,11 +1,20 @@
 package dev.lockstep.benchmark.data;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The rows of {@code tenants} whose time is in [{@code fromTime}, {@code toTime}). */
-public record Scope(List<Integer> tenants, long fromTime, long toTime) {
+/**
+ * The rows of {@code tenants} whose time is in [{@code fromTime}, {@code toTime}).
+ *
+ * @param member the only member to include; null for all
+ */
+public record Scope(List<Integer> tenants, long fromTime, long toTime, @Nullable Integer member) {
   public Scope {
     tenants = List.copyOf(tenants);
+  }
+
+  public Scope(List<Integer> tenants, long fromTime, long toTime) {
+    this(tenants, fromTime, toTime, null);
   }
 
   /** Returns the scope of all rows of one tenant. */
@@ -25,6 +34,10 @@ public record Scope(List<Integer> tenants, long fromTime, long toTime) {
 
   public String formatPredicate(TableShape shape) {
     String tenantPredicate = shape.getColumn(Row.Field.TENANT).formatInList(tenants);
+    if (member != null) {
+      Column memberColumn = shape.getColumn(Row.Field.MEMBER);
+      tenantPredicate += " AND " + memberColumn.name() + " = " + memberColumn.formatLiteral(member);
+    }
     if (!hasTimeRange()) {
       return tenantPredicate;
     }

@@ -4,6 +4,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoField;
 import java.util.concurrent.TimeUnit;
 
 /** Event time, in microseconds since the epoch. Every run starts at the same event time. */
@@ -29,6 +30,10 @@ public final class Timeline {
   public static LocalDateTime toDateTime(long time) {
     return LocalDateTime.ofEpochSecond(
         time / 1_000_000, (int) (time % 1_000_000) * 1_000, ZoneOffset.UTC);
+  }
+
+  public static long toMicros(LocalDateTime time) {
+    return time.toEpochSecond(ZoneOffset.UTC) * 1_000_000 + time.get(ChronoField.MICRO_OF_SECOND);
   }
 
   public static String formatTime(long time) {

@@ -28,7 +28,7 @@ public final class RequestEncoder {
 
   public RequestEncoder(WorkloadSettings workload, URI url, String token) {
     checkArgument(
-        !workload.workload().hasRowPolicy(),
+        !workload.workload().getTenantAccess().hasRowPolicy(),
         "a flood cannot send the tenant tokens of this workload");
     List<Dataset> datasets = DatasetLayout.createDatasets(workload);
     this.generators =

@@ -59,11 +59,11 @@ public final class HistoryChecker {
   /**
    * Creates a checker that updates and inspects the model on {@code executor}, one event at a time.
    */
-  public HistoryChecker(Dataset dataset, Findings findings, Executor executor) {
+  public HistoryChecker(Dataset dataset, DatasetModel model, Findings findings, Executor executor) {
     this.replayExecutor = MoreExecutors.newSequentialExecutor(executor);
     this.dataset = dataset;
     this.findings = findings;
-    this.model = new DatasetModel(dataset);
+    this.model = model;
   }
 
   /** Returns the highest version in any response so far. */

@@ -2,13 +2,16 @@ package dev.lockstep.benchmark.report;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Splitter;
 import dev.lockstep.benchmark.targets.Probe;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The result of one or more shards of a run.
@@ -29,6 +32,13 @@ public record BenchResult(
     List<String> errors) {
   public static final int EXIT_VIOLATION = 1;
   public static final int EXIT_FAILED_REQUESTS = 3;
+
+  private static final List<String> SUMMARY_LINES =
+      List.of(
+          "panels_p99_ms query_p99_ms whole_dataset_p99_ms commit_p99_ms",
+          "failed_requests failed_warm_up_requests client_retries acknowledged_commits_per_s rows_per_s",
+          "node_cpu_us_per_row cores{node} cores{store} cores{bench} staged_bytes_per_row",
+          "store_written_mb_per_s store_read_mb_per_s store_stored_mb write_amplification");
 
   /** Combines the results of all shards of one run. */
   public static BenchResult merge(List<BenchResult> shards) {
@@ -129,10 +139,8 @@ public record BenchResult(
         "metadata_kib_per_commit",
         getReportedCount(Probe.METADATA_BYTES_WRITTEN) / 1024 / commitCount);
     figures.put(
-        "write_amplification",
-        getReportedCount(Probe.STORE_BYTES_WRITTEN)
-            / (getReportedCount(Probe.DATA_BYTES_WRITTEN)
-                - getReportedCount(Probe.COMPACTED_BYTES_WRITTEN)));
+        "write_amplification", getReportedCount(Probe.STORE_BYTES_WRITTEN) / getStagedBytes());
+    addVolumeFigures(figures);
     measurements
         .getCounts()
         .forEach(
@@ -186,7 +194,55 @@ public record BenchResult(
     }
     text.append(System.lineSeparator());
     computeFigures().forEach((name, value) -> text.append("%-30s %9.2f%n".formatted(name, value)));
-    return text.append(System.lineSeparator()).append(formatVerdict()).toString();
+    text.append(System.lineSeparator()).append(formatVerdict());
+    if (measurements.getCount(Measurements.ACKNOWLEDGED_ROWS) > 0) {
+      text.append(System.lineSeparator()).append(formatSummary());
+    }
+    return text.toString();
+  }
+
+  /** Returns the figures that have targets, as lines of {@code name=value}. */
+  private String formatSummary() {
+    Map<String, Double> figures = computeFigures();
+    Stream.of(
+            Measurements.PANELS,
+            Measurements.QUERY,
+            Measurements.WHOLE_DATASET,
+            Measurements.COMMIT)
+        .forEach(
+            series -> figures.put(series + "_p99_ms", measurements.getPercentileMs(series, 99)));
+    return SUMMARY_LINES.stream()
+        .map(
+            names ->
+                Splitter.on(' ')
+                    .splitToStream(names)
+                    .filter(figures::containsKey)
+                    .map(name -> "%s=%.2f".formatted(name, figures.get(name)))
+                    .collect(Collectors.joining(" ")))
+        .collect(Collectors.joining(System.lineSeparator()));
+  }
+
+  /** Node CPU time includes that of queries and of compaction. */
+  private void addVolumeFigures(Map<String, Double> figures) {
+    double rowCount = getReportedCount(Measurements.ACKNOWLEDGED_ROWS);
+    double nodeCpuSeconds =
+        Stream.of("node", "commit_node", "background_node")
+            .mapToDouble(role -> measurements.getCount(Probe.formatSeries(Probe.CPU_SECONDS, role)))
+            .sum();
+    figures.put("rows_per_s", rowCount / durationSeconds);
+    figures.put("node_cpu_us_per_row", nodeCpuSeconds * 1e6 / rowCount);
+    figures.put("staged_bytes_per_row", getStagedBytes() / rowCount);
+    figures.put(
+        "store_written_mb_per_s",
+        getReportedCount(Probe.STORE_BYTES_WRITTEN) / 1e6 / durationSeconds);
+    figures.put(
+        "store_read_mb_per_s", getReportedCount(Probe.STORE_BYTES_READ) / 1e6 / durationSeconds);
+    figures.put("store_stored_mb", getReportedCount(Probe.STORE_STORED_BYTES) / 1e6);
+  }
+
+  private double getStagedBytes() {
+    return getReportedCount(Probe.DATA_BYTES_WRITTEN)
+        - getReportedCount(Probe.COMPACTED_BYTES_WRITTEN);
   }
 
   /** Returns the latencies of the requests that were scheduled in each interval. */

@@ -10,6 +10,12 @@ public final class Measurements {
   /** Dashboard queries except historical ones: the series of the main number. */
   public static final String QUERY = "query";
 
+  /** The part of {@link #QUERY} that recent rows or a view can answer. */
+  public static final String PANELS = "panels";
+
+  /** Aggregates of all tenants, which are not in {@link #QUERY}. */
+  public static final String WHOLE_DATASET = "whole_dataset";
+
   /** Queries that an overloaded target refused while a step raised their rate. */
   public static final String REFUSAL = "refusal";
 
@@ -31,6 +37,9 @@ public final class Measurements {
 
   /** Commits acknowledged in the measured time, whenever they were scheduled. */
   public static final String ACKNOWLEDGED_COMMITS = "acknowledged_commits";
+
+  /** The rows of those commits, in workloads without rollup tables. */
+  public static final String ACKNOWLEDGED_ROWS = "acknowledged_rows";
 
   /** Batches that a late writer did not send while a step raised the commit rate. */
   public static final String SKIPPED_BATCHES = "skipped_batches";

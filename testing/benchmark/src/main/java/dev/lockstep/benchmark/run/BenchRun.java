@@ -2,6 +2,7 @@ package dev.lockstep.benchmark.run;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import dev.lockstep.benchmark.data.Dataset;
 import dev.lockstep.benchmark.data.Timeline;
@@ -61,7 +62,7 @@ public final class BenchRun {
 
   public BenchRun(RunSettings settings, Target target, Listener listener) {
     checkArgument(
-        !settings.workload().workload().hasRowPolicy() || target instanceof LockstepTarget,
+        !settings.workload().workload().getTenantAccess().hasRowPolicy() || target.hasRowPolicies(),
         "the workload needs materialized views and row policies, which the target %s lacks",
         target.getName());
     this.settings = settings;
@@ -93,7 +94,9 @@ public final class BenchRun {
    */
   public BenchResult execute(List<Probe> clusterProbes, RetentionChecks retentionChecks) {
     listener.onPhase("Creating tables and loading history");
+    Stopwatch preloadTime = Stopwatch.createStarted();
     Preloader.preloadDatasets(settings, target, drivers);
+    listener.onPhase("Loaded in %d s".formatted(preloadTime.elapsed().toSeconds()));
     warmUpClient();
     listener.onPreloaded();
     if (settings.shardCount() > 1

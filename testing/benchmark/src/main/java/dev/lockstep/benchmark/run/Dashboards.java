@@ -14,6 +14,7 @@ import dev.lockstep.benchmark.workload.Zipf;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
@@ -94,7 +95,7 @@ final class Dashboards implements AutoCloseable {
           NamedQuery next = generator.drawQuery(clock.toEventTime(offset), random);
           startQuery(
               offset,
-              listSeries(next.name(), datasetIndex),
+              listSeries(next, datasetIndex),
               onResponse ->
                   driver.sendQuery(
                       next.query(),
@@ -235,14 +236,21 @@ final class Dashboards implements AutoCloseable {
                 recorder.addCount(offset, Probe.formatSeries(Measurements.FALLBACK, reason), 1));
   }
 
-  private static List<String> listSeries(String queryName, int datasetIndex) {
-    if (queryName.equals(QueryClass.HISTORICAL.getLabel())) {
+  private static List<String> listSeries(NamedQuery query, int datasetIndex) {
+    if (query.name().equals(QueryClass.HISTORICAL.getLabel())) {
       return List.of("historical_query");
     }
-    String classSeries = Measurements.QUERY + "." + queryName;
-    return datasetIndex == 0
-        ? List.of(
-            Measurements.QUERY, classSeries, Measurements.QUERY + Measurements.HOTTEST_DATASET)
-        : List.of(Measurements.QUERY, classSeries);
+    String group =
+        query.group() == NamedQuery.Group.WHOLE_DATASET
+            ? Measurements.WHOLE_DATASET
+            : Measurements.QUERY;
+    List<String> series = new ArrayList<>(List.of(group, group + "." + query.name()));
+    if (datasetIndex == 0) {
+      series.add(group + Measurements.HOTTEST_DATASET);
+    }
+    if (query.group() == NamedQuery.Group.PANEL) {
+      series.add(Measurements.PANELS);
+    }
+    return series;
   }
 }

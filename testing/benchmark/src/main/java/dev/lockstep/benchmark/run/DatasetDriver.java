@@ -9,7 +9,7 @@ import dev.lockstep.benchmark.targets.CommitOutcome;
 import dev.lockstep.benchmark.targets.RequestTimer;
 import dev.lockstep.benchmark.targets.Target;
 import dev.lockstep.benchmark.workload.Batch;
-import dev.lockstep.benchmark.workload.BatchGenerator;
+import dev.lockstep.benchmark.workload.BatchSource;
 import dev.lockstep.benchmark.workload.CommitPlanner;
 import dev.lockstep.benchmark.workload.Query;
 import dev.lockstep.benchmark.workload.QueryGenerator;
@@ -36,7 +36,7 @@ final class DatasetDriver {
   private final Findings findings;
   private final HistoryChecker checker;
   private final CommitPlanner planner;
-  private final BatchGenerator batchGenerator;
+  private final BatchSource batchSource;
   private final QueryGenerator queryGenerator;
   private final String keyPrefix = UUID.randomUUID() + "-";
   private final AtomicLong commitCount = new AtomicLong();
@@ -50,9 +50,11 @@ final class DatasetDriver {
     this.dataset = dataset;
     this.target = target;
     this.findings = findings;
-    this.checker = new HistoryChecker(dataset, findings, REPLAY_THREADS);
+    this.checker =
+        new HistoryChecker(
+            dataset, settings.workload().createModel(settings, dataset), findings, REPLAY_THREADS);
     this.planner = new CommitPlanner(dataset, settings.isAppendOnly());
-    this.batchGenerator = new BatchGenerator(settings, dataset);
+    this.batchSource = settings.workload().createBatchSource(settings, dataset);
     this.queryGenerator = new QueryGenerator(settings, dataset, otherDataset);
   }
 
@@ -68,8 +70,8 @@ final class DatasetDriver {
     return planner;
   }
 
-  BatchGenerator getBatchGenerator() {
-    return batchGenerator;
+  BatchSource getBatchSource() {
+    return batchSource;
   }
 
   QueryGenerator getQueryGenerator() {

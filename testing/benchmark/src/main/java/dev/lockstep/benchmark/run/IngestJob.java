@@ -29,6 +29,7 @@ final class IngestJob implements Runnable {
   private final DatasetDriver driver;
   private final int writer;
   private long readVersion;
+  private boolean hasCommitted;
 
   IngestJob(
       RunSettings settings,
@@ -66,7 +67,7 @@ final class IngestJob implements Runnable {
       }
       SplittableRandom batchRandom = random.split();
       Batch batch =
-          driver.getBatchGenerator().drawBatch(writer, clock.toEventTime(offset), batchRandom);
+          driver.getBatchSource().drawBatch(writer, clock.toEventTime(offset), batchRandom);
       clock.waitUntil(offset);
       commitBatch(batch, offset, batchRandom);
     }
@@ -84,7 +85,10 @@ final class IngestJob implements Runnable {
     long deadlineOffset = scheduledOffset + settings.requestTimeout().toNanos();
     List<String> series = listSeries(batch);
     for (int rerunCount = 0; clock.getOffset() < deadlineOffset; rerunCount++) {
-      switch (driver.sendBatch(batch, OptionalLong.of(readVersion))) {
+      // A writer that reads no rollup starts without a base, which a short retention could expire.
+      boolean hasBase = hasCommitted || !(batch instanceof Batch.Complete);
+      switch (driver.sendBatch(
+          batch, hasBase ? OptionalLong.of(readVersion) : OptionalLong.empty())) {
         case CommitOutcome.Committed(long version, int node) -> {
           series.add(
               Measurements.COMMIT + (rerunCount == 0 ? ".without_conflict" : ".after_conflict"));
@@ -92,9 +96,18 @@ final class IngestJob implements Runnable {
           recorder.addCount(0, Measurements.COMMITS_WITH_WARM_UP, 1);
           if (clock.getOffset() < clock.getEndOffset()) {
             recorder.addCount(clock.getOffset(), Measurements.ACKNOWLEDGED_COMMITS, 1);
+            if (batch instanceof Batch.Complete complete) {
+              recorder.addCount(
+                  clock.getOffset(),
+                  Measurements.ACKNOWLEDGED_ROWS,
+                  complete.operations().stream()
+                      .mapToInt(operation -> operation.rows().size())
+                      .sum());
+            }
           }
           recorder.addCount(scheduledOffset, formatDatasetSeries(Measurements.DATASET_COMMITS), 1);
           readVersion = version;
+          hasCommitted = true;
           if (settings.queriesPerSecond() > 0 && random.nextDouble() < FRESHNESS_SAMPLE_FRACTION) {
             dashboards.startFreshnessQuery(
                 driver, batch.scope().tenants().getFirst(), scheduledOffset, node);

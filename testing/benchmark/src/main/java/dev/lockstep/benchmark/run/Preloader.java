@@ -1,14 +1,9 @@
 package dev.lockstep.benchmark.run;
 
-import com.google.common.collect.Lists;
-import dev.lockstep.benchmark.data.Commit;
-import dev.lockstep.benchmark.data.Dataset;
-import dev.lockstep.benchmark.data.Operation;
-import dev.lockstep.benchmark.data.Timeline;
 import dev.lockstep.benchmark.targets.CommitOutcome;
 import dev.lockstep.benchmark.targets.Target;
 import dev.lockstep.benchmark.workload.Batch;
-import dev.lockstep.benchmark.workload.WorkloadSettings;
+import dev.lockstep.benchmark.workload.BatchSource.Round;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
@@ -16,10 +11,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -27,35 +19,33 @@ import java.util.stream.Stream;
  * receives.
  */
 final class Preloader {
-  private static final int MAX_ROWS_PER_COMMIT = 20_000;
   private static final int CONCURRENT_COMMIT_COUNT = 32;
-  private static final long HISTORY_STREAM = -1;
-  private static final long INITIAL_BATCH_STREAM = -2;
-
-  private static final long WINDOW_STREAM = -4;
 
   private Preloader() {}
 
   static void preloadDatasets(RunSettings run, Target target, List<DatasetDriver> drivers) {
-    WorkloadSettings settings = run.workload();
+    List<List<Round>> plans =
+        drivers.stream()
+            .map(
+                driver ->
+                    driver
+                        .getBatchSource()
+                        .planPreload(run.preloadedWindow(), run.commitInterval()))
+            .toList();
     try (ExecutorService executor =
         Executors.newFixedThreadPool(CONCURRENT_COMMIT_COUNT, Thread.ofVirtual().factory())) {
       try {
         runAll(
             drivers.stream().map(driver -> () -> target.createDataset(driver.getDataset())),
             executor);
-        for (int daysAgo = settings.historyDayCount(); daysAgo > 0; daysAgo--) {
-          long day = Timeline.HISTORY_END - daysAgo * Timeline.DAY;
-          runAll(drivers.stream().flatMap(driver -> planHistory(settings, driver, day)), executor);
-        }
-        runAll(
-            planForWriters(drivers, (driver, writer) -> loadInitialBatch(settings, driver, writer)),
-            executor);
-        for (List<Long> commitTimes : planWindow(run)) {
+        for (int index = 0; index < plans.getFirst().size(); index++) {
+          int roundIndex = index;
           runAll(
-              planForWriters(
-                  drivers,
-                  (driver, writer) -> loadCombinedBatch(settings, driver, writer, commitTimes)),
+              IntStream.range(0, drivers.size())
+                  .boxed()
+                  .flatMap(
+                      dataset ->
+                          listTasks(drivers.get(dataset), plans.get(dataset).get(roundIndex))),
               executor);
         }
         target.finishPreload();
@@ -65,90 +55,21 @@ final class Preloader {
     }
   }
 
-  /**
-   * Returns the commits of one day. A dataset's share of the history is its share of the writers.
-   */
-  private static Stream<Runnable> planHistory(
-      WorkloadSettings settings, DatasetDriver driver, long day) {
-    Dataset dataset = driver.getDataset();
-    long rowCount =
-        Math.ceilDiv(
-            settings.historyRowCount() * dataset.writerCount(),
-            (long) settings.writerCount() * settings.historyDayCount());
-    long commitCount = Math.ceilDiv(rowCount, MAX_ROWS_PER_COMMIT);
-    return LongStream.range(0, commitCount)
-        .mapToObj(
-            index ->
-                () -> {
-                  Operation history =
-                      driver
-                          .getBatchGenerator()
-                          .drawHistory(
-                              day,
-                              (int) (rowCount / commitCount),
-                              settings.createRandom(HISTORY_STREAM, dataset.index(), day, index));
-                  checkCommitted(
-                      driver.sendCommit(
-                          new Commit(
-                              driver.createKey(),
-                              dataset,
-                              OptionalLong.empty(),
-                              List.of(),
-                              List.of(history))));
-                });
+  private static Stream<Runnable> listTasks(DatasetDriver driver, Round round) {
+    return round.batches().stream()
+        .map(batch -> () -> loadBatch(driver, batch.get(), round.hasBaseVersion()));
   }
 
-  private static Stream<Runnable> planForWriters(
-      List<DatasetDriver> drivers, ObjIntConsumer<DatasetDriver> task) {
-    return drivers.stream()
-        .flatMap(
-            driver ->
-                IntStream.range(0, driver.getDataset().writerCount())
-                    .mapToObj(writer -> () -> task.accept(driver, writer)));
-  }
-
-  private static void loadInitialBatch(
-      WorkloadSettings settings, DatasetDriver driver, int writer) {
-    Batch batch =
-        driver
-            .getBatchGenerator()
-            .drawInitialBatch(
-                writer,
-                settings.createRandom(INITIAL_BATCH_STREAM, driver.getDataset().index(), writer));
-    checkCommitted(driver.sendBatch(batch, OptionalLong.empty()));
-  }
-
-  /**
-   * Returns the event times of a writer's commits in the preloaded window, grouped into large
-   * commits.
-   */
-  private static List<List<Long>> planWindow(RunSettings run) {
-    long commitCount = run.preloadedWindow().dividedBy(run.commitInterval());
-    long intervalMicros = TimeUnit.MICROSECONDS.convert(run.commitInterval());
-    return Lists.partition(
-        LongStream.range(-commitCount, 0)
-            .mapToObj(index -> Timeline.RUN_START + index * intervalMicros)
-            .toList(),
-        Math.max(1, MAX_ROWS_PER_COMMIT / run.workload().rowsPerCommit()));
-  }
-
-  private static void loadCombinedBatch(
-      WorkloadSettings settings, DatasetDriver driver, int writer, List<Long> commitTimes) {
-    Batch.Ingest batch =
-        driver
-            .getBatchGenerator()
-            .drawCombinedBatch(
-                writer,
-                commitTimes,
-                settings.createRandom(
-                    WINDOW_STREAM, driver.getDataset().index(), writer, commitTimes.getFirst()));
-    if (!batch.facts().isEmpty()) {
-      checkCommitted(
-          driver.sendBatch(batch, OptionalLong.of(driver.getChecker().getObservedVersion())));
+  private static void loadBatch(DatasetDriver driver, Batch batch, boolean hasBaseVersion) {
+    if (batch instanceof Batch.Ingest ingest && ingest.facts().isEmpty()) {
+      return;
     }
-  }
-
-  private static void checkCommitted(CommitOutcome outcome) {
+    CommitOutcome outcome =
+        driver.sendBatch(
+            batch,
+            hasBaseVersion
+                ? OptionalLong.of(driver.getChecker().getObservedVersion())
+                : OptionalLong.empty());
     if (!(outcome instanceof CommitOutcome.Committed)) {
       throw new LockstepException(ErrorCode.UNAVAILABLE, "a preload commit failed: " + outcome);
     }

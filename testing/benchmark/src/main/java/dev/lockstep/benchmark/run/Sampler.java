@@ -82,7 +82,8 @@ final class Sampler implements Runnable {
       }
       values.forEach(
           (series, value) -> {
-            if (Sample.isCounter(series)) {
+            if (Sample.isCounter(series)
+                || (endOffset == clock.getEndOffset() && series.equals(Probe.STORE_STORED_BYTES))) {
               recorder.addCount(startOffset, series, value);
             }
           });

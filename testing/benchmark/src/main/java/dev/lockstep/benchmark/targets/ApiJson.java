@@ -42,7 +42,7 @@ public final class ApiJson {
   static byte[] encodeDataset(Dataset dataset) {
     List<String> statements = new ArrayList<>(List.of("CREATE SCHEMA " + dataset.name()));
     dataset.tables().forEach(table -> statements.add(formatDefinition(table)));
-    if (dataset.hasRowPolicy()) {
+    if (dataset.tenantAccess().hasRowPolicy()) {
       statements.add(
           "CREATE POLICY tenant ON ALL TABLES IN SCHEMA %s USING (%s = lockstep_claim('tenant'))"
               .formatted(
@@ -75,7 +75,8 @@ public final class ApiJson {
     }
   }
 
-  static ByteSource encodeCommit(Commit commit) {
+  /** With {@code hasParts}, operations name a part after their table instead of listing rows. */
+  static ByteSource encodeCommit(Commit commit, boolean hasParts) {
     ChunkedOutputStream output = new ChunkedOutputStream();
     try (JsonGenerator json = ROW_FACTORY.createGenerator(output)) {
       json.writeStartObject();
@@ -86,7 +87,7 @@ public final class ApiJson {
       }
       json.writeArrayFieldStart("operations");
       for (Operation operation : commit.operations()) {
-        writeOperation(json, operation);
+        writeOperation(json, operation, hasParts);
       }
       json.writeEndArray();
       json.writeEndObject();
@@ -150,15 +151,21 @@ public final class ApiJson {
     }
     String key =
         table.hasPrimaryKey()
-            ? table.shape().getKeyColumns().stream()
+            ? table.shape().keyColumns().stream()
                 .map(Column::name)
                 .collect(Collectors.joining(", ", ", PRIMARY KEY (", ")"))
             : "";
-    return "CREATE TABLE %s (%s%s)"
-        .formatted(table.getQualifiedName(), table.shape().formatColumnDefinitions(), key);
+    Column latestBy = table.shape().latestBy();
+    return "CREATE TABLE %s (%s%s)%s"
+        .formatted(
+            table.getQualifiedName(),
+            table.shape().formatColumnDefinitions(),
+            key,
+            latestBy == null ? "" : " LATEST BY (" + latestBy.name() + ")");
   }
 
-  private static void writeOperation(JsonGenerator json, Operation operation) throws IOException {
+  private static void writeOperation(JsonGenerator json, Operation operation, boolean hasPart)
+      throws IOException {
     TableShape shape = operation.table().shape();
     json.writeStartObject();
     json.writeStringField(
@@ -172,7 +179,9 @@ public final class ApiJson {
     if (operation instanceof Operation.Overwrite overwrite) {
       json.writeStringField("where", overwrite.scope().formatPredicate(shape));
     }
-    if (!operation.rows().isEmpty()) {
+    if (hasPart && !operation.rows().isEmpty()) {
+      json.writeStringField("part", operation.table().name());
+    } else if (!operation.rows().isEmpty()) {
       json.writeArrayFieldStart("rows");
       List<SerializedString> names =
           shape.columns().stream().map(column -> new SerializedString(column.name())).toList();

@@ -148,7 +148,7 @@ public final class DuckDbTarget implements Target {
   }
 
   private static String formatKeyPredicate(Operation.Upsert upsert) {
-    List<Column> key = upsert.table().shape().getKeyColumns();
+    List<Column> key = upsert.table().shape().keyColumns();
     return upsert.rows().stream()
         .collect(
             Collectors.groupingBy(
@@ -165,8 +165,13 @@ public final class DuckDbTarget implements Target {
 
   private static void appendRows(DuckDBConnection connection, TableSpec table, List<Row> rows)
       throws SQLException {
-    try (DuckDBAppender appender =
-        connection.createAppender(table.dataset(), "main", table.name())) {
+    appendRows(connection.createAppender(table.dataset(), "main", table.name()), table, rows);
+  }
+
+  /** Closes {@code appender}. */
+  static void appendRows(DuckDBAppender appender, TableSpec table, List<Row> rows)
+      throws SQLException {
+    try (appender) {
       for (Row row : rows) {
         appender.beginRow();
         for (Column column : table.shape().columns()) {

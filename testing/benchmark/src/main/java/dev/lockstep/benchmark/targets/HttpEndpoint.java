@@ -18,7 +18,6 @@ import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
-import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.http.impl.DefaultConnectionReuseStrategy;
@@ -67,31 +66,20 @@ final class HttpEndpoint implements AutoCloseable {
   <T> T sendRequest(
       String path,
       Map<String, String> headers,
-      byte[] body,
+      RequestBody body,
       Duration timeout,
       HttpClientResponseHandler<T> handler)
       throws IOException {
-    return sendRequest(path, headers, ByteSource.wrap(body), timeout, handler);
-  }
-
-  <T> T sendRequest(
-      String path,
-      Map<String, String> headers,
-      ByteSource body,
-      Duration timeout,
-      HttpClientResponseHandler<T> handler)
-      throws IOException {
-    long bodyBytes = body.size();
+    long bodyBytes = body.content().size();
     ClassicHttpRequest request =
         new BasicClassicHttpRequest(bodyBytes == 0 ? "GET" : "POST", null, null, path);
     headers.forEach(request::addHeader);
     request.addHeader("Host", url.getAuthority());
     if (bodyBytes > 0) {
-      request.addHeader("Content-Type", "application/json");
+      request.addHeader("Content-Type", body.contentType());
       request.addHeader("Content-Length", bodyBytes);
       request.setEntity(
-          new EntityTemplate(
-              bodyBytes, ContentType.APPLICATION_JSON, null, output -> copyBody(body, output)));
+          new EntityTemplate(bodyBytes, null, null, output -> copyBody(body.content(), output)));
     }
     Channel idleChannel = idleChannels.pollConnection();
     Channel channel = idleChannel == null ? openChannel() : idleChannel;

@@ -4,12 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
-import com.google.common.io.ByteSource;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.benchmark.data.Commit;
 import dev.lockstep.benchmark.data.Dataset;
 import dev.lockstep.benchmark.data.ResultTable;
 import dev.lockstep.benchmark.data.Statement;
+import dev.lockstep.benchmark.targets.Attempt.Response;
+import dev.lockstep.benchmark.targets.Attempt.SqlResponse;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -33,16 +34,12 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
-import org.apache.hc.core5.http.ClassicHttpResponse;
-import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.io.entity.EntityUtils;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A Lockstep cluster, reached through its public interfaces alone. A request that fails in transit,
@@ -68,70 +65,9 @@ public final class LockstepTarget implements Target {
       Map.of("Accept", "application/vnd.apache.arrow.stream");
   private static final int MAX_SESSIONS_PER_NODE = 64;
 
-  /** A lost connection, exhausted resources, a shutdown or an unavailable dependency. */
-  private static final Pattern RETRYABLE_SQL_STATE = Pattern.compile("(08|53|57P|58).*");
-
   /** {@code nodeChooser} maps the node that has just failed to the next one. */
   private record RetryPolicy(
       Duration timeout, boolean retriesRefusal, IntUnaryOperator nodeChooser) {}
-
-  /** The outcome of sending a request to one node. */
-  private interface Attempt {
-    boolean isRetryable();
-
-    boolean isRefusal();
-
-    default Duration retryAfter() {
-      return Duration.ZERO;
-    }
-  }
-
-  /** An HTTP response; status zero stands for a failure in transit. Absent headers are empty. */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Response(
-      int status,
-      byte[] body,
-      int node,
-      String versionHeader,
-      String preferredNodesHeader,
-      Duration retryAfter)
-      implements Attempt {
-    @Override
-    public boolean isRetryable() {
-      return status == 0 || status == 429 || status == 503;
-    }
-
-    @Override
-    public boolean isRefusal() {
-      return status == 429;
-    }
-
-    String describe() {
-      return "status %d from node %d: %s"
-          .formatted(status, node, new String(body, StandardCharsets.UTF_8));
-    }
-
-    byte[] getSuccessBody() {
-      if (status != 200 && status != 201) {
-        throw new LockstepException(ErrorCode.UNAVAILABLE, describe());
-      }
-      return body;
-    }
-  }
-
-  private record SqlResponse(List<ResultTable> results, @Nullable SQLException error)
-      implements Attempt {
-    @Override
-    public boolean isRetryable() {
-      return error != null
-          && RETRYABLE_SQL_STATE.matcher(String.valueOf(error.getSQLState())).matches();
-    }
-
-    @Override
-    public boolean isRefusal() {
-      return error != null && String.valueOf(error.getSQLState()).startsWith("53");
-    }
-  }
 
   private final List<HttpEndpoint> httpEndpoints;
   private final Map<String, List<PostgresEndpoint>> postgresEndpointsByToken =
@@ -139,6 +75,7 @@ public final class LockstepTarget implements Target {
   private final List<URI> urls;
   private final TenantTokens tenantTokens;
   private final QueryProtocol protocol;
+  private final CommitFormat commitFormat;
   private final BufferAllocator allocator = new RootAllocator();
   private final String token;
   private final boolean followsPreferredNodes;
@@ -162,7 +99,24 @@ public final class LockstepTarget implements Target {
       String token,
       boolean followsPreferredNodes,
       QueryProtocol protocol) {
-    this(queryUrls, commitUrls, token, followsPreferredNodes, protocol, COMMIT_RETRY_TIMEOUT);
+    this(queryUrls, commitUrls, token, followsPreferredNodes, protocol, CommitFormat.JSON);
+  }
+
+  public LockstepTarget(
+      List<URI> queryUrls,
+      List<URI> commitUrls,
+      String token,
+      boolean followsPreferredNodes,
+      QueryProtocol protocol,
+      CommitFormat commitFormat) {
+    this(
+        queryUrls,
+        commitUrls,
+        token,
+        followsPreferredNodes,
+        protocol,
+        commitFormat,
+        COMMIT_RETRY_TIMEOUT);
   }
 
   LockstepTarget(
@@ -171,12 +125,14 @@ public final class LockstepTarget implements Target {
       String token,
       boolean followsPreferredNodes,
       QueryProtocol protocol,
+      CommitFormat commitFormat,
       Duration commitRetryTimeout) {
     checkArgument(!queryUrls.isEmpty() && !commitUrls.isEmpty(), "no node URL was given");
     this.token = token;
     this.commitRetryTimeout = commitRetryTimeout;
     this.followsPreferredNodes = followsPreferredNodes;
     this.protocol = protocol;
+    this.commitFormat = commitFormat;
     this.urls = Stream.concat(queryUrls.stream(), commitUrls.stream()).distinct().toList();
     this.httpEndpoints = urls.stream().map(HttpEndpoint::new).toList();
 
@@ -188,8 +144,11 @@ public final class LockstepTarget implements Target {
 
   @Override
   public String getName() {
-    return "lockstep (%s, %s)"
+    return "lockstep (%s%s, %s)"
         .formatted(
+            commitFormat == CommitFormat.JSON
+                ? ""
+                : commitFormat.name().toLowerCase(Locale.ROOT) + " commits, ",
             protocol.name().toLowerCase(Locale.ROOT),
             followsPreferredNodes ? "affinity" : "random nodes");
   }
@@ -202,11 +161,20 @@ public final class LockstepTarget implements Target {
   @Override
   public void createDataset(Dataset dataset) {
     sendCommit(
-            UUID.randomUUID().toString(), ByteSource.wrap(ApiJson.encodeDataset(dataset)), _ -> {})
+            UUID.randomUUID().toString(),
+            RequestBody.ofJson(ApiJson.encodeDataset(dataset)),
+            _ -> {})
         .getSuccessBody();
-    if (dataset.hasRowPolicy()) {
-      tenantTokens.createTokens(dataset.tenantCount());
+    switch (dataset.tenantAccess()) {
+      case SHARED_TOKEN -> {}
+      case TENANT_TOKEN -> tenantTokens.createTokens(dataset.tenantCount());
+      case TENANT_JWT -> tenantTokens.createIssuer();
     }
+  }
+
+  @Override
+  public boolean hasRowPolicies() {
+    return true;
   }
 
   @Override
@@ -215,7 +183,7 @@ public final class LockstepTarget implements Target {
     Response response =
         sendCommit(
             commit.key(),
-            ApiJson.encodeCommit(commit),
+            RequestBody.encodeCommit(commit, commitFormat),
             attempt -> isAnswered.compareAndSet(true, attempt.status() != 0));
     return switch (response.status()) {
       case 200 ->
@@ -250,7 +218,7 @@ public final class LockstepTarget implements Target {
                     queryNodes,
                     node -> node == excludedNode || node == failedNode));
     Integer tenant = statements.isEmpty() ? null : statements.getFirst().tokenTenant();
-    String pageToken = tenant == null ? token : tenantTokens.getSecret(tenant);
+    String pageToken = tenant == null ? token : tenantTokens.getSecret(dataset, tenant);
     return switch (protocol) {
       case JSON ->
           ApiJson.decodeQueryResult(
@@ -290,7 +258,7 @@ public final class LockstepTarget implements Target {
     String keyPrefix = datasetPrefix + "_shard_";
     sendCommit(
             keyPrefix + shardIndex,
-            ByteSource.wrap(
+            RequestBody.ofJson(
                 ApiJson.encodeSqlCommit(Stream.of("CREATE SCHEMA " + keyPrefix + shardIndex))),
             _ -> {})
         .getSuccessBody();
@@ -335,8 +303,9 @@ public final class LockstepTarget implements Target {
         .sendRequest(
             QUERY_PATH,
             addAuthorization(ACCEPT_ARROW, token),
-            ApiJson.encodeObject(
-                Map.of("sql", sql, "version", version, "timeout_ms", timeout.toMillis())),
+            RequestBody.ofJson(
+                ApiJson.encodeObject(
+                    Map.of("sql", sql, "version", version, "timeout_ms", timeout.toMillis()))),
             timeout,
             response -> {
               if (response.getCode() != 200) {
@@ -442,7 +411,7 @@ public final class LockstepTarget implements Target {
       Dataset dataset, Map<String, String> headers, byte[] body, RetryPolicy retries) {
     Response response =
         sendWithRetries(
-            retries, node -> sendOnce(node, QUERY_PATH, headers, ByteSource.wrap(body)));
+            retries, node -> sendOnce(node, QUERY_PATH, headers, RequestBody.ofJson(body)));
     if (followsPreferredNodes && !response.preferredNodesHeader().isEmpty()) {
       List<URI> preferredUrls =
           Splitter.on(',')
@@ -477,7 +446,7 @@ public final class LockstepTarget implements Target {
     return ApiJson.decodeObject(sendRead(COMMITS_PATH + "/" + key, new byte[0]));
   }
 
-  private Response sendCommit(String key, ByteSource body, Consumer<Response> attemptListener) {
+  private Response sendCommit(String key, RequestBody body, Consumer<Response> attemptListener) {
     return sendWithRetries(
         new RetryPolicy(
             commitRetryTimeout, true, failedNode -> chooseNode(commitNodes, failedNode)),
@@ -509,7 +478,8 @@ public final class LockstepTarget implements Target {
     return sendWithRetries(
             new RetryPolicy(
                 QUERY_RETRY_TIMEOUT, true, failedNode -> chooseNode(queryNodes, failedNode)),
-            node -> sendOnce(node, path, addAuthorization(Map.of(), token), ByteSource.wrap(body)))
+            node ->
+                sendOnce(node, path, addAuthorization(Map.of(), token), RequestBody.ofJson(body)))
         .getSuccessBody();
   }
 
@@ -542,13 +512,17 @@ public final class LockstepTarget implements Target {
     }
   }
 
-  private Response sendOnce(int node, String path, Map<String, String> headers, ByteSource body) {
+  private Response sendOnce(int node, String path, Map<String, String> headers, RequestBody body) {
     nodes.recordRequestStart(node);
     try {
       return httpEndpoints
           .get(node)
           .sendRequest(
-              path, headers, body, ATTEMPT_TIMEOUT, response -> readResponse(response, node));
+              path,
+              headers,
+              body,
+              ATTEMPT_TIMEOUT,
+              response -> Response.readResponse(response, node));
     } catch (IOException e) {
       nodes.suspendNode(node);
       return new Response(
@@ -565,7 +539,7 @@ public final class LockstepTarget implements Target {
           .sendRequest(
               "/ready",
               Map.of(),
-              new byte[0],
+              RequestBody.EMPTY,
               READINESS_TIMEOUT,
               response -> response.getCode() == 200);
     } catch (IOException _) {
@@ -577,21 +551,5 @@ public final class LockstepTarget implements Target {
     Map<String, String> allHeaders = new HashMap<>(headers);
     allHeaders.put("Authorization", "Bearer " + token);
     return allHeaders;
-  }
-
-  private static Response readResponse(ClassicHttpResponse response, int node) throws IOException {
-    String retryAfter = response.getCode() == 429 ? getHeader(response, "Retry-After") : "";
-    return new Response(
-        response.getCode(),
-        response.getEntity() == null ? new byte[0] : EntityUtils.toByteArray(response.getEntity()),
-        node,
-        getHeader(response, "Lockstep-Version"),
-        getHeader(response, "Lockstep-Preferred-Nodes"),
-        retryAfter.isEmpty() ? Duration.ZERO : Duration.ofSeconds(Long.parseLong(retryAfter)));
-  }
-
-  private static String getHeader(ClassicHttpResponse response, String name) {
-    Header header = response.getFirstHeader(name);
-    return header == null ? "" : header.getValue();
   }
 }

@@ -70,7 +70,7 @@ public final class NodeClient implements AutoCloseable {
       return http.sendRequest(
           path,
           Map.of("Authorization", "Bearer " + token),
-          body,
+          RequestBody.ofJson(body),
           TIMEOUT,
           response -> {
             byte[] content =

@@ -59,7 +59,7 @@ record PostgresTables(boolean isAppendOnly, boolean readsWholeDatasets) {
         .formatted(
             table.getQualifiedName(),
             shape.getColumn(Row.Field.TIME).name(),
-            formatNames(shape.getKeyColumns()));
+            formatNames(shape.keyColumns()));
   }
 
   /**
@@ -127,7 +127,7 @@ record PostgresTables(boolean isAppendOnly, boolean readsWholeDatasets) {
           Stream.of(Row.Field.TENANT, Row.Field.TIME, Row.Field.MEMBER)
               .map(shape::getColumn)
               .toList();
-      case SESSION, DIMENSION -> shape.getKeyColumns();
+      case SESSION, DIMENSION -> shape.keyColumns();
     };
   }
 

@@ -20,6 +20,8 @@ public interface Probe {
 
   String COMPACTED_BYTES_WRITTEN = "compacted_bytes_written_total";
   String STORE_REQUESTS = "store_requests_total";
+  String STORE_BYTES_READ = "store_bytes_read_total";
+  String STORE_STORED_BYTES = "store_stored_bytes";
   String CPU_SECONDS = "cpu_seconds_total";
 
   /** Returns the current value of each series. Throws if the source is down. */

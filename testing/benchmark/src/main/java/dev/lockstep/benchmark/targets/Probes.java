@@ -127,9 +127,9 @@ public final class Probes {
               (method, count) ->
                   values.put(Probe.formatSeries(Probe.STORE_REQUESTS, method), count.asDouble()));
       values.put(Probe.STORE_BYTES_WRITTEN, stats.path("bytes_written").asDouble());
-      values.put("store_bytes_read_total", stats.path("bytes_read").asDouble());
+      values.put(Probe.STORE_BYTES_READ, stats.path("bytes_read").asDouble());
       values.put("store_object_count", stats.path("object_count").asDouble());
-      values.put("store_stored_bytes", stats.path("stored_bytes").asDouble());
+      values.put(Probe.STORE_STORED_BYTES, stats.path("stored_bytes").asDouble());
       return values;
     };
   }

@@ -45,6 +45,11 @@ public interface Target extends AutoCloseable {
     return false;
   }
 
+  /** Returns whether the target has row policies and materialized views. */
+  default boolean hasRowPolicies() {
+    return false;
+  }
+
   void createDataset(Dataset dataset);
 
   /** Does what an operator would do after a bulk load. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.lockstep.benchmark.data.Dataset;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
@@ -19,8 +20,11 @@ import java.util.concurrent.Executors;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The tokens with the claim {@code tenant}, which all datasets of a run share. Thread-safe. */
+/**
+ * The tokens or JWTs with the claim {@code tenant}, which all datasets of a run share. Thread-safe.
+ */
 final class TenantTokens {
   private static final int CONCURRENT_REQUEST_COUNT = 32;
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -30,6 +34,8 @@ final class TenantTokens {
   private final Supplier<URI> nodeUrls;
   private final String adminToken;
   private final Map<Integer, Token> tokensByTenant = new ConcurrentHashMap<>();
+
+  private volatile @Nullable TenantJwts jwts;
 
   TenantTokens(Supplier<URI> nodeUrls, String adminToken) {
     this.nodeUrls = nodeUrls;
@@ -61,14 +67,36 @@ final class TenantTokens {
         });
   }
 
+  /** Registers the issuer of this run's JWTs, unless that has been done. */
+  synchronized void createIssuer() {
+    if (jwts == null) {
+      TenantJwts issuer = new TenantJwts();
+      sendSingleRequest(
+          HttpRequest.newBuilder(nodeUrls.get().resolve("/v1/issuers"))
+              .POST(HttpRequest.BodyPublishers.ofByteArray(issuer.encodeIssuer())));
+      jwts = issuer;
+    }
+  }
+
   /** Returns the admin token if this target has created none, as for a {@link StubServer}. */
-  String getSecret(int tenant) {
+  String getSecret(Dataset dataset, int tenant) {
+    TenantJwts issuer = jwts;
+    if (issuer != null) {
+      return issuer.getJwt(dataset.getTenantId(tenant).toString());
+    }
     return tokensByTenant.isEmpty()
         ? adminToken
         : requireNonNull(tokensByTenant.get(tenant)).secret();
   }
 
   synchronized void revokeTokens() {
+    TenantJwts issuer = jwts;
+    if (issuer != null) {
+      jwts = null;
+      sendSingleRequest(
+          HttpRequest.newBuilder(nodeUrls.get().resolve("/v1/issuers/" + issuer.getIssuerName()))
+              .DELETE());
+    }
     if (tokensByTenant.isEmpty()) {
       return;
     }
@@ -82,8 +110,18 @@ final class TenantTokens {
         });
   }
 
+  private void sendSingleRequest(HttpRequest.Builder builder) {
+    try (HttpClient client = createClient()) {
+      var _ = sendRequest(client, builder);
+    }
+  }
+
+  private static HttpClient createClient() {
+    return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  }
+
   private static void runForTenants(IntStream tenants, ObjIntConsumer<HttpClient> task) {
-    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    try (HttpClient client = createClient();
         ExecutorService executor =
             Executors.newFixedThreadPool(CONCURRENT_REQUEST_COUNT, Thread.ofVirtual().factory())) {
       tenants

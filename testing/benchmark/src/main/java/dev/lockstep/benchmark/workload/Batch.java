@@ -7,8 +7,8 @@ import dev.lockstep.benchmark.data.TableSpec;
 import java.util.List;
 
 /**
- * The input of one commit. Its rollup rows are missing, because they depend on what the writer
- * reads; a rerun after a conflict uses the same batch.
+ * The input of one commit. Rollup rows are missing, because they depend on what the writer reads; a
+ * rerun after a conflict uses the same batch.
  */
 public sealed interface Batch {
   /** Returns the tenants and the periods whose rollup rows the batch changes. */
@@ -25,6 +25,9 @@ public sealed interface Batch {
       rollupTables = rollupTables.stream().filter(table -> !table.isView()).toList();
     }
   }
+
+  /** Operations that change no rollup table. {@code scope} may name only some of their tenants. */
+  record Complete(Scope scope, List<Operation> operations) implements Batch {}
 
   /** The deletion of a tenant from all tables except dimensions. */
   record Erasure(Scope scope) implements Batch {}

@@ -1,5 +1,6 @@
 package dev.lockstep.benchmark.workload;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.benchmark.data.Dataset;
 import dev.lockstep.benchmark.data.Operation;
 import dev.lockstep.benchmark.data.Row;
@@ -7,6 +8,7 @@ import dev.lockstep.benchmark.data.Scope;
 import dev.lockstep.benchmark.data.TableKind;
 import dev.lockstep.benchmark.data.TableSpec;
 import dev.lockstep.benchmark.data.Timeline;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,8 +16,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Draws the batches of one dataset. Thread-safe.
@@ -23,11 +27,15 @@ import java.util.stream.IntStream;
  * <p>Tenants are dealt to writers in turn, as a hash partitioner would, so the minimum and maximum
  * keys of concurrent batches overlap although their keys do not.
  */
-public final class BatchGenerator {
+public final class BatchGenerator implements BatchSource {
   private static final int MAX_AMOUNT = 10_000;
   private static final int GROUP_COUNT = 8;
   private static final long BATCH_TIME_SPAN = TimeUnit.SECONDS.toMicros(2);
   private static final int INITIAL_FACTS_PER_TENANT = 120;
+  private static final int MAX_PRELOAD_ROWS_PER_COMMIT = 20_000;
+  private static final long HISTORY_STREAM = -1;
+  private static final long INITIAL_BATCH_STREAM = -2;
+  private static final long WINDOW_STREAM = -4;
 
   private final WorkloadSettings settings;
   private final Dataset dataset;
@@ -41,7 +49,7 @@ public final class BatchGenerator {
     this.memberPopularity = new Zipf(TableKind.FACT.getMemberCount(), settings.skew());
   }
 
-  /** Returns the batch that {@code writer} commits at event time {@code now}. */
+  @Override
   public Batch drawBatch(int writer, long now, RandomGenerator random) {
     if (!settings.isAppendOnly() && random.nextDouble() < settings.deleteFraction()) {
       return new Batch.Erasure(Scope.ofTenant(getTenant(writer, settings.tenantsPerWriter() - 1)));
@@ -82,6 +90,60 @@ public final class BatchGenerator {
         facts,
         rollupTables,
         operations);
+  }
+
+  @Override
+  public List<Round> planPreload(Duration window, Duration commitInterval) {
+    List<Round> rounds = new ArrayList<>();
+    for (int daysAgo = settings.historyDayCount(); daysAgo > 0; daysAgo--) {
+      rounds.add(planHistory(Timeline.HISTORY_END - daysAgo * Timeline.DAY));
+    }
+    rounds.add(
+        Round.ofWriters(
+            dataset,
+            /* hasBaseVersion= */ false,
+            writer ->
+                drawInitialBatch(
+                    writer, settings.createRandom(INITIAL_BATCH_STREAM, dataset.index(), writer))));
+    long intervalMicros = TimeUnit.MICROSECONDS.convert(commitInterval);
+    List<Long> commitTimes =
+        LongStream.range(-window.dividedBy(commitInterval), 0)
+            .mapToObj(index -> Timeline.RUN_START + index * intervalMicros)
+            .toList();
+    for (List<Long> times :
+        Lists.partition(
+            commitTimes, Math.max(1, MAX_PRELOAD_ROWS_PER_COMMIT / settings.rowsPerCommit()))) {
+      rounds.add(
+          Round.ofWriters(
+              dataset,
+              /* hasBaseVersion= */ true,
+              writer ->
+                  drawCombinedBatch(
+                      writer,
+                      times,
+                      settings.createRandom(
+                          WINDOW_STREAM, dataset.index(), writer, times.getFirst()))));
+    }
+    return rounds;
+  }
+
+  /** A dataset's share of the history is its share of the writers. */
+  private Round planHistory(long day) {
+    long rowCount =
+        Math.ceilDiv(
+            settings.historyRowCount() * dataset.writerCount(),
+            (long) settings.writerCount() * settings.historyDayCount());
+    long commitCount = Math.ceilDiv(rowCount, MAX_PRELOAD_ROWS_PER_COMMIT);
+    List<Supplier<Batch>> batches = new ArrayList<>();
+    for (long index = 0; index < commitCount; index++) {
+      RandomGenerator random = settings.createRandom(HISTORY_STREAM, dataset.index(), day, index);
+      batches.add(
+          () ->
+              new Batch.Complete(
+                  new Scope(List.of(), day, day + Timeline.DAY),
+                  List.of(drawHistory(day, (int) (rowCount / commitCount), random))));
+    }
+    return new Round(/* hasBaseVersion= */ false, batches);
   }
 
   /** Returns the batch that fills the keyed tables and the last hour of the rollups of a writer. */

@@ -75,6 +75,7 @@ public final class CommitPlanner {
     Map<Key, Totals> deltas = new TreeMap<>(Key.ORDER);
     List<Operation> operations = new ArrayList<>();
     switch (batch) {
+      case Batch.Complete complete -> operations.addAll(complete.operations());
       case Batch.Erasure _ -> {
         getTotals(scope)
             .forEach(

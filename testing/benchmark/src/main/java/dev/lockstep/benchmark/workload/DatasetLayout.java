@@ -44,10 +44,10 @@ public final class DatasetLayout {
           new Dataset(
               index,
               name,
-              settings.workload().replaceRollups(tables),
+              settings.workload().adaptTables(index, tables),
               writerCount,
               writerCount * settings.tenantsPerWriter(),
-              settings.workload().hasRowPolicy()));
+              settings.workload().getTenantAccess()));
     }
     return datasets;
   }

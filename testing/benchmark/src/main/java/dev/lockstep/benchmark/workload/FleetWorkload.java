@@ -177,7 +177,14 @@ public final class FleetWorkload implements TenantWorkload {
   }
 
   private static Statement createStatement(String sql, Scope scope, List<Statement.Scan> scans) {
-    long customer = scope.tenants().getFirst();
+    Object customer =
+        scans
+            .getFirst()
+            .table()
+            .shape()
+            .getColumn(TENANT)
+            .encoder()
+            .apply(scope.tenants().getFirst());
     return new Statement(
         sql,
         List.of(

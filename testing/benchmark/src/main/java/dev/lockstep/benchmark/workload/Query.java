@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A page of statements, with the function that computes its expected results from the model. */
@@ -31,9 +32,14 @@ public record Query(List<Statement> statements, Function<DatasetModel, List<Resu
 
   /** Returns a page that totals all rows of each of {@code tables} by tenant. */
   public static Query createAudit(Dataset dataset, List<TableSpec> tables) {
+    return createAudit(tables, IntStream.range(0, dataset.tenantCount()).boxed().toList());
+  }
+
+  /** Returns the same page for a token that reads only {@code tenants}. */
+  static Query createAudit(List<TableSpec> tables, List<Integer> tenants) {
     return new Query(
         tables.stream().map(Query::createAuditStatement).toList(),
-        model -> tables.stream().map(table -> computeAudit(model, dataset, table)).toList());
+        model -> tables.stream().map(table -> computeAudit(model, tenants, table)).toList());
   }
 
   /** Returns the number of rows in the tenants and time ranges that the statements select. */
@@ -77,11 +83,12 @@ public record Query(List<Statement> statements, Function<DatasetModel, List<Resu
     return new Statement(sql, List.of(), List.of(new Statement.Scan(table, null)));
   }
 
-  private static ResultTable computeAudit(DatasetModel model, Dataset dataset, TableSpec table) {
+  private static ResultTable computeAudit(
+      DatasetModel model, List<Integer> tenants, TableSpec table) {
     Column tenantColumn = table.shape().getColumn(Row.Field.TENANT);
     Column amountColumn = table.shape().getColumn(Row.Field.AMOUNT);
     List<List<Object>> rows = new ArrayList<>();
-    for (int tenant = 0; tenant < dataset.tenantCount(); tenant++) {
+    for (int tenant : tenants) {
       Totals totals = Cell.sumAll(model.listCells(table, Scope.ofTenant(tenant)));
       if (totals.count() > 0) {
         rows.add(

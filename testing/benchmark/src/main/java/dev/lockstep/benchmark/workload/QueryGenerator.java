@@ -40,12 +40,15 @@ public final class QueryGenerator {
 
   /** Returns an audit of a few small tables, including those that no dashboard reads. */
   public Query drawSpotCheck(RandomGenerator random) {
-    return Query.createAudit(
-        dataset,
-        random
-            .ints(TABLES_PER_SPOT_CHECK, 0, smallTables.size())
-            .distinct()
-            .mapToObj(smallTables::get)
-            .toList());
+    return settings
+        .workload()
+        .createSpotCheck(
+            dataset,
+            random
+                .ints(TABLES_PER_SPOT_CHECK, 0, smallTables.size())
+                .distinct()
+                .mapToObj(smallTables::get)
+                .toList(),
+            random);
   }
 }

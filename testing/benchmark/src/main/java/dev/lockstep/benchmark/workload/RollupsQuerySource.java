@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  */
 final class RollupsQuerySource implements Workload.QuerySource {
   static final int MAX_REPORT_DAYS = 90;
-  private static final int MIN_REPORT_DAYS = 7;
+  static final int MIN_REPORT_DAYS = 7;
 
   private final TenantQuerySource fleetQueries;
   private final Dataset dataset;
@@ -52,14 +52,14 @@ final class RollupsQuerySource implements Workload.QuerySource {
     if (percentile < 5) {
       return new NamedQuery(
           "fleet_report",
-          createDailyReport(Scope.ofWindow(allTenants, now, Timeline.DAY, dayCount)));
+          createDailyReport(dataset, Scope.ofWindow(allTenants, now, Timeline.DAY, dayCount)));
     }
     Scope days = Scope.ofWindow(List.of(tenant), now, Timeline.DAY, dayCount);
     NamedQuery drawn;
     if (percentile < 15) {
-      drawn = new NamedQuery("tenant_report", createDailyReport(days));
+      drawn = new NamedQuery("tenant_report", createDailyReport(dataset, days));
     } else if (percentile < 20) {
-      drawn = new NamedQuery("depot_report", createDepotReport(days));
+      drawn = new NamedQuery("depot_report", createDepotReport(dataset, days));
     } else if (percentile < 30) {
       drawn = new NamedQuery("positions", createPositionsQuery(Scope.ofTenant(tenant)));
     } else {
@@ -68,7 +68,8 @@ final class RollupsQuerySource implements Workload.QuerySource {
     return new NamedQuery(drawn.name(), drawn.query().withTenantToken(tenant));
   }
 
-  private Query createDailyReport(Scope scope) {
+  static Query createDailyReport(Dataset dataset, Scope scope) {
+    TableSpec facts = dataset.getFactTable();
     String sql =
         """
         SELECT day, sum(event_count), sum(distance_m) FROM %s.%s
@@ -85,7 +86,8 @@ final class RollupsQuerySource implements Workload.QuerySource {
   }
 
   /** Names the base table, so the engine has to choose a view. */
-  private Query createDepotReport(Scope scope) {
+  static Query createDepotReport(Dataset dataset, Scope scope) {
+    TableSpec facts = dataset.getFactTable();
     String sql =
         """
         SELECT v.depot_id, count(*), sum(e.distance_m)

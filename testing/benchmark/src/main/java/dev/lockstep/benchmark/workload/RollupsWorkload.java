@@ -7,6 +7,7 @@ import dev.lockstep.benchmark.data.Scope;
 import dev.lockstep.benchmark.data.TableKind;
 import dev.lockstep.benchmark.data.TableShape;
 import dev.lockstep.benchmark.data.TableSpec;
+import dev.lockstep.benchmark.data.TenantAccess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -64,8 +65,8 @@ public final class RollupsWorkload implements Workload {
   }
 
   @Override
-  public boolean hasRowPolicy() {
-    return true;
+  public TenantAccess getTenantAccess() {
+    return TenantAccess.TENANT_TOKEN;
   }
 
   /** A position is a function of its time, so that the model can check the latest one. */
@@ -97,7 +98,7 @@ public final class RollupsWorkload implements Workload {
   }
 
   @Override
-  public List<TableSpec> replaceRollups(List<TableSpec> tables) {
+  public List<TableSpec> adaptTables(int datasetIndex, List<TableSpec> tables) {
     List<TableSpec> relations = new ArrayList<>();
     TableSpec facts = tables.getFirst();
     int viewCount = 0;

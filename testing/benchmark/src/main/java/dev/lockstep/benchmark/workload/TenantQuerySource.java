@@ -56,8 +56,7 @@ final class TenantQuerySource implements Workload.QuerySource {
     throw new IllegalStateException("the percentages of the query classes sum to less than 100");
   }
 
-  private Query drawQueryOfClass(
-      QueryClass queryClass, int tenant, long now, RandomGenerator random) {
+  Query drawQueryOfClass(QueryClass queryClass, int tenant, long now, RandomGenerator random) {
 
     return switch (queryClass) {
       case PANEL ->

@@ -5,6 +5,9 @@ import dev.lockstep.benchmark.data.Scope;
 import dev.lockstep.benchmark.data.TableKind;
 import dev.lockstep.benchmark.data.TableShape;
 import dev.lockstep.benchmark.data.TableSpec;
+import dev.lockstep.benchmark.data.TenantAccess;
+import dev.lockstep.benchmark.model.DatasetModel;
+import dev.lockstep.benchmark.model.PartitionModel;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -16,6 +19,10 @@ public interface Workload {
     NamedQuery drawQuery(long now, RandomGenerator random);
   }
 
+  /** The {@link WorkloadSettings} of the same names, at scale 1. */
+  record Sizes(
+      int rowsPerCommit, int tenantsPerWriter, long historyRowCount, double deleteFraction) {}
+
   /** Returns the exponent of the Zipf distributions over datasets, tenants and members. */
   double getDefaultSkew();
 
@@ -23,15 +30,32 @@ public interface Workload {
     return 30;
   }
 
-  default boolean hasRowPolicy() {
-    return false;
+  default Sizes getDefaultSizes() {
+    return new Sizes(1_000, 10, 10_000_000, 0.001);
+  }
+
+  default TenantAccess getTenantAccess() {
+    return TenantAccess.SHARED_TOKEN;
   }
 
   TableShape getShape(TableKind kind);
 
   /** Returns a dataset's {@code tables}, with the materialized views that replace any rollups. */
-  default List<TableSpec> replaceRollups(List<TableSpec> tables) {
+  default List<TableSpec> adaptTables(int datasetIndex, List<TableSpec> tables) {
     return tables;
+  }
+
+  default DatasetModel createModel(WorkloadSettings settings, Dataset dataset) {
+    return new PartitionModel(dataset);
+  }
+
+  default BatchSource createBatchSource(WorkloadSettings settings, Dataset dataset) {
+    return new BatchGenerator(settings, dataset);
+  }
+
+  /** Returns an audit of {@code tables} that runs beside the dashboards. */
+  default Query createSpotCheck(Dataset dataset, List<TableSpec> tables, RandomGenerator random) {
+    return Query.createAudit(dataset, tables);
   }
 
   /**

@@ -24,7 +24,8 @@ class HistoryCheckerTest {
       DatasetLayout.createDatasets(TestSettings.createWorkload(new FleetWorkload(), false))
           .getFirst();
   private final Findings findings = new Findings(_ -> {});
-  private final HistoryChecker checker = new HistoryChecker(dataset, findings, Runnable::run);
+  private final HistoryChecker checker =
+      new HistoryChecker(dataset, new PartitionModel(dataset), findings, Runnable::run);
   private final List<Long> amountsRead = new ArrayList<>();
 
   @Test

@@ -97,7 +97,13 @@ class LockstepTargetTest {
 
     try (LockstepTarget target =
         new LockstepTarget(
-            queryUrls, commitUrls, "token", true, QueryProtocol.JSON, Duration.ZERO)) {
+            queryUrls,
+            commitUrls,
+            "token",
+            true,
+            QueryProtocol.JSON,
+            CommitFormat.JSON,
+            Duration.ZERO)) {
       CommitOutcome outcome =
           target.commit(new Commit("key-1", dataset, OptionalLong.empty(), List.of(), List.of()));
 

@@ -86,7 +86,7 @@ class DashboardsWorkloadTest {
               "recent", generator.drawCombinedBatch(writer, times, random), OptionalLong.empty()));
     }
     target.createDataset(dataset);
-    DatasetModel model = new DatasetModel(dataset);
+    DatasetModel model = settings.workload().createModel(settings, dataset);
     commits.forEach(
         commit ->
             model.applyCommit(commit, ((CommitOutcome.Committed) target.commit(commit)).version()));
