@@ -77,7 +77,7 @@ final class ConnectValues {
     return bytes;
   }
 
-  private static String getLogicalName(@Nullable Schema schema) {
+  static String getLogicalName(@Nullable Schema schema) {
     return schema == null || schema.name() == null ? "" : schema.name();
   }
 
@@ -96,7 +96,8 @@ final class ConnectValues {
       output.writeNull();
       return;
     }
-    Object value = normalizeValue(schema, connectValue);
+    Object value =
+        normalizeValue(schema, DebeziumValues.convertValue(column, schema, connectValue));
     String type = column.type();
     if (isNonFinite(value) && !type.equals("DOUBLE") && !type.equals("FLOAT")) {
       // JSON has only text for it, which the column would store or parse.
@@ -229,6 +230,10 @@ final class ConnectValues {
 
   /** Returns the type of a new column. It is wide enough for a field whose schema widens later. */
   static String inferColumnType(@Nullable Schema schema, Object connectValue) {
+    String debeziumType = DebeziumValues.findColumnType(schema);
+    if (debeziumType != null) {
+      return debeziumType;
+    }
     Object value = normalizeValue(schema, connectValue);
     if (value instanceof BigDecimal decimal) {
       return "DECIMAL(38," + Math.max(0, decimal.scale()) + ")";

@@ -36,7 +36,9 @@ final class KeyValues {
   /** Throws {@link DataException} unless {@code column} holds the value exactly. */
   static Object convertValue(
       TargetTable.Column column, @Nullable Schema schema, Object connectValue) {
-    Object value = ConnectValues.normalizeValue(schema, connectValue);
+    Object value =
+        ConnectValues.normalizeValue(
+            schema, DebeziumValues.convertValue(column, schema, connectValue));
     try {
       return switch (column.type()) {
         case "SMALLINT", "INTEGER", "BIGINT" ->

@@ -12,6 +12,7 @@ import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,25 +43,27 @@ public record InputOptions(
     int skipLines,
     UnknownColumns unknownColumns,
     boolean loadsHeaderLikeRows,
-    @Nullable ZoneId partitionTimeZone) {
-  public static final InputOptions DEFAULT =
-      new InputOptions(
-          null, null, null, null, UTF_8, null, null, null, 0, UnknownColumns.ERROR, false, null);
+    @Nullable ZoneId partitionTimeZone,
+    TimeOptions times) {
+  public static final InputOptions DEFAULT = fromTimes(TimeOptions.DEFAULT);
 
   private static final List<String> NAMES =
-      List.of(
-          "delimiter",
-          "decimal_separator",
-          "date_order",
-          "null_value",
-          "encoding",
-          "escape",
-          "columns",
-          "empty_rows",
-          "skip_lines",
-          "unknown_columns",
-          "header_like_rows",
-          "partition_time_zone");
+      Stream.concat(
+              Stream.of(
+                  "delimiter",
+                  "decimal_separator",
+                  "date_order",
+                  "null_value",
+                  "encoding",
+                  "escape",
+                  "columns",
+                  "empty_rows",
+                  "skip_lines",
+                  "unknown_columns",
+                  "header_like_rows",
+                  "partition_time_zone"),
+              TimeOptions.NAMES.stream())
+          .toList();
 
   /** The order of day and month in a date that ends with the year. */
   public enum DateOrder {
@@ -93,6 +96,24 @@ public record InputOptions(
         "decimal_separator must be '.' or ','");
   }
 
+  /** Returns the default options, but for {@code times}. */
+  public static InputOptions fromTimes(TimeOptions times) {
+    return new InputOptions(
+        null,
+        null,
+        null,
+        null,
+        UTF_8,
+        null,
+        null,
+        null,
+        0,
+        UnknownColumns.ERROR,
+        false,
+        null,
+        times);
+  }
+
   /** Parses options under the names that the HTTP API and the CLI use. */
   public static InputOptions parse(Map<String, String> options) {
     try {
@@ -109,7 +130,8 @@ public record InputOptions(
           parseSkipLines(options.getOrDefault("skip_lines", "0")),
           parseUnknownColumns(options.getOrDefault("unknown_columns", "error")),
           parseHeaderLikeRows(options.getOrDefault("header_like_rows", "error")),
-          parseTimeZone(options.get("partition_time_zone")));
+          parseTimeZone(options.get("partition_time_zone")),
+          TimeOptions.parse(options));
     } catch (IllegalArgumentException | DateTimeException e) {
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST,
@@ -172,6 +194,11 @@ public record InputOptions(
     return Charset.forName(name);
   }
 
+  /** Returns whether all options other than {@link #times} have their defaults. */
+  public boolean setsOnlyTimes() {
+    return equals(fromTimes(times));
+  }
+
   public boolean ignoresUnknownColumns() {
     return unknownColumns == UnknownColumns.IGNORE;
   }
@@ -193,7 +220,8 @@ public record InputOptions(
         skipLines,
         unknownColumns,
         loadsHeaderLikeRows,
-        partitionTimeZone);
+        partitionTimeZone,
+        times);
   }
 
   /**
@@ -211,6 +239,7 @@ public record InputOptions(
         + (skipLines == 0 ? "" : "skipLines=" + skipLines)
         + (unknownColumns == UnknownColumns.ERROR ? "" : "unknownColumns=" + unknownColumns)
         + (loadsHeaderLikeRows ? "loadsHeaderLikeRows" : "")
-        + (partitionTimeZone == null ? "" : "partitionTimeZone=" + partitionTimeZone);
+        + (partitionTimeZone == null ? "" : "partitionTimeZone=" + partitionTimeZone)
+        + times.toFingerprintText();
   }
 }

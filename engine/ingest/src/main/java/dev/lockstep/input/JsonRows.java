@@ -9,7 +9,6 @@ import dev.lockstep.input.json.JsonBatch;
 import dev.lockstep.input.json.JsonRowParser;
 import dev.lockstep.input.value.InputFailures;
 import dev.lockstep.parquet.InvalidInputException;
-import dev.lockstep.staging.RowSource;
 import java.io.IOException;
 
 /** Reads the {@code rows} array of a commit request. */
@@ -24,7 +23,7 @@ public final class JsonRows {
    *
    * @throws IOException if the JSON is malformed
    */
-  public static RowSource read(JsonParser parser) throws IOException {
+  public static JsonBatch read(JsonParser parser) throws IOException {
     if (parser.currentToken() != JsonToken.START_ARRAY) {
       throw new LockstepException(ErrorCode.INVALID_REQUEST, "rows must be an array of objects");
     }
@@ -41,10 +40,10 @@ public final class JsonRows {
   }
 
   /** Parses the text of a JSON array of objects. */
-  public static RowSource parse(String json) {
+  public static JsonBatch parse(String json) {
     try (JsonParser parser = FACTORY.createParser(json)) {
       parser.nextToken();
-      RowSource rows = read(parser);
+      JsonBatch rows = read(parser);
       if (parser.nextToken() != null) {
         throw new InvalidInputException("unexpected text after the array of rows");
       }

@@ -25,9 +25,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemoryRows implements RowSource {
   private final Iterable<NamedRow> rows;
+  private final InputOptions options;
 
   public MemoryRows(Iterable<NamedRow> rows) {
+    this(rows, InputOptions.DEFAULT);
+  }
+
+  /** The fingerprint omits {@code options}, so the caller must add them. */
+  public MemoryRows(Iterable<NamedRow> rows, InputOptions options) {
     this.rows = rows;
+    this.options = options;
   }
 
   /** Wraps rows that map column names to values. Omitted columns are NULL. */
@@ -80,7 +87,7 @@ public final class MemoryRows implements RowSource {
 
   @Override
   public RowReader openReader(TableSchema schema) {
-    return new NamedRowReader(schema, InputOptions.DEFAULT) {
+    return new NamedRowReader(schema, options) {
       private final Iterator<NamedRow> iterator = rows.iterator();
       private long rowCount;
 
@@ -123,7 +130,7 @@ public final class MemoryRows implements RowSource {
               fingerprint.addRow(row);
               return row;
             });
-    T result = consumer.apply(new MemoryRows(hashedRows));
+    T result = consumer.apply(new MemoryRows(hashedRows, options));
     fingerprint.finish();
     return result;
   }

@@ -37,6 +37,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import org.apache.arrow.memory.BufferAllocator;
@@ -49,11 +50,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares what the columnar path stages from large files with what DuckDB reads from them. */
 class ColumnarLoadTest {
   private static final String ARROW = "arrow";
+  private static final String JSON = "FORMAT json";
   private static final TableSchema SCHEMA =
       TestInput.createSchema(
           "id BIGINT",
@@ -123,6 +126,40 @@ class ColumnarLoadTest {
         .singleElement()
         .extracting(staged -> staged.file().bounds())
         .isEqualTo(stager.stageRows(SCHEMA, new RowsOnly(source)).getFirst().file().bounds());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    ARROW + ", 3000",
+    ARROW + ", 130000",
+    "COMPRESSION zstd, 3000",
+    "COMPRESSION zstd, 130000",
+    JSON + ", 3000",
+    JSON + ", 130000"
+  })
+  void appliesTimeOptionsOnEveryPath(String format, int rowCount) throws Exception {
+    String times =
+        "(SELECT if(i % 9 > 0, TIMESTAMP '2027-01-07' + to_seconds(i), NULL) AS t FROM range("
+            + rowCount
+            + ") r(i))";
+    Path file =
+        writeFile(
+            "SELECT t AS local, t AS plain, t AT TIME ZONE 'UTC' AS zoned, epoch_ms(t) AS counted FROM "
+                + times,
+            format);
+    TableSchema schema =
+        TestInput.createSchema(
+            "local TIMESTAMPTZ", "plain TIMESTAMP", "zoned TIMESTAMPTZ", "counted TIMESTAMP");
+    RowSource source =
+        InputFiles.open(
+            file,
+            InputFormat.fromFileName(file.toString()),
+            "part",
+            InputOptions.parse(Map.of("time_zone", "America/Chicago", "epoch_unit", "ms")));
+
+    assertStagedRows(
+        stager.stageRows(schema, source),
+        "SELECT t AT TIME ZONE 'America/Chicago', t, t AT TIME ZONE 'UTC', t FROM " + times);
   }
 
   @Test
@@ -263,7 +300,7 @@ class ColumnarLoadTest {
 
   private Path writeFile(String query, String format) throws SQLException, IOException {
     if (!format.equals(ARROW)) {
-      Path file = directory.resolve("input.parquet");
+      Path file = directory.resolve(format.equals(JSON) ? "input.ndjson" : "input.parquet");
       duckDb.execute("COPY (%s) TO '%s' (%s)".formatted(query, file, format));
       return file;
     }

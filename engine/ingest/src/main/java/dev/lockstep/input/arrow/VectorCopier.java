@@ -65,7 +65,7 @@ final class VectorCopier {
     ByteValues byteValues = source.findByteValues(vectorIndex);
     boolean copiesBytes =
         byteValues != null && kind == (byteValues.isText() ? TypeKind.VARCHAR : TypeKind.BLOB);
-    boolean copiesWords = ArrowCursor.storesValues(vector) && hasWords();
+    boolean copiesWords = ArrowCursor.storesValues(vector) && hasWords() && !hasLocalTimes();
     while (getNextRow() < end && target.getWritableRowCount() > 0) {
       int start = getNextRow();
       int blockEnd = Math.min(end, start + BLOCK_ROW_COUNT);
@@ -82,6 +82,12 @@ final class VectorCopier {
 
   private int getNextRow() {
     return target.getRowCount() - rowOffset;
+  }
+
+  private boolean hasLocalTimes() {
+    return converter.appliesTimeZone(target.getColumn())
+        && vector.getField().getType() instanceof ArrowType.Timestamp timestamp
+        && timestamp.getTimezone() == null;
   }
 
   private boolean hasWords() {

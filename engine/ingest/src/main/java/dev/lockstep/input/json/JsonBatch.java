@@ -1,9 +1,13 @@
 package dev.lockstep.input.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.MemoryRows;
+import dev.lockstep.input.TimeOptions;
 import dev.lockstep.input.reader.NamedRow;
 import dev.lockstep.input.reader.RowFingerprint;
 import dev.lockstep.parquet.write.ColumnReader;
@@ -19,9 +23,24 @@ import org.jspecify.annotations.Nullable;
 
 /** The JSON rows of one operation, held in memory until the schema of their table is known. */
 public final class JsonBatch implements RowSource {
-
-  private final List<JsonPage> pages = new ArrayList<>();
+  private final List<JsonPage> pages;
+  private final InputOptions options;
   private int rowCount;
+
+  public JsonBatch() {
+    this(new ArrayList<>(), InputOptions.DEFAULT, 0);
+  }
+
+  private JsonBatch(List<JsonPage> pages, InputOptions options, int rowCount) {
+    this.pages = pages;
+    this.options = options;
+    this.rowCount = rowCount;
+  }
+
+  /** Returns the same rows, whose local times and epoch numbers are read with {@code times}. */
+  public JsonBatch withTimes(TimeOptions times) {
+    return new JsonBatch(pages, InputOptions.fromTimes(times), rowCount);
+  }
 
   static JsonBatch readPages(JsonColumnReader.Pages source) throws IOException {
     JsonBatch batch = new JsonBatch();
@@ -57,7 +76,8 @@ public final class JsonBatch implements RowSource {
 
   @Override
   public RowReader openReader(TableSchema schema) {
-    return new MemoryRows(Iterables.concat(Iterables.transform(pages, JsonBatch::listRows)))
+    return new MemoryRows(
+            Iterables.concat(Iterables.transform(pages, JsonBatch::listRows)), options)
         .openReader(schema);
   }
 
@@ -93,7 +113,8 @@ public final class JsonBatch implements RowSource {
 
   private ColumnReader createColumnReader(TableSchema schema) {
     Iterator<JsonPage> remaining = pages.iterator();
-    return new JsonColumnReader(schema, () -> remaining.hasNext() ? remaining.next() : null);
+    return new JsonColumnReader(
+        schema, () -> remaining.hasNext() ? remaining.next() : null, options);
   }
 
   @Override
@@ -112,5 +133,6 @@ public final class JsonBatch implements RowSource {
       }
     }
     fingerprint.finish();
+    hasher.putString(options.toFingerprintText(), UTF_8);
   }
 }

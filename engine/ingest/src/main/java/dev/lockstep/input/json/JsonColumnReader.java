@@ -12,7 +12,7 @@ import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Converts pages of JSON rows to all columns of a table, with the default options. */
+/** Converts pages of JSON rows to all columns of a table. Only the options for times apply. */
 final class JsonColumnReader implements ColumnReader {
   interface Pages extends Closeable {
     @Nullable JsonPage readPage() throws IOException;
@@ -33,11 +33,11 @@ final class JsonColumnReader implements ColumnReader {
   /** The rows of the current run that earlier buffers have taken. */
   private int copiedRowCount;
 
-  JsonColumnReader(TableSchema schema, Pages pages) {
+  JsonColumnReader(TableSchema schema, Pages pages, InputOptions options) {
     this.columns = schema.columns();
     this.pages = pages;
     this.matcher = new ColumnMatcher(schema);
-    this.converter = new ValueConverter(schema, InputOptions.DEFAULT);
+    this.converter = new ValueConverter(schema, options);
   }
 
   @Override

@@ -276,10 +276,11 @@ final class JsonPage implements RowFingerprint.Values {
     Column column = target.getColumn();
     TypeKind type = column.type().kind();
     boolean isTimestampKey = converter.isTimestampKey(column);
+    boolean appliesTimeZone = converter.appliesTimeZone(column);
     for (int rowIndex = 0; rowIndex < run.rowCount; rowIndex++) {
       int index = run.getValueIndex(rowIndex, fieldIndex);
       boolean mayBeInexactKey = isTimestampKey && (int) slots[index] > MICROS_TEXT_LENGTH;
-      if (mayBeInexactKey || !tryCopyValue(index, type, target)) {
+      if (mayBeInexactKey || appliesTimeZone || !tryCopyValue(index, type, target)) {
         Object value = getValue(index);
         target.addObject(value == null ? null : converter.convertValue(value, column));
       }

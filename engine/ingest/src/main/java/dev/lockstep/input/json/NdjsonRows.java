@@ -46,7 +46,7 @@ public record NdjsonRows(InputFile file, InputOptions options) implements RowSou
   @Override
   public Optional<ColumnReader> openColumnReader(TableSchema schema) throws IOException {
     return file.content().size() >= MIN_BULK_BYTES && canReadByColumn()
-        ? Optional.of(new JsonColumnReader(schema, new NdjsonParser(file)))
+        ? Optional.of(new JsonColumnReader(schema, new NdjsonParser(file), options))
         : Optional.empty();
   }
 
@@ -58,12 +58,12 @@ public record NdjsonRows(InputFile file, InputOptions options) implements RowSou
     }
     LoadMemory.getCurrent().reserveBytes(LoadMemory.Purpose.INPUT, HEAP_BYTES_PER_BYTE * size);
     try (NdjsonParser parser = new NdjsonParser(file)) {
-      return JsonBatch.readPages(parser).readBatch(schema);
+      return JsonBatch.readPages(parser).withTimes(options.times()).readBatch(schema);
     }
   }
 
   private boolean canReadByColumn() {
-    return options.equals(InputOptions.DEFAULT) && file.getPartitionColumns().isEmpty();
+    return options.setsOnlyTimes() && file.getPartitionColumns().isEmpty();
   }
 
   @Override

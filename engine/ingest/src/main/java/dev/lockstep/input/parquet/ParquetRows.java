@@ -9,6 +9,7 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.TimeOptions;
 import dev.lockstep.input.reader.ColumnTasks;
 import dev.lockstep.input.reader.FlatteningReader;
 import dev.lockstep.input.reader.InputFile;
@@ -61,7 +62,7 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
 
   @Override
   public Optional<ColumnReader> openColumnReader(TableSchema schema) throws IOException {
-    if (file.isCompressed()) {
+    if (!canReadByColumn()) {
       return Optional.empty();
     }
     ParquetFooter footer;
@@ -77,7 +78,7 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
 
   @Override
   public Optional<ColumnBatch> readBatch(TableSchema schema) throws IOException {
-    if (file.isCompressed()) {
+    if (!canReadByColumn()) {
       return Optional.empty();
     }
     ParquetFooter footer;
@@ -102,7 +103,14 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
 
   @Override
   public Optional<LocalParquet> findLocalParquet(TableSchema schema) {
-    return inspectFile(schema, MIN_BULK_ROW_COUNT);
+    return options.times().equals(TimeOptions.DEFAULT)
+        ? inspectFile(schema, MIN_BULK_ROW_COUNT)
+        : Optional.empty();
+  }
+
+  /** A column copier takes stored timestamps unchanged. */
+  private boolean canReadByColumn() throws IOException {
+    return !file.isCompressed() && options.times().zone() == null;
   }
 
   /**

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.input.InputOptions.DateOrder;
+import dev.lockstep.input.TimeOptions;
 import dev.lockstep.parquet.InvalidInputException;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -27,9 +29,16 @@ import org.jspecify.annotations.Nullable;
 /** Parses dates and timestamps, and refuses those that can be read in two ways. */
 final class TemporalParser {
   private static final int MAX_LENGTH = 80;
+  private static final int MIN_EPOCH_LENGTH = 9;
   private static final int NANO_DIGITS = 9;
   private static final int MONTH_COUNT = 12;
   private static final int HALF_DAY_HOURS = 12;
+
+  /** Chooses the offset of a text that has none. */
+  @FunctionalInterface
+  private interface OffsetResolver {
+    ZoneOffset resolveOffset(LocalDateTime time, boolean hasTimeOfDay);
+  }
 
   private static final Pattern DATE_AND_TIME =
       Pattern.compile(
@@ -48,9 +57,11 @@ final class TemporalParser {
   private static final Pattern YEAR_LAST = Pattern.compile("(\\d\\d?)[-/.](\\d\\d?)[-/.](\\d{4})");
 
   private final @Nullable DateOrder dateOrder;
+  private final TimeOptions times;
 
-  TemporalParser(@Nullable DateOrder dateOrder) {
+  TemporalParser(@Nullable DateOrder dateOrder, TimeOptions times) {
     this.dateOrder = dateOrder;
+    this.times = times;
   }
 
   Object parseTemporal(String text, TypeKind kind) {
@@ -58,10 +69,17 @@ final class TemporalParser {
       long micros =
           AsciiValues.parseIsoMicros(
               text.getBytes(ISO_8859_1), 0, text.codePointCount(0, text.length()));
+      boolean appliesZone = kind == TypeKind.TIMESTAMPTZ && times.zone() != null;
       // A date must refuse even a nanosecond, which micros lacks.
-      return micros == AsciiValues.NOT_ISO || (kind == TypeKind.DATE && text.contains("."))
-          ? parseAnyForm(text, kind, ZoneOffset.UTC)
-          : Temporals.convertDateTime(Timestamps.toLocalDateTime(micros), ZoneOffset.UTC, kind);
+      if (micros == AsciiValues.NOT_ISO || (kind == TypeKind.DATE && text.contains("."))) {
+        return parseAnyForm(
+            text, kind, (time, _) -> appliesZone ? times.resolveOffset(time) : ZoneOffset.UTC);
+      }
+      LocalDateTime time = Timestamps.toLocalDateTime(micros);
+      return Temporals.convertDateTime(
+          time,
+          appliesZone && !text.endsWith("Z") ? times.resolveOffset(time) : ZoneOffset.UTC,
+          kind);
     } catch (DateTimeException e) {
       throw new InvalidInputException(String.valueOf(e.getMessage()), e);
     }
@@ -72,13 +90,14 @@ final class TemporalParser {
    */
   Object parseInZone(String text, TypeKind kind, @Nullable ZoneId zone) {
     try {
-      return parseAnyForm(text, kind, zone);
+      return parseAnyForm(
+          text, kind, (time, hasTimeOfDay) -> resolvePartitionOffset(time, hasTimeOfDay, zone));
     } catch (DateTimeException e) {
       throw new InvalidInputException(String.valueOf(e.getMessage()), e);
     }
   }
 
-  private Object parseAnyForm(String text, TypeKind kind, @Nullable ZoneId zone) {
+  private Object parseAnyForm(String text, TypeKind kind, OffsetResolver resolver) {
     if (text.equalsIgnoreCase("infinity") || text.equalsIgnoreCase("-infinity")) {
       return Temporals.getInfinity(text.startsWith("-"), kind);
     }
@@ -89,16 +108,23 @@ final class TemporalParser {
     LocalDate date = parseDate(requireNonNull(matcher.group("date")));
     LocalDateTime time =
         date.atTime(matcher.group("hour") == null ? LocalTime.MIDNIGHT : parseTime(matcher));
-    return Temporals.convertDateTime(time, resolveOffset(matcher, time, zone), kind);
+    return Temporals.convertDateTime(time, readOffset(matcher, time, resolver), kind);
   }
 
-  private static ZoneOffset resolveOffset(
-      Matcher matcher, LocalDateTime time, @Nullable ZoneId zone) {
+  private static ZoneOffset readOffset(
+      Matcher matcher, LocalDateTime time, OffsetResolver resolver) {
     String offset = matcher.group("offset");
     if (offset != null) {
       return ZoneOffset.of(offset);
     }
-    if (matcher.group("utc") != null || (zone == null && matcher.group("hour") == null)) {
+    return matcher.group("utc") != null
+        ? ZoneOffset.UTC
+        : resolver.resolveOffset(time, matcher.group("hour") != null);
+  }
+
+  private static ZoneOffset resolvePartitionOffset(
+      LocalDateTime time, boolean hasTimeOfDay, @Nullable ZoneId zone) {
+    if (zone == null && !hasTimeOfDay) {
       return ZoneOffset.UTC;
     }
     if (zone == null) {
@@ -143,6 +169,10 @@ final class TemporalParser {
             parseMonth(requireNonNull(matcher.group("month"))),
             parseGroup(matcher, "day"));
       }
+    }
+    if (text.length() >= MIN_EPOCH_LENGTH && CharMatcher.inRange('0', '9').matchesAllOf(text)) {
+      throw new InvalidInputException(
+          "an epoch number needs the option epoch_unit, and a timestamp column");
     }
     Matcher matcher = YEAR_LAST.matcher(text);
     if (!matcher.matches()) {

@@ -2,6 +2,7 @@ package dev.lockstep.input.value;
 
 import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.input.TimeOptions;
 import dev.lockstep.parquet.InvalidInputException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -17,7 +18,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Conversions between dates and timestamps. A timestamp without an offset is in UTC. */
+/** Conversions between dates and timestamps. */
 public final class Temporals {
   /** DuckDB stores 'infinity' as the greatest value, and '-infinity' as its negation. */
   private static final long INFINITE_MICROS = Long.MAX_VALUE;
@@ -60,7 +61,7 @@ public final class Temporals {
   }
 
   /** Returns {@code value} as the Java class of {@code kind}, or null if it is not temporal. */
-  static @Nullable Object convertValue(Object value, TypeKind kind) {
+  static @Nullable Object convertValue(Object value, TypeKind kind, TimeOptions times) {
     // Query results represent the infinities in this way.
     if (MIN_VALUES.contains(value) || MAX_VALUES.contains(value)) {
       return getInfinity(MIN_VALUES.contains(value), kind);
@@ -68,8 +69,8 @@ public final class Temporals {
     return switch (value) {
       case LocalDate date when Math.abs(date.toEpochDay()) == INFINITE_DAYS ->
           getInfinity(date.getYear() < 0, kind);
-      case LocalDate date -> convertDateTime(date.atStartOfDay(), ZoneOffset.UTC, kind);
-      case LocalDateTime timestamp -> convertDateTime(timestamp, ZoneOffset.UTC, kind);
+      case LocalDate date -> convertLocalTime(date.atStartOfDay(), kind, times);
+      case LocalDateTime timestamp -> convertLocalTime(timestamp, kind, times);
       case Instant instant ->
           convertDateTime(
               LocalDateTime.ofInstant(checkRange(instant), ZoneOffset.UTC), ZoneOffset.UTC, kind);
@@ -79,6 +80,15 @@ public final class Temporals {
           convertDateTime(timestamp.toLocalDateTime(), timestamp.getOffset(), kind);
       default -> null;
     };
+  }
+
+  private static Object convertLocalTime(LocalDateTime time, TypeKind kind, TimeOptions times) {
+    Object inUtc = convertDateTime(time, ZoneOffset.UTC, kind);
+    return times.zone() != null
+            && inUtc instanceof Instant instant
+            && Math.abs(Timestamps.toMicros(instant)) != INFINITE_MICROS
+        ? convertDateTime(time, times.resolveOffset(time), kind)
+        : inUtc;
   }
 
   /** Drops fractions of a microsecond, which is the precision of the timestamp types. */

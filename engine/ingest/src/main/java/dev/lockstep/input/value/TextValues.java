@@ -33,7 +33,7 @@ public final class TextValues {
 
   public TextValues(InputOptions options) {
     this.numbers = new NumberParser(options);
-    this.temporals = new TemporalParser(options.dateOrder());
+    this.temporals = new TemporalParser(options.dateOrder(), options.times());
     this.partitionTimeZone = options.partitionTimeZone();
   }
 

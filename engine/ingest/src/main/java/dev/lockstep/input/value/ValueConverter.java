@@ -6,6 +6,7 @@ import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.TimeOptions;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.codec.Utf8;
 import dev.lockstep.parquet.read.NestedValue;
@@ -13,6 +14,7 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
 import java.util.List;
 import java.util.UUID;
@@ -26,24 +28,39 @@ public final class ValueConverter {
 
   private final TextValues textValues;
   private final List<Integer> primaryKey;
+  private final TimeOptions times;
+  private final @Nullable EpochTimes epochTimes;
 
   public ValueConverter(TableSchema schema, InputOptions options) {
     this.textValues = new TextValues(options);
     this.primaryKey = schema.primaryKey();
+    this.times = options.times();
+    ChronoUnit epochUnit = times.epochUnit();
+    this.epochTimes = epochUnit == null ? null : new EpochTimes(epochUnit);
+  }
+
+  /** Returns whether a value without an offset is not in UTC, so that it cannot be copied. */
+  public boolean appliesTimeZone(Column column) {
+    return times.zone() != null && column.type().kind() == TypeKind.TIMESTAMPTZ;
+  }
+
+  private static boolean isTimestamp(Column column) {
+    TypeKind kind = column.type().kind();
+    return kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ;
   }
 
   /** Such a column refuses fractions of a microsecond, because dropping them would merge rows. */
   public boolean isTimestampKey(Column column) {
-    TypeKind kind = column.type().kind();
-    return (kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ)
-        && primaryKey.contains(column.id());
+    return isTimestamp(column) && primaryKey.contains(column.id());
   }
 
-  public Object convertValue(Object value, Column column) {
-    if (value instanceof NestedValue nested) {
+  public Object convertValue(Object input, Column column) {
+    if (input instanceof NestedValue nested) {
       return convertNestedValue(nested, column);
     }
     try {
+      Object value =
+          epochTimes != null && isTimestamp(column) ? epochTimes.convertNumber(input) : input;
       if (isTimestampKey(column) && Temporals.hasMicrosecondFraction(value)) {
         throw new InvalidInputException(
             "a primary key cannot drop a fraction of a microsecond; truncate it to microseconds first");
@@ -55,7 +72,7 @@ public final class ValueConverter {
           ? textValues.parseText(text, column.type())
           : convertTypedValue(value, column.type());
     } catch (InvalidInputException e) {
-      throw describeFailure(value, column.type(), e)
+      throw describeFailure(input, column.type(), e)
           .withPosition("column '%s'".formatted(column.name()));
     }
   }
@@ -106,7 +123,7 @@ public final class ValueConverter {
           // A producer of rows may reuse its array.
           case BLOB -> value instanceof byte[] bytes ? bytes.clone() : null;
           case UUID -> toUuid(value);
-          case DATE, TIMESTAMP, TIMESTAMPTZ -> Temporals.convertValue(value, kind);
+          case DATE, TIMESTAMP, TIMESTAMPTZ -> Temporals.convertValue(value, kind, times);
         };
     if (converted == null) {
       throw new InvalidInputException("it is " + describeKind(value) + suggestFix(value, kind));
@@ -120,7 +137,7 @@ public final class ValueConverter {
       return "; if it holds a whole column, write one object per row, in pandas with orient='records'";
     }
     return value instanceof Long && Temporal.class.isAssignableFrom(kind.getJavaClass())
-        ? ", whose unit is unknown; write ISO 8601 text, in pandas with date_format='iso'"
+        ? ", whose unit is unknown; set the option epoch_unit for a timestamp, or write ISO 8601 text, in pandas with date_format='iso'"
         : "";
   }
 

@@ -15,7 +15,9 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.JsonRows;
+import dev.lockstep.input.TimeOptions;
 import dev.lockstep.input.TypedRows;
+import dev.lockstep.input.json.JsonBatch;
 import dev.lockstep.server.json.JsonReader;
 import dev.lockstep.server.json.JsonValues;
 import dev.lockstep.server.query.SelectorComments;
@@ -87,7 +89,7 @@ final class OperationFields {
   private @Nullable String sql;
   private List<@Nullable Object> parameters = List.of();
   private @Nullable List<String> uris;
-  private @Nullable RowSource rows;
+  private @Nullable JsonBatch rows;
   private @Nullable String part;
   private Map<String, String> valueTypes = Map.of();
   private final Map<String, BitSet> floatRows = new HashMap<>();
@@ -206,13 +208,15 @@ final class OperationFields {
     if (part != null) {
       return RowInput.of(parts.openPart(part, options));
     }
-    if (!options.equals(InputOptions.DEFAULT)) {
-      throw createError("has \"options\", which apply only to a \"part\"");
+    if (rows == null ? !options.equals(InputOptions.DEFAULT) : !options.setsOnlyTimes()) {
+      throw createError(
+          "has \"options\" that apply only to a \"part\"; \"rows\" take " + TimeOptions.NAMES);
     }
     if (rows == null) {
       return getStagedRows(requireNonNull(files));
     }
-    return RowInput.of(declaresTypes ? new TypedRows(rows, valueTypes, floatRows) : rows);
+    RowSource source = rows.withTimes(options.times());
+    return RowInput.of(declaresTypes ? new TypedRows(source, valueTypes, floatRows) : source);
   }
 
   private RowInput getStagedRows(List<DataFile> dataFiles) {
