@@ -1,6 +1,9 @@
 package dev.lockstep.chaos.model;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -8,7 +11,7 @@ import java.util.function.UnaryOperator;
 public final class TableState {
   private final Table table;
   private final List<String> columns = new ArrayList<>(Row.COLUMNS);
-  private final List<Row> rows = new ArrayList<>();
+  private final ListMultimap<Long, Row> rowsById = LinkedListMultimap.create();
 
   /** Maintained incrementally, since the ledger is large and is read without a filter. */
   private Digest digest = Digest.EMPTY;
@@ -25,11 +28,18 @@ public final class TableState {
   public Digest computeDigest(Filter filter, Filter policy) {
     return filter.equals(Filter.ALL) && policy.equals(Filter.ALL)
         ? digest
-        : Digest.summarizeRows(rows.stream().filter(policy::matches).filter(filter::matches));
+        : Digest.summarizeRows(selectRows(filter).stream().filter(policy::matches));
   }
 
   List<Row> selectRows(Filter filter) {
-    return rows.stream().filter(filter::matches).toList();
+    return getCandidateRows(filter).stream().filter(filter::matches).toList();
+  }
+
+  /** Returns a modifiable view, which for a single id holds no other row. */
+  private Collection<Row> getCandidateRows(Filter filter) {
+    return filter.equals(Filter.forValue(Filter.Column.ID, filter.min()))
+        ? rowsById.get(filter.min())
+        : rowsById.values();
   }
 
   void insertRows(List<Row> newRows, TableChange change) {
@@ -47,7 +57,7 @@ public final class TableState {
       if (table.hasPrimaryKey()) {
         deleteRows(key, change);
       }
-      rows.add(row);
+      rowsById.put(row.id(), row);
       digest = digest.addRow(row);
       change.recordAddedRow(row);
     }
@@ -58,7 +68,7 @@ public final class TableState {
       digest = digest.removeRow(row);
       change.recordRemovedRow(row);
     }
-    rows.removeIf(filter::matches);
+    getCandidateRows(filter).removeIf(filter::matches);
   }
 
   void updateRows(Filter filter, UnaryOperator<Row> update, TableChange change) {

@@ -53,6 +53,7 @@ public final class Recorder implements AutoCloseable {
   private static final double EXPIRY_WRITES_PER_SECOND = 2;
   private static final double STREAM_WRITES_PER_SECOND = 3;
   private static final double CLONES_PER_SECOND = 0.1;
+  private static final double LARGE_COMMIT_SHARE = 0.01;
 
   private final RecorderConfig config;
   private final Session session;
@@ -144,6 +145,7 @@ public final class Recorder implements AutoCloseable {
     startStream(HOLDS_PER_SECOND * 0.8, holder::holdPin);
     startStream(HOLDS_PER_SECOND * 0.2, holder::holdTag);
     startStream(HOLDS_PER_SECOND * 0.3, holder::holdTransaction);
+    startStream(config.commitsPerSecond() * LARGE_COMMIT_SHARE, this::runLargeWriter);
   }
 
   /** Starts no more clients, and waits until those in progress have their outcomes. */
@@ -235,6 +237,18 @@ public final class Recorder implements AutoCloseable {
     // A read right after an acknowledgement is the most likely one to be stale.
     if (random.nextInt(4) == 0) {
       reader.readPage(Selector.LATEST, random);
+    }
+  }
+
+  private void runLargeWriter(SplittableRandom random) {
+    Commit commit = workload.generateLargeCommit(random);
+    int draw = random.nextInt(4);
+    if (draw == 0) {
+      javaClient.submitCommit(commit, random);
+    } else if (draw == 1 || pythonClient == null) {
+      httpWriter.submitAndReuseKey(commit, random);
+    } else {
+      pythonClient.submitCommit(commit, random);
     }
   }
 

@@ -39,6 +39,7 @@ final class Workload {
   private static final int NOTE_COUNT = 40;
   private static final int COUNTER_COUNT = 8;
   private static final int LARGE_FILE_ROW_COUNT = 200_000;
+  private static final int MAX_LARGE_COMMIT_ROW_COUNT = 20_000;
   private static final long VALUE_BOUND = 1L << 39;
 
   private final List<String> datasets;
@@ -101,6 +102,33 @@ final class Workload {
       reads.add(generateScan(generateDataTable(dataset, random), random));
     }
     return new Commit(Commit.Base.NUMERIC, baseVersion, operations, reads);
+  }
+
+  /** Overwrites a range of the large ledger, or upserts random keys that no small commit has. */
+  Commit generateLargeCommit(RandomGenerator random) {
+    int rowCount = random.nextInt(MAX_LARGE_COMMIT_ROW_COUNT / 4, MAX_LARGE_COMMIT_ROW_COUNT);
+    String dataset = getLargeTable().dataset();
+    Operation write;
+    if (random.nextBoolean()) {
+      long firstId = random.nextInt(LARGE_FILE_ROW_COUNT - rowCount);
+      write =
+          new Overwrite(
+              getLargeTable(),
+              new Filter(Filter.Column.ID, firstId, firstId + rowCount - 1),
+              LongStream.range(firstId, firstId + rowCount)
+                  .mapToObj(id -> generateRow(id, random))
+                  .toList());
+    } else {
+      Table.Kind kind = random.nextBoolean() ? Table.Kind.ACCOUNTS : Table.Kind.POSITIONS;
+      write =
+          new Insert(
+              new Table(dataset, kind),
+              random
+                  .longs(rowCount, 2 * KEY_COUNT, MAX_LARGE_COMMIT_ROW_COUNT)
+                  .mapToObj(id -> generateRow(id, random))
+                  .toList());
+    }
+    return Commit.forLatest(List.of(write, generateLedgerEntry(dataset, random)));
   }
 
   /** Returns a commit that differs from every other, and shows in the ledger if it is applied. */
@@ -211,15 +239,17 @@ final class Workload {
   }
 
   private static List<Row> generateRows(RandomGenerator random) {
-    return Stream.generate(
-            () ->
-                new Row(
-                    random.nextInt(KEY_COUNT),
-                    random.nextInt(BUCKET_COUNT),
-                    random.nextLong(VALUE_BOUND),
-                    random.nextInt(4) == 0 ? null : Long.valueOf(random.nextInt(NOTE_COUNT))))
+    return Stream.generate(() -> generateRow(random.nextInt(KEY_COUNT), random))
         .limit(random.nextInt(1, 7))
         .toList();
+  }
+
+  private static Row generateRow(long id, RandomGenerator random) {
+    return new Row(
+        id,
+        random.nextInt(BUCKET_COUNT),
+        random.nextLong(VALUE_BOUND),
+        random.nextInt(4) == 0 ? null : Long.valueOf(random.nextInt(NOTE_COUNT)));
   }
 
   private static Scan generateScan(Table table, RandomGenerator random) {

@@ -81,6 +81,53 @@ final class DmlGenerator {
     return createBulkInsert(table, generateBulkValues(table), firstKey, rowCount);
   }
 
+  /**
+   * Uploads thousands of rows, which repeat a few drawn ones with keys from {@code firstKey} on.
+   */
+  Step.Write generateBulkUpload(Table table, int firstKey) {
+    List<List<Value>> patterns =
+        choices.generateList(
+            5,
+            40,
+            () ->
+                table.columns().stream()
+                    .map(this::drawValue)
+                    .map(this::replaceInfiniteDate)
+                    .toList());
+    int rowCount = choices.drawInt(3_000, 12_000);
+    int runLength = choices.pickOne(List.of(1, 13, 2_000));
+    ObjectNode operation =
+        Step.Write.createTableOperation(
+            table.hasKey() ? "upsert" : "append", table.getQualifiedName());
+    ArrayNode jsonRows = operation.putArray("rows");
+    for (int key = firstKey; key < firstKey + rowCount; key++) {
+      List<Value> row = patterns.get(key / runLength % patterns.size());
+      ObjectNode jsonRow = jsonRows.addObject();
+      for (int index = 0; index < row.size(); index++) {
+        jsonRow.set(table.columns().get(index).name().replace("\"", ""), row.get(index).toJson());
+      }
+      jsonRow.put(DdlGenerator.JOIN_COLUMN, key);
+    }
+    List<Statement> statements = new ArrayList<>();
+    for (int index = 0; index < patterns.size(); index++) {
+      statements.add(
+          Statement.of(
+              "INSERT %sINTO %s SELECT pattern.* REPLACE (i AS %s) FROM range(%d, %d) AS numbers(i), (%s) AS pattern(%s) WHERE i // %d %% %d = %d"
+                  .formatted(
+                      table.hasKey() ? "OR REPLACE " : "",
+                      table.getQualifiedName(),
+                      DdlGenerator.JOIN_COLUMN,
+                      firstKey,
+                      firstKey + rowCount,
+                      formatValues(List.of(patterns.get(index))),
+                      String.join(", ", table.listColumnNames()),
+                      runLength,
+                      patterns.size(),
+                      index)));
+    }
+    return new Step.Write(List.of(operation), statements);
+  }
+
   private List<String> generateBulkValues(Table table) {
     List<String> items = new ArrayList<>();
     for (Table.Column column : table.columns()) {

@@ -39,6 +39,7 @@ public final class HistoryGenerator {
       for (int change = 0; change < CHANGES_PER_PHASE; change++) {
         generator.addChange();
       }
+      generator.addBulkUploads();
       generator.addCompaction();
     }
     if (seed % PARQUET_TABLE_PERIOD == 0) {
@@ -49,6 +50,13 @@ public final class HistoryGenerator {
       generator.addManyGroupQueries();
     }
     return List.copyOf(generator.steps);
+  }
+
+  private void addBulkUploads() {
+    for (Table table : schema.listTables().stream().filter(Table::isLarge).toList()) {
+      steps.add(dml.generateBulkUpload(table, choices.pickOne(List.of(0, 60_000, 120_000))));
+      steps.add(dml.generateWrite(table));
+    }
   }
 
   private void growLargeTables() {
