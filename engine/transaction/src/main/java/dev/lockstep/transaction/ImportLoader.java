@@ -36,6 +36,9 @@ final class ImportLoader {
   /** Each file in progress has a copy on the scratch disk. */
   private static final int MAX_CONCURRENT_FILES = 8;
 
+  /** Each directory of a listed file costs two LIST requests. */
+  private static final int MAX_CONCURRENT_CHECKS = 64;
+
   private final Dependencies dependencies;
   private final Workspace workspace;
 
@@ -47,6 +50,7 @@ final class ImportLoader {
   List<StagedFile> loadFiles(BoundTable table, List<String> uris, InputOptions options) {
     Map<String, String> urisByKey = resolveKeys(table, uris);
     Set<String> keys = urisByKey.keySet();
+    checkOutsideTables(Set.copyOf(urisByKey.values()));
     checkNotImported(table, keys);
     checkNotRestored(keys);
     // Extends that check to the commits after the snapshot.
@@ -73,16 +77,10 @@ final class ImportLoader {
   /** Returns the key of each file, and the normalized URI that names it or its directory. */
   private Map<String, String> resolveKeys(BoundTable table, List<String> uris) {
     Map<String, String> keys = new LinkedHashMap<>();
-    // The node's credentials may not reach beyond the import prefixes.
-    TransactionLogs logs =
-        new TransactionLogs(prefix -> isImportAllowed(prefix) ? listKeys(prefix) : Stream.empty());
     for (String uri : uris) {
       checkImportAllowed(uri);
       ParquetImporter.checkImportable(dependencies.store().getLocation(), uri, table.schema());
       String normalized = dependencies.store().getLocation().toAbsoluteKey(uri);
-      if (uri.endsWith("/")) {
-        logs.checkAncestors(normalized);
-      }
       for (String key : uri.endsWith("/") ? listDataFiles(normalized) : List.of(normalized)) {
         if (keys.put(key, normalized) != null) {
           throw new LockstepException(
@@ -96,6 +94,24 @@ final class ImportLoader {
       }
     }
     return keys;
+  }
+
+  private void checkOutsideTables(Set<String> uris) {
+    // The node's credentials may not reach beyond the import prefixes.
+    TransactionLogs logs =
+        new TransactionLogs(prefix -> isImportAllowed(prefix) ? listKeys(prefix) : Stream.empty());
+    for (List<String> batch : Iterables.partition(uris, MAX_CONCURRENT_CHECKS)) {
+      var _ =
+          dependencies
+              .config()
+              .scheduler()
+              .mapConcurrently(
+                  batch,
+                  uri -> {
+                    logs.checkAncestors(uri);
+                    return uri;
+                  });
+    }
   }
 
   private Stream<String> listKeys(String prefix) {

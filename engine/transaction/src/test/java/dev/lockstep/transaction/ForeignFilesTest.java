@@ -147,16 +147,49 @@ class ForeignFilesTest extends WarehouseTestBase {
     "orders/.hoodie/hoodie.properties, orders/2027/01/",
     "orders/metadata/v1.metadata.json, orders/data/"
   })
-  void refusesDirectoryBelowATransactionLog(String log, String directory) throws Exception {
+  void refusesFilesBelowATransactionLog(String log, String directory) throws Exception {
     createTables("id BIGINT");
     putObjects(log, directory + "a.parquet");
 
+    assertImportRefused(directory, "transaction log");
+    assertImportRefused(directory + "a.parquet", "transaction log");
+  }
+
+  @Test
+  void importsListedFilesOfASparkStream() throws Exception {
+    createTables("id BIGINT");
+    putObjects("stream/_spark_metadata/0", "stream/day/a.parquet");
+
+    assertImportRefused("stream/day/", "transaction log");
+    warehouse.commit(BaseVersion.OMITTED, createImport("stream/day/a.parquet"));
+
+    assertThat(readTable(IMPORTED.toString())).containsExactly("1");
+  }
+
+  @Test
+  void refusesIcebergFilesWithoutTheirMetadata() throws Exception {
+    createTables("id BIGINT");
+    byte[] withIds = writeParquet("SELECT 1 AS id", ", FIELD_IDS {id: 1}");
+    warehouse.putExternalObject(TestWarehouse.IMPORT_PREFIX + "t/data/a.parquet", withIds);
+    warehouse.putExternalObject(TestWarehouse.IMPORT_PREFIX + "export/a.parquet", withIds);
+    warehouse.putExternalObject(
+        TestWarehouse.IMPORT_PREFIX + "0110/a.parquet",
+        writeParquet("SELECT 1 AS id", ", KV_METADATA {'iceberg.schema': '{}'}"));
+    putObjects("plain/data/a.parquet");
+
+    assertImportRefused("t/data/a.parquet", "Iceberg");
+    assertImportRefused("0110/", "Iceberg");
+    warehouse.commit(BaseVersion.OMITTED, createImport("export/a.parquet"));
+    warehouse.commit(BaseVersion.OMITTED, createImport("plain/data/a.parquet"));
+
+    assertThat(readTable(IMPORTED.toString())).containsExactly("1", "1");
+  }
+
+  private void assertImportRefused(String path, String expectedCause) {
     warehouse
         .assertRefused(
-            ErrorCode.INVALID_DATA,
-            () -> warehouse.commit(BaseVersion.OMITTED, createImport(directory)))
-        .contains("transaction log");
-    warehouse.commit(BaseVersion.OMITTED, createImport(directory + "a.parquet"));
+            ErrorCode.INVALID_DATA, () -> warehouse.commit(BaseVersion.OMITTED, createImport(path)))
+        .contains(expectedCause, "plain Parquet files");
   }
 
   @Test

@@ -7,9 +7,11 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.TransactionLogs;
 import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.input.reader.PartitionPaths;
 import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.parquet.metadata.ParquetFooter;
 import dev.lockstep.staging.LocalParquet;
 import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ObjectNotFoundException;
@@ -17,6 +19,7 @@ import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.StoreLocation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -85,6 +88,7 @@ public final class ParquetImporter {
 
   private List<DataFile> importCopy(
       InputFile copy, String key, TableSchema schema, InputOptions options) {
+    readFooter(copy).ifPresent(footer -> TransactionLogs.checkFooter(key, footer));
     ParquetRows rows = new ParquetRows(copy, options);
     Optional<LocalParquet> inspected = rows.inspectFile(schema, /* minRowCount= */ 1);
     if (inspected.isEmpty()) {
@@ -101,6 +105,14 @@ public final class ParquetImporter {
             List.copyOf(file.columnNames().keySet()),
             List.copyOf(file.columnNames().values()),
             file.bounds()));
+  }
+
+  private static Optional<ParquetFooter> readFooter(InputFile copy) {
+    try (FileChannel channel = FileChannel.open(copy.getPath())) {
+      return Optional.of(ParquetFooter.readNested(channel));
+    } catch (IOException | InvalidInputException _) {
+      return Optional.empty(); // The row reader decompresses the file, or reports the problem.
+    }
   }
 
   private static FileLocation describeImport(Path copy, String key) {

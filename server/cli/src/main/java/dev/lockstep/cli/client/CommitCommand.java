@@ -93,6 +93,7 @@ public final class CommitCommand extends ClientCommand {
   @Mixin private final CommitOptions commit = new CommitOptions();
 
   private final MultipartBody body = new MultipartBody();
+  private final TransactionLogs transactionLogs = new TransactionLogs(CommitCommand::listEntries);
 
   @Override
   void runCommand(ApiClient client) throws IOException {
@@ -169,7 +170,7 @@ public final class CommitCommand extends ClientCommand {
   }
 
   private List<Path> listDataFiles(Path directory) throws IOException {
-    new TransactionLogs(CommitCommand::listEntries).checkAncestors(directory.toRealPath() + "/");
+    transactionLogs.checkAncestors(directory.toRealPath() + "/");
     // Spark writes an empty text file for a task without rows.
     try (Stream<Path> paths =
         Files.find(
@@ -209,6 +210,7 @@ public final class CommitCommand extends ClientCommand {
     if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
       throw createUsageError("%s is not a readable file.".formatted(file));
     }
+    transactionLogs.checkAncestors(file.toRealPath().toString());
     String partName =
         body.addFile(
             file,

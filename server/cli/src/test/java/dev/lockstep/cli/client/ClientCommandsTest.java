@@ -361,8 +361,10 @@ class ClientCommandsTest {
     runSuccessfully("sql", "CREATE TABLE fleet.orders (id BIGINT, day INT)");
     Files.createFile(Files.createDirectory(tableDirectory.resolve("_delta_log")).resolve("0.json"));
     Path partition = Files.createDirectory(tableDirectory.resolve("day=1"));
-    Files.writeString(partition.resolve("part-0.csv"), "id\n1\n");
+    Path file = Files.writeString(partition.resolve("part-0.csv"), "id\n1\n");
 
+    assertThat(run("commit", "--append", "fleet.orders", file.toString()).errors())
+        .contains("transaction log");
     assertThat(run("commit", "--append", "fleet.orders", partition.toString()).errors())
         .contains("transaction log");
   }
