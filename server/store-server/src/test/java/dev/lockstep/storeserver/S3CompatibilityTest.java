@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -53,6 +55,25 @@ class S3CompatibilityTest {
     putObject(createPut("a").checksumAlgorithm(algorithm));
 
     assertThat(getObject("a")).isEqualTo(CONTENT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "bytes=299992-9223372036854775806, 299992",
+    "bytes=299992-9223372036854775807, 299992",
+    "Bytes=0000000000000000000299992-99999999999999999999999, 299992",
+    "bytes=-8, 299992",
+    "bytes=-99999999999999999999999, 0"
+  })
+  void honorsARangeOfAnyMagnitude(String range, int expectedOffset) {
+    putObject(createPut("a"));
+
+    var response = client.getObjectAsBytes(get -> get.bucket(BUCKET).key("a").range(range));
+
+    assertThat(response.response().contentRange())
+        .isEqualTo("bytes %d-299999/300000", expectedOffset);
+    assertThat(response.asByteArray())
+        .isEqualTo(Arrays.copyOfRange(CONTENT, expectedOffset, CONTENT.length));
   }
 
   @Test

@@ -1,5 +1,8 @@
 package dev.lockstep.storeserver.s3;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.primitives.Longs;
 import dev.lockstep.storeserver.request.S3Error;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -8,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of an object that a Range header selects. */
 record ByteRange(long offset, long length) {
-  private static final Pattern HEADER = Pattern.compile("bytes=(\\d{1,18})?-(\\d{1,18})?");
+  private static final Pattern HEADER = Pattern.compile("(?i)bytes=(\\d+)?-(\\d+)?");
 
   /** Returns empty for a header that S3 ignores: absent, malformed or with several ranges. */
   static Optional<ByteRange> parse(@Nullable String header, long objectSize) {
@@ -21,15 +24,15 @@ record ByteRange(long offset, long length) {
     long start;
     long end = objectSize;
     if (first != null) {
-      start = Long.parseLong(first);
+      start = parsePosition(first);
       if (last != null) {
-        if (Long.parseLong(last) < start) {
+        if (parsePosition(last) < start) {
           return Optional.empty();
         }
-        end = Math.min(objectSize, Long.parseLong(last) + 1);
+        end = Math.min(objectSize - 1, parsePosition(last)) + 1;
       }
     } else if (last != null) {
-      start = Math.max(0, objectSize - Long.parseLong(last));
+      start = Math.max(0, objectSize - parsePosition(last));
     } else {
       return Optional.empty();
     }
@@ -39,6 +42,11 @@ record ByteRange(long offset, long length) {
           "range '%s' is outside the object's %d bytes".formatted(header, objectSize));
     }
     return Optional.of(new ByteRange(start, end - start));
+  }
+
+  /** RFC 9110 allows any number of digits. */
+  private static long parsePosition(String digits) {
+    return requireNonNullElse(Longs.tryParse(digits), Long.MAX_VALUE);
   }
 
   String formatContentRange(long objectSize) {
