@@ -72,6 +72,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [view-choice](view-choice.md): Caching the match with views, preloading partial aggregates, and views in DuckDB
 - [short-statements](short-statements.md): The fixed cost of small joins and scans
 - [view-maintenance](view-maintenance.md): Partial aggregates against maintenance in the commit
+- [duckdb-upgrades](duckdb-upgrades.md): Removing the ties to one build of DuckDB
 - [duckdb-processes](duckdb-processes.md): Isolating DuckDB in child processes
 - [local-file-integrity](local-file-integrity.md): Detecting damaged files on a node's disk
 - [hot-tables](hot-tables.md): Hot tables (removed)

@@ -54,7 +54,7 @@ On a cluster at a fifth of the reference load, DuckDB's 31 background threads us
 
 ## Surprises in the JDBC driver
 
-- With streamed results, an error before the first batch arrives as "Invalid result set". The engine [reads the cause from the native result](bugs/spill-limit-refused-late.md). Release 2.0.1.0 reports it at once, but was not adopted: `ProcessFailureTest` failed with it, and `NeighborIsolationTest` did not end.
+- With streamed results, an error before the first batch arrives as "Invalid result set". The engine [reads the cause from the native result](bugs/spill-limit-refused-late.md). Release 2.0.1.0 reports it at once, and was [adopted later](duckdb-upgrades.md).
 - `getObject` returns the same TIMESTAMPTZ for two instants in a daylight-saving overlap of the JVM's zone. The engine reads microseconds, and sets the JVM's zone to UTC for nested values.
 - Closing a connection interrupts a statement that is starting, but not one that is fetching. Only `max_execution_time` does.
 - DuckDB pushes a user's filter below the anti join that removes replaced rows, so a cast could fail on a row that no longer exists. After such an error the engine retries with `OFFSET 0`, which nothing is pushed through.

@@ -25,7 +25,7 @@ The groups must also lie in different 4 GiB ranges of addresses. That depends on
 `DisabledFunctions` turns clustering off at the start of each DuckDB process. No setting does that, so it overwrites the first instructions of `ClusteredAggrState::TryBuild` in memory with `return false`.
 The function returns that for any input without clusters, and its callers then update each row's group through its whole address. Disassembly of both Linux libraries shows that it is not inlined.
 
-The class compares the instructions before it writes, so another build of DuckDB fails the start of the process. Remove the patch once the driver has DuckDB's commit `743a53e210f`, which fixes the defect.
+It [finds the function by name](../duckdb-upgrades.md). Remove the patch once the driver has DuckDB's commit `743a53e210f`, which fixes the defect.
 
 ## Failed attempts
 

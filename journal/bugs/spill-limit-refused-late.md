@@ -23,7 +23,7 @@ That is no regression: the refusal took 13.0 s for two runs with `989b95bc`, and
 if others ran beside it. The second run stays, because DuckDB does not tell which statement holds how much of the spill space.
 
 This relies on private methods of the driver, and on its result starting with the same two pointers as that of the C API. Both were read from the x86-64 library of 2.0.0.1, and no other was run.
-Delete `NativeQuery` when the driver is upgraded.
+`NativeQuery` was deleted with [the next driver](../duckdb-upgrades.md).
 
 ## Failed attempts
 

@@ -55,7 +55,7 @@ SELECT plan, string_agg(DISTINCT country, ', ' ORDER BY country) FROM visits JOI
 SELECT approx_count_distinct(user_id), approx_count_distinct(path), approx_count_distinct(session_id), count(DISTINCT session_id) FROM visits
 SELECT count(*) FROM visits WHERE session_id IN ('00000000-0000-0000-0000-000000000001', '00000000-0000-0000-0000-000000000002')
 FROM (SELECT country, is_mobile, revenue FROM visits) PIVOT (sum(revenue) FOR country IN ('DE', 'US')) ORDER BY 1
-/* fallback */ SELECT created_at - signed_up_at > INTERVAL 1 DAY AS is_late, date_trunc('day', created_at) - date_trunc('day', signed_up_at) AS elapsed, count(*) FROM visits JOIN users USING (user_id) GROUP BY ALL ORDER BY ALL
+SELECT created_at - signed_up_at > INTERVAL 1 DAY AS is_late, date_trunc('day', created_at) - date_trunc('day', signed_up_at) AS elapsed, count(*) FROM visits JOIN users USING (user_id) GROUP BY ALL ORDER BY ALL
 SELECT d, round(avg(n) OVER (ORDER BY d RANGE BETWEEN INTERVAL 6 DAYS PRECEDING AND CURRENT ROW), 2) FROM (SELECT created_at::date AS d, count(*) AS n FROM visits GROUP BY 1) ORDER BY 1
 SELECT country FROM visits WHERE is_mobile UNION SELECT plan FROM users ORDER BY 1
 /* fallback */ SELECT format('{} ({})', country, count(*)), printf('%s: %d', country, count(*)) FROM visits GROUP BY country ORDER BY 1

@@ -91,7 +91,7 @@ final class NeighborIsolationTest {
     holder.setWorkload(Workload.WRITES);
     CompletableFuture<Void> start = new CompletableFuture<>();
     String sql =
-        "SELECT median(range) FROM (FROM range(4000000) UNION ALL SELECT levenshtein(repeat('a', n * 1000000), repeat('b', n * 1000000)) FROM %s)"
+        "SELECT median(range) FROM (FROM range(4000000) UNION ALL SELECT (repeat('a', n * 1000000) LIKE chr(37) || repeat('a', n * 100000) || '_b')::BIGINT FROM %s)"
             .formatted(registerSource(holder, () -> start.complete(null)));
     CompletableFuture.anyOf(
             start,
@@ -293,7 +293,7 @@ final class NeighborIsolationTest {
         CompletableFuture.supplyAsync(
             () ->
                 execution.startQuery(
-                    "SELECT levenshtein(repeat('a', n * 1000000), repeat('b', n * 1000000)) FROM "
+                    "SELECT (repeat('a', n * 1000000) LIKE chr(37) || repeat('a', n * 100000) || '_b')::BIGINT FROM "
                         + source),
             Futures.VIRTUAL_THREADS);
     ChildProcess process = start.join();

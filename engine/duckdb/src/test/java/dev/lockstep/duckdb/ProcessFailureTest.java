@@ -7,6 +7,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.process.ExitCause;
+import dev.lockstep.duckdb.process.ProcessGroup;
 import dev.lockstep.duckdb.process.Supervisor;
 import dev.lockstep.duckdb.protocol.ProcessControl;
 import dev.lockstep.format.schema.Column;
@@ -14,6 +15,7 @@ import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,7 +33,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements that end their DuckDB process, and the statements beside them. */
 final class ProcessFailureTest {
-  private static final String CRASHING = "SELECT DISTINCT (1, [1]::INT[1])";
   private static final String EXPONENTIAL_PARSE =
       "SELECT json_serialize_sql('%sDELETE FROM t%s')"
           .formatted("WITH a AS (".repeat(12), ") DELETE FROM t".repeat(12));
@@ -249,7 +250,7 @@ final class ProcessFailureTest {
   @ValueSource(
       strings = {
         "SELECT sum(range + n) FROM %s, range(1000000000000)",
-        "SELECT levenshtein(repeat('a', n * 1000000), repeat('b', n * 1000000)) FROM %s"
+        "SELECT (repeat('a', n * 1000000) LIKE chr(37) || repeat('a', n * 100000) || '_b')::BIGINT FROM %s"
       })
   void stopsTheWorkOfACancelledStatement(String sql) throws Exception {
     Execution execution = openExecution(sql);
@@ -310,18 +311,30 @@ final class ProcessFailureTest {
     }
   }
 
-  /** The statement's behavior is undefined: now and then DuckDB throws instead of crashing. */
+  /** Runs a statement that gets SIGSEGV in each process that runs it. */
   private void crashProcess() {
-    assertThat(
-            Stream.generate(() -> assertThrows(LockstepException.class, () -> query(CRASHING)))
-                .limit(20)
-                .filter(error -> !error.getMessage().contains("failed inside the SQL engine"))
-                .findFirst())
-        .hasValueSatisfying(
-            error -> {
-              assertThat(error).hasMessageContaining("crashed the SQL engine");
-              assertThat(error.getCode()).isEqualTo(ErrorCode.INTERNAL);
-            });
+    try (Execution execution = openExecution("crash")) {
+      String source = registerSource(execution, ProcessFailureTest::sendSegmentationFault);
+      assertFails(
+          ErrorCode.INTERNAL,
+          "crashed the SQL engine",
+          () -> execution.startQuery("SELECT n FROM " + source));
+    }
+  }
+
+  private static void sendSegmentationFault() {
+    ProcessGroup processes = Supervisor.getInstance().getGroup(Workload.QUERIES);
+    long pid =
+        processes.getIsolationPermit().availablePermits() > 0
+            ? processes.getSharedProcess().getPid()
+            : processes.getIsolatedProcess().getPid();
+    CompletableFuture<ProcessHandle> exit = ProcessHandle.of(pid).orElseThrow().onExit();
+    try {
+      new ProcessBuilder("sh", "-c", "kill -s SEGV " + pid).start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    exit.join();
   }
 
   private static Duration getChildCpuTime() {

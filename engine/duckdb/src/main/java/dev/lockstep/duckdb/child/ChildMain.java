@@ -2,6 +2,7 @@ package dev.lockstep.duckdb.child;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import dev.lockstep.duckdb.Workload;
 import dev.lockstep.duckdb.protocol.InstanceSettings;
@@ -15,6 +16,8 @@ import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -52,11 +55,6 @@ public final class ChildMain {
   private void acceptConnections() throws IOException, SQLException {
     Thread.ofPlatform().name("commands").daemon().start(this::readCommands);
     loadNativeLibraries();
-    // Both need Linux's library, and one needs /proc. A failure here would fail every statement.
-    if ("Linux".equals(System.getProperty("os.name"))) {
-      SpillTags.interceptFileAccess();
-      DisabledFunctions.patchLibrary();
-    }
     Thread.ofPlatform()
         .name("memory")
         .daemon()
@@ -84,6 +82,13 @@ public final class ChildMain {
    */
   private void loadNativeLibraries() throws IOException, SQLException {
     new DuckDBDriver().connect("jdbc:duckdb:;threads=1", new Properties()).close();
+    // Both need Linux's library, and one needs /proc. A failure here would fail every statement.
+    if ("Linux".equals(System.getProperty("os.name"))) {
+      SpillTags.interceptFileAccess();
+      try (DirectoryStream<Path> libraries = Files.newDirectoryStream(directory, "libduckdb*")) {
+        DisabledFunctions.patchLibrary(Iterables.getOnlyElement(libraries));
+      }
+    }
     JniLoader.get().ensureLoaded();
     MoreFiles.deleteDirectoryContents(directory);
   }

@@ -14,11 +14,23 @@ import org.duckdb.DuckDBScalarFunctionBuilder;
 import org.duckdb.DuckDBWritableVector;
 import org.jspecify.annotations.Nullable;
 
-/** Defines each {@link TextFunction} in a DuckDB instance. */
+/** Defines each {@link TextFunction}, and the macros that rewrites call, in a DuckDB instance. */
 public final class DialectFunctions {
+  /** A macro has an overload for a list, which a syntax tree cannot tell from a scalar. */
+  private static final String MACROS =
+      """
+      CREATE MACRO lockstep_limit_quantiles
+        (fractions DOUBLE, estimate, maximum) AS
+          if(estimate > maximum, cast_to_type(maximum, estimate), estimate),
+        (fractions DOUBLE[], estimate, maximum) AS
+          list_transform(estimate, lambda lockstep_item:
+            if(lockstep_item > maximum, cast_to_type(maximum, lockstep_item), lockstep_item))
+      """;
+
   private DialectFunctions() {}
 
   public static void registerFunctions(Connection connection) throws SQLException {
+    Jdbc.execute(connection, MACROS);
     for (TextFunction function :
         Iterables.<TextFunction>concat(
             List.of(NumericFunction.values()), List.of(JsonFunction.values()))) {

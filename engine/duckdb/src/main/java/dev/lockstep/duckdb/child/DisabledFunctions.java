@@ -2,19 +2,25 @@ package dev.lockstep.duckdb.child;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 
 /**
  * Turns off DuckDB's defective fast paths that have no setting. Each is behind a function that may
- * return false for any input, so this class makes that function always do so.
+ * return false for any input, so this class makes that function always do so. It finds them by
+ * name, in the symbol table of the loaded library.
  *
  * <ul>
  *   <li>{@code ClusteredAggrState::TryBuild} can update a group at a wrong address. See
@@ -26,44 +32,18 @@ import java.util.Map;
  */
 @SuppressWarnings("restricted") // It changes native code.
 final class DisabledFunctions {
-  /**
-   * Describes one Linux library of duckdb_jdbc 2.0.0.1. Addresses are as {@code nm} prints them.
-   *
-   * @param anchorAddress the address of {@code duckdb_open}; {@code functions} are not exported
-   * @param replacementCode the instructions of {@code return false}, in hexadecimal
-   */
-  private record Library(
-      long anchorAddress, String replacementCode, List<NativeFunction> functions) {}
+  /** The mangled names, without their parameter types. */
+  private static final List<String> SYMBOL_PREFIXES =
+      List.of(
+          "_ZN6duckdb18ClusteredAggrState8TryBuildE",
+          "_ZN6duckdb20ExecuteFunctionState30TryExecuteDictionaryExpressionE");
 
-  /** Has the function's first instructions, in hexadecimal, as {@code expectedCode}. */
-  private record NativeFunction(String name, long address, String expectedCode) {}
+  /** The instructions of {@code return false}, in hexadecimal. */
+  private static final Map<String, String> REPLACEMENTS_BY_ARCHITECTURE =
+      Map.of("amd64", "31c0c3", "aarch64", "00008052c0035fd6");
 
-  private static final Map<String, Library> LIBRARIES_BY_ARCHITECTURE =
-      Map.of(
-          "amd64",
-          new Library(
-              0xa01f50,
-              "31c0c3",
-              List.of(
-                  new NativeFunction(
-                      "TryBuild", 0x1409b00, "554889f54889d64889ca534883ec08488b0f4885c97445"),
-                  new NativeFunction(
-                      "TryExecuteDictionaryExpression",
-                      0x187b310,
-                      "415741564155415455534881ecf800000080bfd800000000"))),
-          "aarch64",
-          new Library(
-              0x5b05a0,
-              "00008052c0035fd6",
-              List.of(
-                  new NativeFunction(
-                      "TryBuild",
-                      0xee8220,
-                      "fd7bbea9fd030091f35301a9f40301aae10302aae20303aa030040f9c30100b4"),
-                  new NativeFunction(
-                      "TryExecuteDictionaryExpression",
-                      0x1316e24,
-                      "fd7baba9fd030091f35301a9f30300aaf96b04a90060433900030036"))));
+  /** An exported function, whose address gives that of the library. */
+  private static final String ANCHOR_SYMBOL = "duckdb_open";
 
   private static final long MAX_PAGE_BYTES = 64 << 10;
   private static final int PROT_READ = 1;
@@ -72,32 +52,42 @@ final class DisabledFunctions {
 
   private DisabledFunctions() {}
 
-  /** Call it once, after DuckDB's library is loaded and while no instance is open. */
-  static void patchLibrary() {
+  /** Call it once, after the file {@code library} is loaded and while no instance is open. */
+  static void patchLibrary(Path library) throws IOException {
     String architecture = System.getProperty("os.arch");
-    Library library = LIBRARIES_BY_ARCHITECTURE.get(architecture);
-    if (library == null) {
+    String instructions = REPLACEMENTS_BY_ARCHITECTURE.get(architecture);
+    if (instructions == null) {
       throw new LinkageError("DuckDB's library has no patch for architecture=" + architecture);
     }
+    MemorySegment replacement = MemorySegment.ofArray(HexFormat.of().parseHex(instructions));
+    SymbolTable symbols = SymbolTable.readFile(library);
     long baseAddress =
-        SymbolLookup.loaderLookup().findOrThrow("duckdb_open").address() - library.anchorAddress();
-    for (NativeFunction function : library.functions()) {
-      MemorySegment expectedCode = parseCode(function.expectedCode());
+        SymbolLookup.loaderLookup().findOrThrow(ANCHOR_SYMBOL).address()
+            - requireNonNull(symbols.findSymbols(ANCHOR_SYMBOL).get(ANCHOR_SYMBOL));
+    for (String prefix : SYMBOL_PREFIXES) {
       MemorySegment code =
-          MemorySegment.ofAddress(baseAddress + function.address())
-              .reinterpret(expectedCode.byteSize());
-      if (code.mismatch(expectedCode) >= 0) {
-        throw new LinkageError("DuckDB's library is not the build that has function=" + function);
-      }
+          MemorySegment.ofAddress(baseAddress + findFunction(symbols, prefix))
+              .reinterpret(replacement.byteSize());
       // On AArch64, the kernel updates the instruction cache when the page becomes executable.
       setProtection(code, PROT_READ | PROT_WRITE);
-      code.copyFrom(parseCode(library.replacementCode()));
+      code.copyFrom(replacement);
       setProtection(code, PROT_READ | PROT_EXEC);
     }
   }
 
-  private static MemorySegment parseCode(String hexadecimal) {
-    return MemorySegment.ofArray(HexFormat.of().parseHex(hexadecimal));
+  /**
+   * A second symbol is an overload or a clone by the compiler, which callers could reach without
+   * the patch. Only the function itself jumps to its {@code .cold} part.
+   */
+  private static long findFunction(SymbolTable symbols, String prefix) {
+    Map<String, Long> addresses =
+        Maps.filterKeys(symbols.findSymbols(prefix), name -> !name.endsWith(".cold"));
+    if (addresses.size() != 1) {
+      throw new LinkageError(
+          "DuckDB's library must have one function with prefix=%s, but has symbols=%s"
+              .formatted(prefix, addresses.keySet()));
+    }
+    return Iterables.getOnlyElement(addresses.values());
   }
 
   private static void setProtection(MemorySegment code, int protection) {

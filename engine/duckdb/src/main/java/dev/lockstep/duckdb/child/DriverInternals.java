@@ -13,21 +13,17 @@ final class DriverInternals {
   private static final Class<?> NATIVE_CLASS =
       requireNonNull(Class.forName(DuckDBConnection.class.getModule(), "org.duckdb.DuckDBNative"));
   private static final Method INTERRUPT =
-      getNativeMethod("duckdb_jdbc_interrupt", ByteBuffer.class);
+      getMethod(NATIVE_CLASS, "duckdb_jdbc_interrupt", ByteBuffer.class);
 
   private DriverInternals() {}
 
   /** The driver's own {@code cancel} does nothing once a result has started to stream. */
   static void interruptConnection(DuckDBConnection connection) {
     try {
-      INTERRUPT.invoke(null, getHandle(connection));
+      INTERRUPT.invoke(null, readField(CONNECTION_HANDLE, connection));
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot call method=" + INTERRUPT, e);
     }
-  }
-
-  static Object getHandle(DuckDBConnection connection) {
-    return readField(CONNECTION_HANDLE, connection);
   }
 
   static Object readField(Field field, Object target) {
@@ -46,10 +42,6 @@ final class DriverInternals {
     } catch (NoSuchFieldException e) {
       throw new LinkageError("the DuckDB driver lacks field=" + name, e);
     }
-  }
-
-  static Method getNativeMethod(String name, Class<?>... parameterTypes) {
-    return getMethod(NATIVE_CLASS, name, parameterTypes);
   }
 
   static Method getMethod(Class<?> type, String name, Class<?>... parameterTypes) {

@@ -12,7 +12,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import org.duckdb.DuckDBConnection;
 
 /**
  * Runs SQL text on a connection. Nothing that runs is prepared, because DuckDB binds and optimizes
@@ -73,6 +72,13 @@ public final class Jdbc {
 
   /** Returns a streamed result, which must be closed before {@code connection}. */
   public static ResultSet query(Connection connection, String sql) throws SQLException {
-    return NativeQuery.startQuery(connection.unwrap(DuckDBConnection.class), sql);
+    Statement statement = connection.createStatement();
+    try {
+      statement.closeOnCompletion();
+      return statement.executeQuery(sql);
+    } catch (SQLException | RuntimeException e) {
+      statement.close();
+      throw e;
+    }
   }
 }

@@ -181,6 +181,10 @@ public final class ChildProcess {
     return usage;
   }
 
+  public long getPid() {
+    return process.pid();
+  }
+
   public boolean isRunning() {
     return !exitCause.isDone();
   }

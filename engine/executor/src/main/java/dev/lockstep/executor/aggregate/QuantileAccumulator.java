@@ -109,15 +109,19 @@ final class QuantileAccumulator implements Accumulator {
   }
 
   private int findDiscreteRank(int count) {
-    int laterCount =
-        fraction.type().kind() == Kind.DECIMAL
-            ? BigDecimal.ONE
-                .subtract(
-                    (BigDecimal) requireNonNull(fraction.type().toResultValue(fraction.value())))
-                .multiply(BigDecimal.valueOf(count))
-                .intValue()
-            : (int) (count - count * approximateFraction);
-    return Math.max(1, count - laterCount) - 1;
+    if (fraction.type().kind() == Kind.DECIMAL) {
+      int laterCount =
+          BigDecimal.ONE
+              .subtract(
+                  (BigDecimal) requireNonNull(fraction.type().toResultValue(fraction.value())))
+              .multiply(BigDecimal.valueOf(count))
+              .intValue();
+      return Math.max(1, count - laterCount) - 1;
+    }
+    // Like DuckDB, takes a position within the rounding error of an integer for that integer.
+    double position = count * approximateFraction;
+    boolean isIntegral = Math.abs(position - Math.rint(position)) <= 4.0 * count * Math.ulp(1.0);
+    return Math.max(1, (int) (isIntegral ? Math.rint(position) : Math.ceil(position))) - 1;
   }
 
   private Object decodeValue(long value) {

@@ -56,8 +56,9 @@ public final class Literals {
     // Most parameters are integers, which need neither a regular expression nor a BigInteger.
     Long integer = sql.length() <= ColumnType.MAX_DECIMAL_PRECISION ? Longs.tryParse(sql) : null;
     if (integer != null) {
-      return new Constant(
-          integer, integer == integer.intValue() ? ValueType.INTEGER : ValueType.BIGINT);
+      // The magnitude decides, so the least INTEGER is a BIGINT.
+      boolean isInteger = integer >= -Integer.MAX_VALUE && integer <= Integer.MAX_VALUE;
+      return new Constant(integer, isInteger ? ValueType.INTEGER : ValueType.BIGINT);
     }
     Matcher number = NUMBER.matcher(sql);
     checkSupported(number.matches(), "literal");

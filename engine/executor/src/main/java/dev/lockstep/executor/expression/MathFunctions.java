@@ -77,6 +77,17 @@ final class MathFunctions {
     return Math.copySign(magnitude - floor >= 0.5 ? floor + 1 : floor, value);
   }
 
+  /** {@code 2.675 * 100} gives the midpoint 267.5, although the exact product is below it. */
+  private static double roundProduct(double value, double factor) {
+    double product = value * factor;
+    double magnitude = Math.abs(product);
+    double error = magnitude - Math.floor(magnitude) == 0.5 ? Math.fma(value, factor, -product) : 0;
+    if (error == 0) {
+      return roundDouble(product);
+    }
+    return error < 0 ? Math.floor(product) : Math.ceil(product);
+  }
+
   /** Converts between the scales of two exact types. */
   static Kernel createRescale(ValueType source, ValueType target, RoundingMode mode) {
     int shift = target.scale() - source.scale();
@@ -125,7 +136,7 @@ final class MathFunctions {
           double rounded =
               digitCount < 0
                   ? roundDouble(value / factor) * factor
-                  : roundDouble(value * factor) / factor;
+                  : roundProduct(value, factor) / factor;
           if (!Double.isFinite(rounded)) {
             checkSupported(digitCount >= 0, "round of an infinite value");
             return value;

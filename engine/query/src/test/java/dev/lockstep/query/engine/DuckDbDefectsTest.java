@@ -37,6 +37,32 @@ final class DuckDbDefectsTest extends EngineTestBase {
   }
 
   @Test
+  void keepsAComputedKeyOfGroupByAllThatHavingRepeats() {
+    warehouse.createTable("f.t", "k INTEGER, n INTEGER");
+    warehouse.insert("f.t", row(10, 1200), row(11, 800), row(12, 450));
+
+    assertThat(query("SELECT k // 10, sum(n) FROM f.t GROUP BY ALL HAVING k // 10 > 0"))
+        .isEqualTo("1,2450");
+  }
+
+  @Test
+  void roundsAndRanksDoublesAlikeInBothExecutors() {
+    warehouse.createTable("f.t", "n INTEGER");
+    warehouse.insert(
+        "f.t", IntStream.rangeClosed(1, 100).mapToObj(n -> row(n)).toArray(Object[][]::new));
+    String sql =
+        """
+        SELECT round(min(n) * 2.675e0, 2), round(min(n) * -0.15e0, 1), round(min(n) * 0.125e0, 2),
+          quantile_disc(n, 0.55e0), quantile_disc(n, 0.56e0) FROM f.t
+        """;
+
+    assertThat(getStats(sql).fallbackReason()).isNull();
+    assertThat(query(sql)).isEqualTo("2.67,-0.1,0.13,55,56");
+    engine = openEngine(config -> config.setExecutorMemoryBytes(0));
+    assertThat(query(sql)).isEqualTo("2.67,-0.1,0.13,55,56");
+  }
+
+  @Test
   void keepsTheNullOfACaseWithoutElse() {
     warehouse.createTable("f.t", "b BOOLEAN");
     warehouse.insert(

@@ -241,9 +241,6 @@ final class JoinPlanTest extends EngineTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/statement-with-many-lists-is-slow.md",
-      withExceptions = AssertionError.class)
   void plansManyValueListsWithFewJoins() {
     StringBuilder filter = new StringBuilder("a WHERE false");
     for (int index = 1; index <= 50; index++) {

@@ -76,7 +76,8 @@ final class FaultInjector {
       case NODE_WRONG_SECRET -> lifecycle.restartWithWrongSecret(pickOtherNode());
       case NODE_CLOCK_AHEAD -> advanceClocksInTurn();
       case DUCKDB_SPILL -> exhaustSpillFiles();
-      case DUCKDB_KILL -> lifecycle.killDuckDbProcesses();
+      case DUCKDB_CRASH -> lifecycle.signalDuckDbProcesses("SEGV");
+      case DUCKDB_KILL -> lifecycle.signalDuckDbProcesses("KILL");
       case SEQUENCER_KILL -> killProcesses(findSequencer());
       case SEQUENCER_DRAIN -> drainNode(findSequencer());
       case SEQUENCER_PAUSE -> pauseProcess(findSequencer());

@@ -92,14 +92,15 @@ record LifecycleFaults(LocalCluster cluster, ClusterAdmin admin, Duration durati
     return name;
   }
 
-  /** Kills the DuckDB processes of every node at once. */
-  String killDuckDbProcesses() throws InterruptedException {
+  /** Sends {@code signal} to the DuckDB processes of every node at once. */
+  String signalDuckDbProcesses(String signal) throws IOException, InterruptedException {
     List<ProcessHandle> children =
         cluster.readClusterFile().getProcesses(Role.NODE).stream()
             .flatMap(node -> ProcessHandle.of(node.pid()).orElseThrow().children())
             .toList();
     checkState(!children.isEmpty(), "no node has a DuckDB process");
-    children.forEach(ProcessHandle::destroyForcibly);
+    String pids = children.stream().map(child -> " " + child.pid()).collect(joining());
+    new ProcessBuilder("/bin/sh", "-c", "kill -" + signal + pids).start().waitFor();
     Thread.sleep(duration);
     return children.size() + " processes";
   }

@@ -13,8 +13,6 @@ record RequestFaults(ClusterAdmin admin, SplittableRandom random, Duration durat
   String injectFault(FaultKind kind) throws IOException, InterruptedException, SQLException {
     URI node = admin.pickNodeUrl(random);
     return switch (kind) {
-      case DUCKDB_CRASH ->
-          StatementFaults.sendStatements(admin, node, StatementFaults.CRASHING, duration);
       case DUCKDB_MEMORY ->
           StatementFaults.sendStatements(admin, node, StatementFaults.EXHAUSTING_MEMORY, duration);
       case DUCKDB_SPILL -> StatementFaults.exhaustSpillFiles(admin, node);

@@ -20,7 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 
-/** Sends statements that crash DuckDB or exhaust a resource, and checks their outcomes. */
+/** Sends statements that exhaust a resource, and checks their outcomes. */
 final class StatementFaults {
   /** A statement, and the error that it must get. */
   record FailingStatement(String sql, ErrorCode expectedCode) {}
@@ -31,9 +31,6 @@ final class StatementFaults {
 
   /** The default timeout of a statement. */
   private static final Duration SPILL_TIMEOUT = Duration.ofMinutes(5);
-
-  static final List<FailingStatement> CRASHING =
-      List.of(new FailingStatement("SELECT DISTINCT (1, [1]::INT[1])", ErrorCode.INTERNAL));
 
   /** DuckDB's parser needs exponential memory for the first; the second returns one huge value. */
   static final List<FailingStatement> EXHAUSTING_MEMORY =

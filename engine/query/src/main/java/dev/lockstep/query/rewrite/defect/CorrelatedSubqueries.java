@@ -31,7 +31,7 @@ public final class CorrelatedSubqueries {
 
   /** Is {@code OPERAND}, but volatile, which makes DuckDB run its subquery for each outer row. */
   private static final String VOLATILE_VALUE =
-      "CASE WHEN false THEN error('') ELSE " + OPERAND + " END";
+      "CASE WHEN false THEN error(random()::VARCHAR) ELSE " + OPERAND + " END";
 
   /**
    * The operand stays outside the subquery and the lambda, since it can be an aggregate. Without IS

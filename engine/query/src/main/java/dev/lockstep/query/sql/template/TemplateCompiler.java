@@ -9,6 +9,7 @@ import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.query.rewrite.defect.AliasKeys;
+import dev.lockstep.query.rewrite.defect.ApproximateQuantiles;
 import dev.lockstep.query.rewrite.defect.CastKeyFilters;
 import dev.lockstep.query.rewrite.defect.CommaJoinKeys;
 import dev.lockstep.query.rewrite.defect.ConditionSimplifier;
@@ -67,6 +68,7 @@ public final class TemplateCompiler {
     EmptyAggregates emptyAggregates = new EmptyAggregates(query);
     preserveColumnNames(query, node -> isSubstituted(node) || emptyAggregates.appliesTo(node));
     emptyAggregates.rewriteCalls();
+    ApproximateQuantiles.rewriteCalls(query);
     for (ObjectNode node : Ast.listNodes(query)) {
       if (StrftimeGuard.appliesTo(node)) {
         StrftimeGuard.rewriteCall(node);
@@ -182,7 +184,9 @@ public final class TemplateCompiler {
     Set<String> renamedTables = TableReferences.findCorrelatedNames(query);
     IdentityHashMap<ObjectNode, Fragment> names = new IdentityHashMap<>();
     for (JsonNode select : Ast.listNodes(query)) {
-      for (JsonNode item : select.path("select_list")) {
+      // PIVOT puts the names of its aggregates into those of its columns if it has several.
+      boolean hasPivotNames = select.path("aggregates").size() > 1;
+      for (JsonNode item : select.path(hasPivotNames ? "aggregates" : "select_list")) {
         // A qualified column is named after its last part.
         boolean mayShowAlias =
             item.path("column_names").size() < 2
@@ -221,6 +225,7 @@ public final class TemplateCompiler {
   private static boolean isSubstituted(JsonNode node) {
     return Ast.hasType(node, "BASE_TABLE")
         || Ast.hasClass(node, "PARAMETER")
+        || ApproximateQuantiles.appliesTo(node)
         || StrftimeGuard.appliesTo(node)
         || ClockFunctions.appliesTo(node)
         || GroupingCalls.appliesTo(node)

@@ -28,6 +28,11 @@ class FunctionsTest {
         SELECT DISTINCT function_name, regexp_matches(macro_definition, '(duckdb|pragma)_\\w+\\(')
         FROM duckdb_functions()
         WHERE function_type IN ('scalar', 'aggregate', 'macro')
+          -- These read only the instance's time zone and calendar, which are locked.
+          AND NOT (stability IS NOT DISTINCT FROM 'CONSISTENT_WITHIN_QUERY'
+            AND function_name <> 'age'
+            AND (function_name IN ('make_timestamptz', 'timezone')
+              OR regexp_matches(parameter_types::VARCHAR, 'TIME ZONE|TIMESTAMPTZ')))
           AND (stability <> 'CONSISTENT' OR has_side_effects OR regexp_matches(
             macro_definition, '(duckdb_(?:[^t]|ta)|pragma_)\\w+\\(|current_timestamp|now\\(|random\\(|sleep_ms'))
         """;
