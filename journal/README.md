@@ -128,6 +128,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [signed-store-requests](signed-store-requests.md): Clients without store credentials
 - [jwt-issuers](jwt-issuers.md): JWTs that applications sign
 - [pins-of-limited-tokens](pins-of-limited-tokens.md): Pins of tokens that read only some datasets
+- [unsafe-defaults](unsafe-defaults.md): Tokens without datasets, restores with a TTL, and the advice to replace a table
 
 ## Maintenance
 

@@ -55,6 +55,11 @@ The reproduction held, and so did 120 seeds of a simulation with faults. An inde
 
 The last three look repairable; the first is the design. Commits of up to 768 KiB also stayed in the metadata packs of a held version, so it erased only larger files.
 
+**Counting only the statements that read a table** was considered, and not built. The reproduction would hold, because its reader runs `SELECT 1`. A reader of one of its own tables would block erasure as before,
+and `SELECT 1` at a version, with which a client can keep it, would stop doing so.
+
+**Rewriting the held version** fails for the same reason as the others: whatever form its other datasets take, P8 lets an admin read them, and then they are not erased.
+
 ## Cost
 
 None.

@@ -131,7 +131,7 @@ class BackupTest:
             self.original.run_command("tag", "create", "start")
         self.tagged_version = client.query("SELECT 1", tag="start").version
         (self.tenant,) = self.original.read_records(
-            "token", "create", "tenant", f"--claim=part={TENANT_PARTITION}"
+            "token", "create", "tenant", "--read=*", f"--claim=part={TENANT_PARTITION}"
         )
         schedule = [f"--every={BACKUP_INTERVAL_S}s", f"--keep={self.options.keep_s}s"]
         self.original.run_command("backup", "schedule", BACKUP_URI, *schedule)

@@ -61,7 +61,11 @@ def create_tenants(url: str) -> list[str]:
     for sql in statements:
         post_json(url, "/v1/commits", {"operations": [{"op": "sql", "sql": sql}]})
     return [
-        post_json(url, "/v1/tokens", {"name": "tenant", "claims": {"tenant": str(index)}})["token"]
+        post_json(
+            url,
+            "/v1/tokens",
+            {"name": "tenant", "read": ["shop"], "claims": {"tenant": str(index)}},
+        )["token"]
         for index in range(1 + OTHER_TENANT_COUNT)
     ]
 

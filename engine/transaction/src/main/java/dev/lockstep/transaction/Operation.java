@@ -1,5 +1,6 @@
 package dev.lockstep.transaction;
 
+import dev.lockstep.transaction.ddl.TtlChoice;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.input.InputOptions;
@@ -68,14 +69,18 @@ public sealed interface Operation {
    * @param selector the fingerprint text of the version, which must not depend on its resolution
    * @param version resolves the version; a replay does not call it
    */
-  record Restore(List<TableName> tables, String selector, LongSupplier version)
+  record Restore(List<TableName> tables, String selector, LongSupplier version, TtlChoice ttl)
       implements Operation {
     public Restore {
       tables = List.copyOf(tables);
     }
 
     public Restore(List<TableName> tables, long version) {
-      this(tables, Long.toString(version), () -> version);
+      this(tables, version, TtlChoice.UNSPECIFIED);
+    }
+
+    public Restore(List<TableName> tables, long version, TtlChoice ttl) {
+      this(tables, Long.toString(version), () -> version, ttl);
     }
   }
 

@@ -89,10 +89,10 @@ final class OperationExecutor {
         yield evaluateOnce(
             () -> addFiles(table.toTarget(), importLoader.loadFiles(table, uris, options)));
       }
-      case Operation.Restore(var names, _, var version) ->
+      case Operation.Restore(var names, _, var version, var ttl) ->
           evaluateOnce(
               () -> {
-                restorer.restoreTables(names, version.getAsLong());
+                restorer.restoreTables(names, version.getAsLong(), ttl);
                 return OptionalLong.empty();
               });
       case Operation.CheckSchema check -> checkSchema(check);

@@ -91,8 +91,8 @@ final class ReplayMatcher {
         operations.stream()
             .map(
                 operation ->
-                    operation instanceof Operation.Restore(var tables, _, var version)
-                        ? new Operation.Restore(tables, version.getAsLong())
+                    operation instanceof Operation.Restore(var tables, _, var version, var ttl)
+                        ? new Operation.Restore(tables, version.getAsLong(), ttl)
                         : operation)
             .toList();
     return RequestFingerprints.compute(request.base(), request.message(), request.reads(), resolved)

@@ -1,5 +1,6 @@
 package dev.lockstep.transaction;
 
+import dev.lockstep.transaction.ddl.TtlChoice;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.lockstep.commit.outcome.Fingerprint;
@@ -96,8 +97,9 @@ public final class RequestFingerprints {
           putFields("position", move.dataset(), move.stream(), move.expected(), move.next());
       case Operation.Import(var table, var uris, var options) ->
           putFields("import" + options.toFingerprintText(), table).putList(uris);
-      case Operation.Restore(var tables, String selector, _) ->
-          putFields("restore", selector).putList(tables);
+      case Operation.Restore(var tables, String selector, _, TtlChoice ttl) ->
+          // Stored outcomes of requests without a choice must still match.
+          putFields(ttl == TtlChoice.UNSPECIFIED ? "restore" : "restore " + ttl, selector).putList(tables);
       case Operation.Sql(String sql, var parameters, var options) ->
           putFields("sql", sql, options.defaultDataset())
               .putList(parameters.stream().map(SqlLiterals::render).toList());

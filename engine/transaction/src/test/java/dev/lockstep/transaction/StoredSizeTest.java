@@ -27,7 +27,7 @@ class StoredSizeTest extends WarehouseTestBase {
         warehouse.commit(BaseVersion.LATEST, TestWarehouse.createDelete(EVENTS, condition));
     warehouse.commit(
         BaseVersion.LATEST,
-        new Operation.Restore(List.of(TableName.parse(EVENTS)), "version", () -> version));
+        new Operation.Restore(List.of(TableName.parse(EVENTS)), version));
 
     assertThat(readTable(EVENTS)).containsExactly("9|null");
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.transaction;
 
+import dev.lockstep.transaction.ddl.TtlChoice;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -222,7 +223,7 @@ final class TtlModelTest {
 
   private void restoreTable() {
     long version = random.nextLong(rowsByVersion.firstKey(), warehouse.getLatestVersion() + 1);
-    warehouse.commit(BaseVersion.LATEST, new Operation.Restore(List.of(TABLE), version));
+    warehouse.commit(BaseVersion.LATEST, new Operation.Restore(List.of(TABLE), version, TtlChoice.DROP));
     model.clear();
     model.addAll(rowsByVersion.floorEntry(version).getValue());
     ttl = null;

@@ -1,5 +1,6 @@
 package dev.lockstep.transaction;
 
+import dev.lockstep.transaction.ddl.TtlChoice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -217,13 +218,77 @@ class TtlTest extends WarehouseTestBase {
     long version = warehouse.execute(SET_TTL);
     expirer.runStep();
 
-    warehouse.commit(
-        BaseVersion.LATEST, new Operation.Restore(List.of(TableName.parse(TRIPS)), version));
+    restoreTrips(version, TtlChoice.DROP);
 
     assertThat(expireAndListIds()).containsExactly("1", "2", "3");
     assertThat(readTable("information_schema.table_options")).isEmpty();
     warehouse.execute(SET_TTL);
     assertThat(expireAndListIds()).containsExactly("2", "3");
+  }
+
+  @Test
+  void refusesARestoreWithoutAChoiceIfEitherVersionHasATtl() {
+    long withoutTtl = warehouse.getLatestVersion();
+    long withTtl = warehouse.execute(SET_TTL);
+
+    assertRestoreRefused(withoutTtl, TtlChoice.UNSPECIFIED, "ttl=keep");
+    warehouse.execute("DROP TABLE fleet.trips");
+    assertRestoreRefused(withTtl, TtlChoice.UNSPECIFIED, "ttl=keep");
+
+    restoreTrips(withTtl, TtlChoice.KEEP);
+    assertThat(expireAndListIds()).containsExactly("2", "3");
+  }
+
+  @Test
+  void keepsTheCurrentTtlThroughARestore() {
+    long version = warehouse.execute(SET_TTL);
+    warehouse.execute("ALTER TABLE fleet.trips SET TTL closed + INTERVAL 1 HOUR");
+
+    restoreTrips(version, TtlChoice.KEEP);
+
+    assertThat(expireAndListIds()).containsExactly("3");
+  }
+
+  @Test
+  void refusesToKeepATtlWhoseColumnWasAnotherOne() {
+    long version = warehouse.getLatestVersion();
+    warehouse.execute(
+        "ALTER TABLE fleet.trips RENAME closed TO opened",
+        "ALTER TABLE fleet.trips ADD closed TIMESTAMPTZ",
+        SET_TTL);
+
+    assertRestoreRefused(version, TtlChoice.KEEP, "ttl=drop");
+  }
+
+  @Test
+  void keepsTheKeyAndTheTtlWithTheAdviceForAConversion() {
+    warehouse.execute(
+        SET_TTL, "ALTER TABLE fleet.trips ADD fare TEXT", "UPDATE fleet.trips SET fare = '7'");
+    warehouse
+        .assertRefused(
+            ErrorCode.INVALID_SQL,
+            () -> warehouse.execute("ALTER TABLE fleet.trips ALTER fare TYPE INT USING fare::INT"))
+        .contains("ADD COLUMN, UPDATE, DROP COLUMN and RENAME COLUMN");
+
+    warehouse.execute(
+        "ALTER TABLE fleet.trips ADD COLUMN converted INT",
+        "UPDATE fleet.trips SET converted = fare::INT",
+        "ALTER TABLE fleet.trips DROP COLUMN fare",
+        "ALTER TABLE fleet.trips RENAME COLUMN converted TO fare");
+
+    assertThat(expireAndListIds()).containsExactly("2", "3");
+    assertThat(warehouse.query("SELECT sum(fare) FROM fleet.trips")).containsExactly("14");
+  }
+
+  private void restoreTrips(long version, TtlChoice ttl) {
+    warehouse.commit(
+        BaseVersion.LATEST, new Operation.Restore(List.of(TableName.parse(TRIPS)), version, ttl));
+  }
+
+  private void assertRestoreRefused(long version, TtlChoice ttl, String expectedAdvice) {
+    warehouse
+        .assertRefused(ErrorCode.INVALID_REQUEST, () -> restoreTrips(version, ttl))
+        .contains(expectedAdvice);
   }
 
   @Test

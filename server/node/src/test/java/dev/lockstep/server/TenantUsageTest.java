@@ -66,8 +66,8 @@ class TenantUsageTest {
 
   @Test
   void runsADuckDbStatementBesideAnotherTenantsEndlessOnes() {
-    TestClient flooding = createClient("\"claims\": {\"tenant\": \"flooding\"}");
-    TestClient other = createClient("\"claims\": {\"tenant\": \"other\"}");
+    TestClient flooding = createClient("\"read\": [\"*\"], \"claims\": {\"tenant\": \"flooding\"}");
+    TestClient other = createClient("\"read\": [\"*\"], \"claims\": {\"tenant\": \"other\"}");
     var responses = Stream.generate(() -> startEndlessQuery(flooding)).limit(100).toList();
     TestCluster.waitUntil(() -> responses.stream().anyMatch(CompletableFuture::isDone));
 
@@ -106,7 +106,7 @@ class TenantUsageTest {
 
   @Test
   void refusesATenantThatHasUsedItsCoresWithoutBlamingTheReplica() {
-    TestClient tenant = createClient("\"claims\": {\"tenant\": \"limited\"}");
+    TestClient tenant = createClient("\"read\": [\"*\"], \"claims\": {\"tenant\": \"limited\"}");
     setQuota("tenant:limited", "{\"cores\": 0.001}").expectOk();
     double failedCount = gateway.readMetric("lockstep_failed_forwards_total");
 
@@ -120,7 +120,7 @@ class TenantUsageTest {
 
   @Test
   void chargesAStatementThatTimesOut() {
-    TestClient tenant = createClient("\"claims\": {\"tenant\": \"stopped\"}");
+    TestClient tenant = createClient("\"read\": [\"*\"], \"claims\": {\"tenant\": \"stopped\"}");
     setQuota("tenant:stopped", "{\"cores\": 0.05}").expectOk();
     String body = "{\"sql\": \"%s\", \"timeout_ms\": 3000}".formatted(ENDLESS_SQL);
 
@@ -134,7 +134,7 @@ class TenantUsageTest {
     // Several tenants keep the replica's threads busy, which delays the end of each page.
     List<TestClient> tenants = new ArrayList<>();
     for (int index = 0; index < 16; index++) {
-      tenants.add(createClient("\"claims\": {\"tenant\": \"serial%d\"}".formatted(index)));
+      tenants.add(createClient("\"read\": [\"*\"], \"claims\": {\"tenant\": \"serial%d\"}".formatted(index)));
       setQuota("tenant:serial" + index, "{\"concurrent_statements\": 1}").expectOk();
     }
 
@@ -153,7 +153,7 @@ class TenantUsageTest {
 
   @Test
   void leavesRequestPermitsToOthersWhileATenantSendsNoBodies() throws IOException {
-    String token = createToken("\"claims\": {\"tenant\": \"stalled\"}");
+    String token = createToken("\"read\": [\"*\"], \"claims\": {\"tenant\": \"stalled\"}");
     byte[] head =
         "POST /v1/query HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\nContent-Length: 9\r\nExpect: 100-continue\r\n\r\n"
             .formatted(token)
@@ -171,7 +171,7 @@ class TenantUsageTest {
 
       assertThat(admission.getActiveRequestCount())
           .isLessThanOrEqualTo(Admission.MAX_CONCURRENT_REQUESTS * 2 / 3);
-      createClient("\"claims\": {\"tenant\": \"other\"}").query(COUNT_SQL).expectOk();
+      createClient("\"read\": [\"*\"], \"claims\": {\"tenant\": \"other\"}").query(COUNT_SQL).expectOk();
     }
     TestCluster.waitUntil(() -> admission.getActiveRequestCount() == 0);
   }
@@ -224,7 +224,7 @@ class TenantUsageTest {
     assertThat(gateway.query(sql).expectRows()).isEqualTo(expectedRows);
     assertThat(analyst.query(sql).expectRows()).isEqualTo(expectedRows);
     assertThat(createClient("\"write\": [\"*\"]").query(sql).expectRows()).isEqualTo("[]");
-    createClient("\"claims\": {\"tenant\": \"7\"}")
+    createClient("\"read\": [\"*\"], \"claims\": {\"tenant\": \"7\"}")
         .query(sql)
         .expectError(ErrorCode.PERMISSION_DENIED);
     gateway

@@ -363,7 +363,8 @@ class TenantTest extends EndpointTestBase {
     Map<String, String> claims = Map.of("tenant", "8");
     for (Map<String, ?> fields :
         List.<Map<String, ?>>of(
-            Map.of("name", "t", "claims", Map.of()),
+            Map.of("name", "t", "claims", Map.of(), "read", List.of(dataset)),
+            Map.of("name", "t", "claims", claims),
             Map.of("name", "t", "claims", Json.MAPPER.nullNode(), "read", List.of(dataset)),
             Map.of("name", "t", "claims", claims, "admin", true),
             Map.of("name", "t", "claims", claims, "write", List.of(dataset)),
@@ -375,7 +376,7 @@ class TenantTest extends EndpointTestBase {
     String sql = TOTALS + dataset + ".events";
     assertThat(
             sendQuery(
-                    createToken(Map.of("claims", claims, "expires_at", "2999-01-01T00:00:00Z")),
+                    createToken(Map.of("claims", claims, "read", List.of("*"), "expires_at", "2999-01-01T00:00:00Z")),
                     sql)
                 .body())
         .contains("[[2,1,99]]");

@@ -1,5 +1,6 @@
 package dev.lockstep.transaction.ddl;
 
+import dev.lockstep.format.schema.Ttl;
 import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -147,11 +148,13 @@ public final class DdlExecutor {
   }
 
   /** Like {@link #replaceTable}, for a table that will get the rows of {@code source}. */
-  public BoundTable copyDefinition(TableName name, Table source, Snapshot sourceSnapshot) {
-    policies.checkRestore(name, findTable(name, true).orElse(null), source, sourceSnapshot);
-    // A TTL would delete the rows of an old version again.
+  public BoundTable copyDefinition(
+      TableName name, Table source, Snapshot sourceSnapshot, TtlChoice ttlChoice) {
+    Optional<BoundTable> replaced = findTable(name, true);
+    policies.checkRestore(name, replaced.orElse(null), source, sourceSnapshot);
+    Ttl ttl = ttlChoice.selectTtl(name, replaced.map(BoundTable::schema), source.getSchema());
     return replaceTable(
-        name, new PropertyDefinitions(source.getName(), source.getSchema()).replaceTtl(null));
+        name, new PropertyDefinitions(source.getName(), source.getSchema()).replaceTtl(ttl));
   }
 
   private OptionalLong createTableAs(DdlStatement.CreateTableAs create) {

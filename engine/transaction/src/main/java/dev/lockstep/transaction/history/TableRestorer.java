@@ -1,5 +1,6 @@
 package dev.lockstep.transaction.history;
 
+import dev.lockstep.transaction.ddl.TtlChoice;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
@@ -39,7 +40,7 @@ public final class TableRestorer {
     this.resolver = resolver;
   }
 
-  public void restoreTables(List<TableName> names, long version) {
+  public void restoreTables(List<TableName> names, long version, TtlChoice ttl) {
     if (names.isEmpty()) {
       throw new LockstepException(ErrorCode.INVALID_REQUEST, "a restore needs at least one table");
     }
@@ -48,7 +49,7 @@ public final class TableRestorer {
         new VersionSelector.Exact(version),
         snapshot -> {
           snapshot.prefetchTables(names);
-          names.forEach(name -> restoreTable(snapshot.getTable(name), snapshot));
+          names.forEach(name -> restoreTable(snapshot.getTable(name), snapshot, ttl));
         });
   }
 
@@ -105,7 +106,7 @@ public final class TableRestorer {
     }
     for (Table source : sources) {
       BoundTable clone =
-          ddlExecutor.copyDefinition(targetNamer.apply(source.getName()), source, snapshot);
+          ddlExecutor.copyDefinition(targetNamer.apply(source.getName()), source, snapshot, TtlChoice.DROP);
       if (statement.selector() == null) {
         workspace.getReads().recordClone(clone.id(), BoundTable.of(source));
       }
@@ -141,9 +142,9 @@ public final class TableRestorer {
         });
   }
 
-  private void restoreTable(Table source, Snapshot snapshot) {
+  private void restoreTable(Table source, Snapshot snapshot, TtlChoice ttl) {
     ddlExecutor.createDataset(source.getName().dataset(), /* ifNotExists= */ true);
-    copyEntries(source, ddlExecutor.copyDefinition(source.getName(), source, snapshot));
+    copyEntries(source, ddlExecutor.copyDefinition(source.getName(), source, snapshot, ttl));
   }
 
   private void copyEntries(Table source, BoundTable table) {

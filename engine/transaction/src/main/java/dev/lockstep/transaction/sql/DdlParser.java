@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses one DDL statement. Every clause that Lockstep would not enforce is rejected. */
 final class DdlParser {
+  private static final String REPLACEMENT_ADVICE =
+      "copy the rows into a new table; it has a PRIMARY KEY, LATEST BY, CLUSTER BY or TTL only if you define each again, also with CREATE OR REPLACE";
+
   private static final String CONSTRAINT_REMEDY =
       "the only constraints are PRIMARY KEY and NOT NULL";
 
@@ -296,7 +299,7 @@ final class DdlParser {
         "ADD FOREIGN KEY",
         "DROP CONSTRAINT");
     cursor.rejectUnsupported(
-        "it is fixed when the table is created, so use CREATE OR REPLACE TABLE ... AS",
+        "it is fixed when the table is created, so " + REPLACEMENT_ADVICE,
         "LATEST BY",
         "SET LATEST BY",
         "DROP LATEST BY");
@@ -340,13 +343,16 @@ final class DdlParser {
     if (cursor.accept("DROP NOT NULL")) {
       return new DropNotNull(column);
     }
-    String remedy = "existing rows are never rewritten, so use CREATE OR REPLACE TABLE ... AS";
-    cursor.rejectUnsupported(remedy, "SET NOT NULL", "SET DEFAULT");
+    cursor.rejectUnsupported("the default of every column is NULL", "SET DEFAULT");
+    cursor.rejectUnsupported("existing rows are not checked, so " + REPLACEMENT_ADVICE, "SET NOT NULL");
     cursor.accept("SET DATA");
     cursor.expect("TYPE");
     SetColumnType alteration =
         new SetColumnType(column, TypeParser.parseType(cursor), parseMaxLength());
-    cursor.rejectUnsupported(remedy, "USING", "COLLATE");
+    cursor.rejectUnsupported("text has no collations", "COLLATE");
+    cursor.rejectUnsupported(
+        "convert the values in one transaction with ADD COLUMN, UPDATE, DROP COLUMN and RENAME COLUMN",
+        "USING");
     return alteration;
   }
 }

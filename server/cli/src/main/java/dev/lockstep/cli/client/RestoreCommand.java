@@ -1,5 +1,7 @@
 package dev.lockstep.cli.client;
 
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
@@ -15,6 +17,12 @@ public final class RestoreCommand extends ClientCommand {
   @Parameters(arity = "1..*", paramLabel = "TABLE", description = "Tables, as dataset.table.")
   private List<String> tables = List.of();
 
+  @Option(
+      names = "--ttl",
+      paramLabel = "keep|drop",
+      description = "Required for a table with a TTL. Keeping it can expire the restored rows again.")
+  private @Nullable String ttl;
+
   @Mixin private final SelectorOptions selector = new SelectorOptions();
   @Mixin private final CommitOptions commit = new CommitOptions();
 
@@ -27,7 +35,7 @@ public final class RestoreCommand extends ClientCommand {
     ObjectNode request = commit.createRequest();
     ArrayNode operations = request.putArray("operations");
     for (String table : tables) {
-      operations.add(selector.toJson().put("op", "restore").put("table", table));
+      operations.add(selector.toJson().put("op", "restore").put("table", table).put("ttl", ttl));
     }
     printCommit(commit.sendRequest(client, request));
   }

@@ -56,7 +56,7 @@ public final class TokenCommand {
     @Option(
         names = "--claim",
         paramLabel = "NAME=VALUE",
-        description = "Make it a tenant's token, which reads only the rows that policies allow.")
+        description = "Make it a tenant's token, which reads only the rows that policies allow. Needs --read.")
     private Map<String, String> claims = new LinkedHashMap<>();
 
     @Option(
@@ -77,9 +77,7 @@ public final class TokenCommand {
       if (!claims.isEmpty()) {
         request.putPOJO("claims", claims);
       }
-      if (!readDatasets.isEmpty()) {
-        request.putPOJO("read", readDatasets);
-      }
+      readDatasets.forEach(request.putArray("read")::add);
       writeDatasets.forEach(request.putArray("write")::add);
       importPrefixes.forEach(request.putArray("import")::add);
       printObject(client.sendOnce("POST", PATH, request, "token list"));

@@ -211,7 +211,7 @@ class ClientCommandsTest {
 
   @Test
   void managesQuotas() {
-    runSuccessfully("token", "create", "limited", "--claim", "tenant=a b/c");
+    runSuccessfully("token", "create", "limited", "--read=fleet", "--claim", "tenant=a b/c");
     runSuccessfully("quota", "set", "tenant:a b/c", "--cores", "0.5");
 
     assertThat(runSuccessfully("quota", "list", "--format", "csv"))
@@ -354,6 +354,21 @@ class ClientCommandsTest {
         "commit", "--input-option=unknown_columns=add", "--append", "fleet.fixes", file);
 
     assertThat(queryCsv("FROM fleet.fixes").lines()).containsExactly("gps_lat,gps_lon", "1,2");
+  }
+
+  @Test
+  void restoresATableWithATtlOnlyWithAChoice() {
+    runSuccessfully("sql", "CREATE TABLE fleet.expiring (day DATE)");
+    runSuccessfully("sql", "ALTER TABLE fleet.expiring SET TTL day + INTERVAL 1 DAY");
+    String version = "--at-version=" + queryCsv("SELECT lockstep_version()").lines().toList().get(1);
+    String options = "SELECT count(*) AS n FROM information_schema.table_options WHERE table_name = 'expiring'";
+
+    assertThat(run("restore", "fleet.expiring", version).errors()).contains("--ttl");
+    assertThat(run("restore", "fleet.expiring", version, "--ttl=yes").errors()).contains("keep");
+    runSuccessfully("restore", "fleet.expiring", version, "--ttl=keep");
+    assertThat(queryCsv(options)).isEqualTo("n\n1\n");
+    runSuccessfully("restore", "fleet.expiring", version, "--ttl=drop");
+    assertThat(queryCsv(options)).isEqualTo("n\n0\n");
   }
 
   @Test

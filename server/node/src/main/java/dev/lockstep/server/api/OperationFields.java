@@ -1,5 +1,6 @@
 package dev.lockstep.server.api;
 
+import dev.lockstep.transaction.ddl.TtlChoice;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonToken;
@@ -74,7 +75,7 @@ final class OperationFields {
           "import",
           Set.of("table", "uris", "options"),
           "restore",
-          Set.of("table", "version", "tag", "pin", "timestamp"));
+          Set.of("table", "version", "tag", "pin", "timestamp", "ttl"));
 
   private final Set<String> names = new HashSet<>();
   private final SelectorFields selector = new SelectorFields();
@@ -85,6 +86,7 @@ final class OperationFields {
   private @Nullable String stream;
   private @Nullable Long expectedPosition;
   private @Nullable Long nextPosition;
+  private @Nullable String ttl;
   private @Nullable String where;
   private @Nullable String sql;
   private List<@Nullable Object> parameters = List.of();
@@ -151,6 +153,7 @@ final class OperationFields {
       case "stream" -> stream = reader.readString();
       case "expected" -> expectedPosition = reader.readNonNegativeLong();
       case "next" -> nextPosition = reader.readNonNegativeLong();
+      case "ttl" -> ttl = reader.readString();
       case "where" -> where = readSql(reader);
       case "sql" -> sql = readSql(reader);
       case "parameters" -> parameters = JsonValues.readParameters(reader);
@@ -258,14 +261,21 @@ final class OperationFields {
     VersionSelector source = selector.getSelector();
     List<TableName> tables = List.of(getTable());
     LongSupplier resolver = () -> snapshots.resolveVersion(source);
+    TtlChoice choice =
+        switch (ttl) {
+          case null -> TtlChoice.UNSPECIFIED;
+          case "keep" -> TtlChoice.KEEP;
+          case "drop" -> TtlChoice.DROP;
+          default -> throw createError("has a \"ttl\" that is neither \"keep\" nor \"drop\"");
+        };
     return switch (source) {
-      case VersionSelector.Exact(long version) -> new Operation.Restore(tables, version);
+      case VersionSelector.Exact(long version) -> new Operation.Restore(tables, version, choice);
       case VersionSelector.Tagged(String tag) ->
-          new Operation.Restore(tables, "tag " + tag, resolver);
+          new Operation.Restore(tables, "tag " + tag, resolver, choice);
       case VersionSelector.Pinned(String pin) ->
-          new Operation.Restore(tables, "pin " + pin, resolver);
+          new Operation.Restore(tables, "pin " + pin, resolver, choice);
       case VersionSelector.AsOf(var timestamp) ->
-          new Operation.Restore(tables, "timestamp " + timestamp, resolver);
+          new Operation.Restore(tables, "timestamp " + timestamp, resolver, choice);
       default -> throw new IllegalStateException("unchecked selector=" + source);
     };
   }

@@ -1,5 +1,7 @@
 package dev.lockstep.server.api;
 
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.ErrorCode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.TokenInfo;
@@ -83,18 +85,22 @@ final class TokenApi {
     private boolean admin;
     private @Nullable Map<String, String> claims;
     private @Nullable Instant expiresAt;
-    private @Nullable List<String> read;
+    private List<String> read = List.of();
     private List<String> write = List.of();
     private List<String> importPrefixes = List.of();
 
     Grants toGrants() {
-      // Policies deny by default, so a tenant needs no list of datasets.
-      List<String> defaultRead = claims == null ? List.of() : List.of(Grants.ALL_DATASETS);
       Grants grants =
-          new Grants(admin, Set.copyOf(read == null ? defaultRead : read), Set.copyOf(write))
-              .withImportPrefixes(importPrefixes);
+          new Grants(admin, Set.copyOf(read), Set.copyOf(write))
+.withImportPrefixes(importPrefixes);
       if (claims != null) {
         grants = grants.withClaims(claims);
+        // One value of a claim can mean different customers in different datasets.
+        if (read.isEmpty()) {
+          throw new LockstepException(
+              ErrorCode.INVALID_REQUEST,
+              "a token with claims needs read (--read) with its datasets, or * for all of them");
+        }
       }
       return principal == null ? grants : grants.withPrincipal(principal);
     }

@@ -1044,6 +1044,7 @@ components:
         rows: {type: array, items: {type: object}}
         part: {type: string, description: The multipart part that replaces `rows`.}
         options: {type: object, additionalProperties: {type: string}}
+        ttl: {enum: [keep, drop], description: A restore of a table that has or had a TTL needs it.}
         uris: {type: array, items: {type: string}}
         table_id: {type: integer}
         files: {type: array, items: {type: string, contentEncoding: base64}}
@@ -1101,7 +1102,7 @@ components:
         id: {type: string, readOnly: true}
         name: {type: string}
         admin: {type: boolean}
-        read: {type: array, items: {type: string}, description: "Datasets, or `*`."}
+        read: {type: array, items: {type: string}, description: "Datasets, or `*`. A token with claims needs it."}
         write: {type: array, items: {type: string}, description: "Datasets, or `*`."}
         import: {type: array, items: {type: string}, description: "The `s3://bucket/prefix/` locations from which it may import."}
         created_at: {type: string, format: date-time, readOnly: true}

@@ -1,5 +1,6 @@
 package dev.lockstep.benchmark.targets;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -54,6 +55,8 @@ final class TenantTokens {
                   Map.of(
                       "name",
                       "bench-" + tenant,
+                      "read",
+                      List.of("*"),
                       "claims",
                       Map.of("tenant", Integer.toString(tenant))));
           JsonNode token =
