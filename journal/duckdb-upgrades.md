@@ -37,6 +37,7 @@ A process refuses to start unless exactly one symbol has the name, so a renamed 
 | Zone rules of tzdata 2026f | `EngineZoneRulesTest`, `TimeZonesTest` | New resources. Havana now differs from the JDK, so DuckDB computes it. |
 | `error()` no longer makes a subquery run for each outer row | 19 cases of `CorrelatedSubqueryTest` | The rewrite uses `random()` in a branch that is never taken. |
 | `-2147483648` is a `BIGINT` | `ExpressionDifferentialTest` | `Literals` follows. |
+| `BETWEEN` of an expression stays one call in the plan | `JsonComparisonTest` | `JsonComparisons` knows that call. |
 | Functions of `TIMESTAMPTZ` are marked as depending on settings | `FunctionsTest` | Those settings are locked. |
 | `round(2.675::DOUBLE, 2)` is 2.67, as the stored value is below the midpoint | **No test**; the log of commits | Java follows, and the test's values have such midpoints. |
 | `quantile_disc` with a `DOUBLE` fraction ignores its rounding error | **No test**; the log of commits | Java follows. |

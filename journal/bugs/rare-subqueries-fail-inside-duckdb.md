@@ -1,6 +1,6 @@
 # Two rare subqueries get INTERNAL
 
-- Status: open
+- Status: fixed
 - Ids: the rest of acore-3
 - Rank: 3
 - Found by: an independent tester (a model), testing DuckDB's operators against its later fixes
@@ -9,6 +9,6 @@
 
 **Cause.** Defects of DuckDB 2.0.0, repaired by its commits `9dfe4640e99` and `2d77a9b18be`.
 
-**Attempts.** None. [The rewrite of nested CTEs](nested-cte-multiplies-rows.md) probably avoids the first, but would have to change every subquery with `WITH`.
+**Fix.** [DuckDB 2.0.1](../duckdb-upgrades.md) has both commits.
 
-**Test.** `DuckDbDefectTest.runsALateralSubqueryWithACteAndAnOuterList` is expected to fail. The second form has none.
+**Test.** `DuckDbDefectTest.runsALateralSubqueryWithACteAndAnOuterList`. The second form has none.

@@ -1,10 +1,10 @@
 package dev.lockstep.transaction;
 
-import dev.lockstep.transaction.ddl.TtlChoice;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.query.QueryContext;
+import dev.lockstep.transaction.ddl.TtlChoice;
 import dev.lockstep.transaction.dml.RowOutcome;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,10 +1,10 @@
 package dev.lockstep.transaction;
 
-import dev.lockstep.transaction.ddl.TtlChoice;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.sql.SqlLiterals;
+import dev.lockstep.transaction.ddl.TtlChoice;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -99,7 +99,8 @@ public final class RequestFingerprints {
           putFields("import" + options.toFingerprintText(), table).putList(uris);
       case Operation.Restore(var tables, String selector, _, TtlChoice ttl) ->
           // Stored outcomes of requests without a choice must still match.
-          putFields(ttl == TtlChoice.UNSPECIFIED ? "restore" : "restore " + ttl, selector).putList(tables);
+          putFields(ttl == TtlChoice.UNSPECIFIED ? "restore" : "restore " + ttl, selector)
+              .putList(tables);
       case Operation.Sql(String sql, var parameters, var options) ->
           putFields("sql", sql, options.defaultDataset())
               .putList(parameters.stream().map(SqlLiterals::render).toList());

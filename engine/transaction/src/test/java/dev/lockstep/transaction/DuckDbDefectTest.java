@@ -90,7 +90,6 @@ class DuckDbDefectTest extends WarehouseTestBase {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/rare-subqueries-fail-inside-duckdb.md")
   void runsALateralSubqueryWithACteAndAnOuterList() {
     String sql =
         """

@@ -26,8 +26,7 @@ class StoredSizeTest extends WarehouseTestBase {
     long version =
         warehouse.commit(BaseVersion.LATEST, TestWarehouse.createDelete(EVENTS, condition));
     warehouse.commit(
-        BaseVersion.LATEST,
-        new Operation.Restore(List.of(TableName.parse(EVENTS)), version));
+        BaseVersion.LATEST, new Operation.Restore(List.of(TableName.parse(EVENTS)), version));
 
     assertThat(readTable(EVENTS)).containsExactly("9|null");
   }

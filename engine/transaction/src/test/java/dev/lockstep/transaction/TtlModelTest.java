@@ -1,6 +1,5 @@
 package dev.lockstep.transaction;
 
-import dev.lockstep.transaction.ddl.TtlChoice;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +19,7 @@ import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.engine.DuckDbQueryEngine;
+import dev.lockstep.transaction.ddl.TtlChoice;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -223,7 +223,8 @@ final class TtlModelTest {
 
   private void restoreTable() {
     long version = random.nextLong(rowsByVersion.firstKey(), warehouse.getLatestVersion() + 1);
-    warehouse.commit(BaseVersion.LATEST, new Operation.Restore(List.of(TABLE), version, TtlChoice.DROP));
+    warehouse.commit(
+        BaseVersion.LATEST, new Operation.Restore(List.of(TABLE), version, TtlChoice.DROP));
     model.clear();
     model.addAll(rowsByVersion.floorEntry(version).getValue());
     ttl = null;

@@ -1,6 +1,5 @@
 package dev.lockstep.transaction;
 
-import dev.lockstep.transaction.ddl.TtlChoice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -13,6 +12,7 @@ import dev.lockstep.maintenance.MaintenanceMetrics;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import dev.lockstep.maintenance.expiry.RowExpirer;
 import dev.lockstep.query.QueryEngine;
+import dev.lockstep.transaction.ddl.TtlChoice;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;

@@ -134,7 +134,9 @@ class TenantUsageTest {
     // Several tenants keep the replica's threads busy, which delays the end of each page.
     List<TestClient> tenants = new ArrayList<>();
     for (int index = 0; index < 16; index++) {
-      tenants.add(createClient("\"read\": [\"*\"], \"claims\": {\"tenant\": \"serial%d\"}".formatted(index)));
+      tenants.add(
+          createClient(
+              "\"read\": [\"*\"], \"claims\": {\"tenant\": \"serial%d\"}".formatted(index)));
       setQuota("tenant:serial" + index, "{\"concurrent_statements\": 1}").expectOk();
     }
 
@@ -171,7 +173,9 @@ class TenantUsageTest {
 
       assertThat(admission.getActiveRequestCount())
           .isLessThanOrEqualTo(Admission.MAX_CONCURRENT_REQUESTS * 2 / 3);
-      createClient("\"read\": [\"*\"], \"claims\": {\"tenant\": \"other\"}").query(COUNT_SQL).expectOk();
+      createClient("\"read\": [\"*\"], \"claims\": {\"tenant\": \"other\"}")
+          .query(COUNT_SQL)
+          .expectOk();
     }
     TestCluster.waitUntil(() -> admission.getActiveRequestCount() == 0);
   }

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Aliases that collide with columns and tables. The expected rows are those of PostgreSQL 15. */
 class NameResolutionTest extends EndpointTestBase {
@@ -99,9 +98,6 @@ class NameResolutionTest extends EndpointTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/subquery-of-grouped-using-column-is-refused.md",
-      withExceptions = SQLException.class)
   void readsARolledUpColumnOfUsingWithTwoTypesInASubquery() throws SQLException {
     assertThat(
             query(

@@ -376,7 +376,14 @@ class TenantTest extends EndpointTestBase {
     String sql = TOTALS + dataset + ".events";
     assertThat(
             sendQuery(
-                    createToken(Map.of("claims", claims, "read", List.of("*"), "expires_at", "2999-01-01T00:00:00Z")),
+                    createToken(
+                        Map.of(
+                            "claims",
+                            claims,
+                            "read",
+                            List.of("*"),
+                            "expires_at",
+                            "2999-01-01T00:00:00Z")),
                     sql)
                 .body())
         .contains("[[2,1,99]]");

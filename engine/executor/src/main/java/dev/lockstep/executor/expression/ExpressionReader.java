@@ -85,7 +85,7 @@ public final class ExpressionReader {
     return createCall(name, readChildren(node), readType(node));
   }
 
-  /** DuckDB expands BETWEEN itself unless its operand has a parameter. */
+  /** DuckDB expands BETWEEN itself only if its operand is a column. */
   private static Expression readBetween(JsonNode node) {
     JsonNode bounds = node.path("function_data");
     checkSupported(

@@ -1,6 +1,5 @@
 package dev.lockstep.transaction.ddl;
 
-import dev.lockstep.format.schema.Ttl;
 import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -13,6 +12,7 @@ import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.Ttl;
 import dev.lockstep.format.schema.ViewSignature;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.QueryContext;

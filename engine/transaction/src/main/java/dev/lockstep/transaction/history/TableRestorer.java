@@ -1,6 +1,5 @@
 package dev.lockstep.transaction.history;
 
-import dev.lockstep.transaction.ddl.TtlChoice;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
@@ -14,6 +13,7 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.transaction.ddl.DdlExecutor;
+import dev.lockstep.transaction.ddl.TtlChoice;
 import dev.lockstep.transaction.sql.CloneStatement;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.Workspace;
@@ -106,7 +106,8 @@ public final class TableRestorer {
     }
     for (Table source : sources) {
       BoundTable clone =
-          ddlExecutor.copyDefinition(targetNamer.apply(source.getName()), source, snapshot, TtlChoice.DROP);
+          ddlExecutor.copyDefinition(
+              targetNamer.apply(source.getName()), source, snapshot, TtlChoice.DROP);
       if (statement.selector() == null) {
         workspace.getReads().recordClone(clone.id(), BoundTable.of(source));
       }

@@ -344,7 +344,8 @@ final class DdlParser {
       return new DropNotNull(column);
     }
     cursor.rejectUnsupported("the default of every column is NULL", "SET DEFAULT");
-    cursor.rejectUnsupported("existing rows are not checked, so " + REPLACEMENT_ADVICE, "SET NOT NULL");
+    cursor.rejectUnsupported(
+        "existing rows are not checked, so " + REPLACEMENT_ADVICE, "SET NOT NULL");
     cursor.accept("SET DATA");
     cursor.expect("TYPE");
     SetColumnType alteration =

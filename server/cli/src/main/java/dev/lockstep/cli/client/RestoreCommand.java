@@ -1,12 +1,12 @@
 package dev.lockstep.cli.client;
 
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Restores tables. */
@@ -20,7 +20,8 @@ public final class RestoreCommand extends ClientCommand {
   @Option(
       names = "--ttl",
       paramLabel = "keep|drop",
-      description = "Required for a table with a TTL. Keeping it can expire the restored rows again.")
+      description =
+          "Required for a table with a TTL. Keeping it can expire the restored rows again.")
   private @Nullable String ttl;
 
   @Mixin private final SelectorOptions selector = new SelectorOptions();

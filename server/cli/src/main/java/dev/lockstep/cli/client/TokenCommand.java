@@ -56,7 +56,8 @@ public final class TokenCommand {
     @Option(
         names = "--claim",
         paramLabel = "NAME=VALUE",
-        description = "Make it a tenant's token, which reads only the rows that policies allow. Needs --read.")
+        description =
+            "Make it a tenant's token, which reads only the rows that policies allow. Needs --read.")
     private Map<String, String> claims = new LinkedHashMap<>();
 
     @Option(

@@ -360,8 +360,10 @@ class ClientCommandsTest {
   void restoresATableWithATtlOnlyWithAChoice() {
     runSuccessfully("sql", "CREATE TABLE fleet.expiring (day DATE)");
     runSuccessfully("sql", "ALTER TABLE fleet.expiring SET TTL day + INTERVAL 1 DAY");
-    String version = "--at-version=" + queryCsv("SELECT lockstep_version()").lines().toList().get(1);
-    String options = "SELECT count(*) AS n FROM information_schema.table_options WHERE table_name = 'expiring'";
+    String version =
+        "--at-version=" + queryCsv("SELECT lockstep_version()").lines().toList().get(1);
+    String options =
+        "SELECT count(*) AS n FROM information_schema.table_options WHERE table_name = 'expiring'";
 
     assertThat(run("restore", "fleet.expiring", version).errors()).contains("--ttl");
     assertThat(run("restore", "fleet.expiring", version, "--ttl=yes").errors()).contains("keep");

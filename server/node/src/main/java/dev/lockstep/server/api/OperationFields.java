@@ -1,6 +1,5 @@
 package dev.lockstep.server.api;
 
-import dev.lockstep.transaction.ddl.TtlChoice;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonToken;
@@ -28,6 +27,7 @@ import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.transaction.Operation;
 import dev.lockstep.transaction.RowInput;
+import dev.lockstep.transaction.ddl.TtlChoice;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package dev.lockstep.server.api;
 
-import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.ErrorCode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.TokenInfo;
 import dev.lockstep.server.auth.TokenStore;
@@ -91,8 +91,7 @@ final class TokenApi {
 
     Grants toGrants() {
       Grants grants =
-          new Grants(admin, Set.copyOf(read), Set.copyOf(write))
-.withImportPrefixes(importPrefixes);
+          new Grants(admin, Set.copyOf(read), Set.copyOf(write)).withImportPrefixes(importPrefixes);
       if (claims != null) {
         grants = grants.withClaims(claims);
         // One value of a claim can mean different customers in different datasets.

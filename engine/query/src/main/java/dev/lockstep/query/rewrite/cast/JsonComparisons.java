@@ -30,7 +30,7 @@ public final class JsonComparisons extends ColumnTracer {
       Pattern.compile("U?(TINY|SMALL|BIG|HUGE)?INT(EGER)?|BIGNUM|DECIMAL|FLOAT");
   private static final Pattern ORDERS_FIRST_ARGUMENT =
       Pattern.compile(
-          "[<>]=?|min|max|least|greatest|median|quantile(_disc)?"
+          "[<>]=?|__between|min|max|least|greatest|median|quantile(_disc)?"
               + "|(list|array)_(sort|reverse_sort|grade_up)");
   private static final Pattern ORDERS_SECOND_ARGUMENT =
       Pattern.compile("arg_?(min|max).*|(min|max)_by");
