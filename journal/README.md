@@ -134,6 +134,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 
 - [compaction-policy](compaction-policy.md): Which files to merge
 - [compaction-convergence](compaction-convergence.md): Compaction that is bounded and converges
+- [seal-steps](seal-steps.md): Sealing large commits in one step, on all cores and nodes
 - [compaction-throttles](compaction-throttles.md): Throttling writers that outrun compaction
 - [compaction-assignment](compaction-assignment.md): Which node compacts a table
 - [compaction-cost](compaction-cost.md): The CPU time of compaction

@@ -280,11 +280,16 @@ public final class MaintainedWarehouse implements AutoCloseable {
         .readAllRows();
   }
 
-  /** Runs a minor round and one major step per table, and returns whether anything was due. */
+  /**
+   * Runs a minor round, one seal step and one major step per table, and returns whether anything
+   * was due.
+   */
   public boolean compact(Snapshot snapshot, long agedVersion) {
     List<Table> tables = snapshot.listTables(snapshot.findDataset("fleet").orElseThrow());
     boolean wasDue = !compactor.compactTables(snapshot, tables, agedVersion).isIdle();
     for (Table table : tables) {
+      wasDue |=
+          compactor.sealRun(snapshot, table, _ -> true, /* takesOverdueRuns= */ false, () -> {});
       wasDue |= compactor.compactLargeFiles(snapshot, table, agedVersion, () -> {});
     }
     return wasDue;

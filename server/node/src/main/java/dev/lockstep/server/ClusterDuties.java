@@ -1,9 +1,8 @@
 package dev.lockstep.server;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
-import com.google.common.collect.Multiset;
+import com.google.common.collect.Multimaps;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.cluster.feed.FilePusher;
 import dev.lockstep.cluster.feed.LookupColumnClient;
@@ -12,7 +11,6 @@ import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.commit.sequencer.WriteThrottle;
-import dev.lockstep.format.change.Change;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
@@ -78,11 +76,18 @@ record ClusterDuties(Membership membership, FilePusher filePusher, RpcClient rpc
   /** Returns a throttle that admits everything, and counts it toward the number of compactors. */
   static WriteThrottle createWriteCounter(Membership membership) {
     return (_, changeSet) -> {
-      Multiset<String> datasets = HashMultiset.create();
-      for (Change.WriteRows write : changeSet.listWrites()) {
-        datasets.add(write.target().name().dataset(), write.contents().size());
-      }
-      datasets.forEachEntry(membership::recordWrittenEntries);
+      Multimaps.index(changeSet.listWrites(), write -> write.target().name().dataset())
+          .asMap()
+          .forEach(
+              (dataset, writes) ->
+                  membership.recordWrittenEntries(
+                      dataset,
+                      writes.stream().mapToInt(write -> write.contents().size()).sum(),
+                      writes.stream()
+                          .flatMap(write -> write.listFiles().stream())
+                          .filter(file -> !file.isImported())
+                          .mapToLong(FileLocation::length)
+                          .sum()));
     };
   }
 

@@ -11,6 +11,7 @@ import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
@@ -64,6 +65,9 @@ public final class CompactionScheduler {
   private static final Duration MIN_PACK_AGE = Duration.ofMinutes(1);
   private static final Duration MAX_POINTER_AGE = Duration.ofSeconds(1);
 
+  /** Several times a writer's usual interval, and the duration of a seal step. */
+  private static final Duration MAX_SEAL_PAUSE = Duration.ofSeconds(10);
+
   /** The longest time for which a new dataset has no compactor. */
   private static final Duration MAX_LISTING_INTERVAL = Duration.ofSeconds(5);
 
@@ -80,6 +84,10 @@ public final class CompactionScheduler {
     final AtomicBoolean running = new AtomicBoolean();
     volatile long backlog;
     volatile List<Long> tableIds = List.of();
+
+    /** Includes the tables of other compactors, whose runs this node shares. */
+    volatile List<TableName> tablesWithLargeCommits = List.of();
+
     long lastRoundNanos;
     long lastFullRoundNanos;
     long lastMajorCheckNanos;
@@ -115,7 +123,7 @@ public final class CompactionScheduler {
   private final DatasetCompactor compactor;
   private final TableOwnership ownership;
   private final MaintenanceMetrics metrics;
-  private final MajorQueue majorQueue;
+  private final LargeRewrites largeRewrites;
   private final PointerTimeline timeline;
   private final Map<String, DatasetState> states = new HashMap<>();
   private final Semaphore roundPermits = new Semaphore(MAX_CONCURRENT_ROUNDS, true);
@@ -134,7 +142,7 @@ public final class CompactionScheduler {
     this.compactor = compactor;
     this.ownership = new TableOwnership(duties, context.scheduler());
     this.metrics = metrics;
-    this.majorQueue = new MajorQueue(context, compactor, ownership, metrics);
+    this.largeRewrites = new LargeRewrites(context, compactor, ownership, duties, metrics);
     this.listedAtNanos = context.scheduler().getNanos() - MAX_LISTING_INTERVAL.toNanos();
     this.timeline = new PointerTimeline(context.scheduler(), getIdleAge(RetentionPolicy.DEFAULT));
   }
@@ -152,6 +160,7 @@ public final class CompactionScheduler {
     }
     RootPointer pointer = getRecentPointer();
     timeline.record(pointer);
+    compactor.setPausedVersion(timeline.getVersionOlderThan(MAX_SEAL_PAUSE));
     Snapshot snapshot = Snapshot.open(context.nodes(), pointer);
     if (isListingDue) {
       datasetNames =
@@ -168,6 +177,7 @@ public final class CompactionScheduler {
       if (dataset.isEmpty()) {
         states.remove(name);
       } else if (state.isOwned || (isListingDue && hasHandoverBacklog(snapshot, dataset.get()))) {
+        state.tablesWithLargeCommits.forEach(largeRewrites::requestSealSteps);
         if (state.running.compareAndSet(false, true)) {
           startCheck(dataset.get(), state);
         } else if (isListingDue) {
@@ -294,11 +304,15 @@ public final class CompactionScheduler {
     List<Table> urgentTables = List.of();
     if (fullRound
         || context.scheduler().hasElapsed(state.lastMajorCheckNanos, getListingInterval())) {
-      Table.prefetchGroups(snapshot.getReader(), tables);
+      Table.prefetchGroups(snapshot.getReader(), allTables);
       urgentTables = compactor.selectUrgentTables(tables);
-      urgentTables.forEach(table -> majorQueue.requestTable(table.getName(), agedVersion));
+      urgentTables.forEach(table -> largeRewrites.requestMajorSteps(table.getName(), agedVersion));
+
       state.lastMajorCheckNanos = startNanos;
       state.dueLargeFileCount = requestMajorSteps(tables, agedVersion, fullRound);
+      state.tablesWithLargeCommits =
+          allTables.stream().filter(compactor::hasLargeCommits).map(Table::getName).toList();
+      state.tablesWithLargeCommits.forEach(largeRewrites::requestSealSteps);
       state.checked = dataset;
     }
     state.updateBacklog(tables);
@@ -350,7 +364,7 @@ public final class CompactionScheduler {
       long dueCount = context.scheduler().getResult(dueCounts.get(index));
       totalCount += dueCount;
       if (fullRound || dueCount > 0 || table.getBacklog() > BacklogThrottle.MAX_BACKLOG / 8) {
-        majorQueue.requestTable(table.getName(), agedVersion);
+        largeRewrites.requestMajorSteps(table.getName(), agedVersion);
       }
     }
     return totalCount;
@@ -387,9 +401,9 @@ public final class CompactionScheduler {
         .allMatch(table -> !failingTableIds.contains(table.getId()) && isSettled(table));
   }
 
-  /** Starts no further major step. */
+  /** Starts no further seal or major step. */
   public void close() {
-    majorQueue.close();
+    largeRewrites.close();
   }
 
   private Duration getFullRoundInterval() {

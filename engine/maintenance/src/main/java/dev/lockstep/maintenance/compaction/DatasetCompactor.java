@@ -11,6 +11,7 @@ import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ReadSet;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
@@ -29,12 +30,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Runs the two kinds of compaction, which never share an input file. A minor round merges the small
- * files of a dataset's tables. A major step rewrites some large files of one table. Thread-safe.
+ * Runs the three kinds of compaction, which never share an input file. A minor round merges the
+ * small files of a dataset's tables. A seal step merges large commits of one table into a final
+ * file. A major step rewrites some large files of one table. Thread-safe.
  */
 public final class DatasetCompactor {
   public static final long DEFAULT_MAX_OUTPUT_BYTES = 64 << 20;
@@ -62,6 +65,9 @@ public final class DatasetCompactor {
   private final OversizedFiles oversizedFiles;
   private final MisdescribedFiles misdescribedFiles;
   private final Executor minorPool;
+
+  /** See {@link #setPausedVersion}. */
+  private volatile long pausedVersion = Long.MAX_VALUE;
 
   /** A dropped column stays in {@code rewriteColumnIds} while a delete compares it. */
   private record ErasureCheck(long tableId, int schemaId, List<Integer> rewriteColumnIds) {}
@@ -96,8 +102,7 @@ public final class DatasetCompactor {
       MaintenanceMetrics metrics,
       long maxOutputBytes) {
     this.scheduler = context.scheduler();
-    this.minorPool =
-        RewritePools.createMinorPool(/* coresPerThread= */ duties.isOnlyDuty() ? 1 : 2);
+    this.minorPool = RewritePools.createMinorPool(duties.isOnlyDuty());
     this.weights = new FileWeights(maxOutputBytes);
     var cacheBuilder =
         Caffeine.newBuilder()
@@ -205,14 +210,20 @@ public final class DatasetCompactor {
 
   private Optional<CompactionPlan> claimMinorPlan(
       Snapshot snapshot, Table table, long agedVersion) {
-    Predicate<FileEntry> isAvailable = claims.createAvailabilityFilter(table);
     return runner.claimPlan(
         snapshot,
         table,
         () -> {
+          Predicate<FileEntry> isAvailable = createAvailabilityFilter(table, agedVersion);
           Table prefix = new ConditionalEntries(table, weights).getMergeablePrefix(isAvailable);
           return new MinorPlanner(prefix, weights, isAvailable, agedVersion).findPlan();
         });
+  }
+
+  private Predicate<FileEntry> createAvailabilityFilter(Table table, long agedVersion) {
+    Predicate<FileEntry> isReserved =
+        new SealPlanner(table, weights).createReservationFilter(agedVersion, pausedVersion);
+    return claims.createAvailabilityFilter(table).and(isReserved.negate());
   }
 
   private List<List<CompactionPlan>> partitionPlans(List<CompactionPlan> plans) {
@@ -244,8 +255,64 @@ public final class DatasetCompactor {
    */
   public boolean compactLargeFiles(
       Snapshot snapshot, Table table, long agedVersion, Runnable claimListener) {
-    Optional<CompactionPlan> plan =
-        runner.claimPlan(snapshot, table, () -> findMajorPlan(snapshot, table, agedVersion));
+    return runStep(
+        snapshot, table, () -> findMajorPlan(snapshot, table, agedVersion), claimListener);
+  }
+
+  /**
+   * Sets the latest version that is several commit intervals old. A table without a later commit
+   * has paused, and a run that starts at or before it is overdue.
+   */
+  void setPausedVersion(long version) {
+    pausedVersion = version;
+  }
+
+  /** Returns whether {@code table} has large commits that no merge has reached. */
+  boolean hasLargeCommits(Table table) {
+    try {
+      return new SealPlanner(table, weights).hasRuns();
+    } catch (RuntimeException e) {
+      // The table's compactor reports the failure.
+      return false;
+    }
+  }
+
+  /**
+   * Seals a run of large commits of {@code table} on this thread, and returns false if none was
+   * due.
+   *
+   * @param isAssigned tests the id of the first entry of a run
+   * @param takesOverdueRuns whether overdue runs of other nodes follow once the assigned ones have
+   *     started
+   * @param claimListener runs once the inputs are claimed, so that another step can start
+   */
+  public boolean sealRun(
+      Snapshot snapshot,
+      Table table,
+      LongPredicate isAssigned,
+      boolean takesOverdueRuns,
+      Runnable claimListener) {
+    LongPredicate isOverdue =
+        entryId -> takesOverdueRuns && Sequences.getVersion(entryId) <= pausedVersion;
+    Predicate<FileEntry> isAvailable = claims.createAvailabilityFilter(table);
+    return runStep(
+        snapshot,
+        table,
+        () -> {
+          SealPlanner planner = new SealPlanner(table, weights);
+          return planner
+              .findPlan(isAssigned, isAvailable)
+              .or(() -> planner.findPlan(isOverdue, isAvailable));
+        },
+        claimListener);
+  }
+
+  private boolean runStep(
+      Snapshot snapshot,
+      Table table,
+      Supplier<Optional<CompactionPlan>> planner,
+      Runnable claimListener) {
+    Optional<CompactionPlan> plan = runner.claimPlan(snapshot, table, planner);
     if (plan.isEmpty()) {
       return false;
     }
@@ -261,7 +328,7 @@ public final class DatasetCompactor {
   private Optional<CompactionPlan> findMajorPlan(Snapshot snapshot, Table table, long agedVersion) {
     ConditionalEntries conditionalEntries = new ConditionalEntries(table, weights);
     Table prefix = conditionalEntries.getResolvedPrefix();
-    var planner = new MajorPlanner(prefix, weights, claims.createAvailabilityFilter(table));
+    var planner = new MajorPlanner(prefix, weights, createAvailabilityFilter(table, agedVersion));
     return conditionalEntries
         .findResolutionPlan(planner.isAvailable())
         .or(() -> planner.findPlan(agedVersion, scheduler.getWallTime()))

@@ -1,5 +1,7 @@
 package dev.lockstep.maintenance.compaction;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Comparators;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.BargingLock;
@@ -28,6 +30,8 @@ final class InputClaims {
   /** A file that has not failed again by then was removed, or has another compactor. */
   private static final Duration FAILURE_EXPIRY = MAX_RETRY_DELAY.plusMinutes(5);
 
+  private static final Duration MAX_SNAPSHOT_AGE = Duration.ofSeconds(10);
+
   /** Stands for the table itself, when it could not be planned. */
   private static final long NO_ENTRY_ID = -1;
 
@@ -38,26 +42,41 @@ final class InputClaims {
   private final BargingLock lock = new BargingLock();
   private final Scheduler scheduler;
   private final Set<Input> claimedInputs = ConcurrentHashMap.newKeySet();
+
+  /** A planner can still have a version with these inputs, and would rewrite them in vain. */
+  private final Cache<Input, Boolean> replacedInputs;
+
   private final Map<Input, Failure> failures = new ConcurrentHashMap<>();
 
   InputClaims(Scheduler scheduler) {
     this.scheduler = scheduler;
+    this.replacedInputs =
+        Caffeine.newBuilder()
+            .ticker(scheduler::getNanos)
+            .executor(Runnable::run)
+            .expireAfterWrite(MAX_SNAPSHOT_AGE)
+            .build();
   }
 
   Predicate<FileEntry> createAvailabilityFilter(Table table) {
     return entry -> {
       Input input = new Input(table.getId(), entry.id());
       Failure failure = failures.get(input);
-      return !claimedInputs.contains(input)
+      return !isTaken(input)
           && (failure == null || scheduler.hasElapsed(failure.failedAtNanos, failure.delay));
     };
+  }
+
+  /** An input is recorded as replaced before its claim is released. */
+  private boolean isTaken(Input input) {
+    return claimedInputs.contains(input) || replacedInputs.getIfPresent(input) != null;
   }
 
   /** Claims all inputs of {@code plan}, or returns false if another plan has one of them. */
   boolean tryClaim(CompactionPlan plan) {
     try (var _ = lock.acquireLock()) {
       List<Input> inputs = listInputs(plan.table(), plan.listClaimedEntries());
-      if (inputs.stream().anyMatch(claimedInputs::contains)) {
+      if (inputs.stream().anyMatch(this::isTaken)) {
         return false;
       }
       claimedInputs.addAll(inputs);
@@ -71,7 +90,10 @@ final class InputClaims {
 
   void recordSuccess(CompactionPlan plan) {
     failures.remove(new Input(plan.table().getId(), NO_ENTRY_ID));
-    listInputs(plan.table(), plan.listClaimedEntries()).forEach(failures::remove);
+    for (Input input : listInputs(plan.table(), plan.listClaimedEntries())) {
+      failures.remove(input);
+      replacedInputs.put(input, true);
+    }
   }
 
   void recordFailure(Table table, List<FileEntry> entries) {

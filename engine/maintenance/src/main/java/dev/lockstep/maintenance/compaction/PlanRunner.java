@@ -128,7 +128,7 @@ record PlanRunner(
   List<CompactionPlan> commitPlans(
       Snapshot snapshot, List<CompactionPlan> plans, Executor executor) {
     Scheduler scheduler = context.scheduler();
-    Map<FileLocation, byte[]> inputs = fetchPackedInputs(plans);
+    Map<FileLocation, byte[]> inputs = fetchInputs(plans);
     QueryContext queryContext =
         createQueryContext(snapshot).toBuilder()
             .setLocalFiles(file -> Optional.ofNullable(inputs.get(file)))
@@ -156,8 +156,8 @@ record PlanRunner(
     }
   }
 
-  private Map<FileLocation, byte[]> fetchPackedInputs(List<CompactionPlan> plans) {
-    return PackedInputs.fetch(
+  private Map<FileLocation, byte[]> fetchInputs(List<CompactionPlan> plans) {
+    return FetchedInputs.fetch(
         plans.stream()
             .filter(plan -> plan.readsInputs())
             .flatMap(plan -> plan.listRemovedEntries().stream())

@@ -8,8 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -23,22 +21,37 @@ final class RewritePools {
 
   private static final int MAX_WAITING_THREAD_COUNT = 32;
 
+  /** A step holds up to 64 MiB of {@link FetchedInputs} besides its {@link MergeMemory}. */
+  private static final long HEAP_BYTES_PER_STEP = 2L << 30;
+
   private RewritePools() {}
 
+  /** Returns a pool for the merges of small files. */
+  static Executor createMinorPool(boolean isOnlyDuty) {
+    return createPool(
+        "compaction-",
+        computeThreadCount(isOnlyDuty),
+        countByHeap(HEAP_BYTES_PER_WAITING_THREAD, MAX_WAITING_THREAD_COUNT));
+  }
+
+  /** Returns a pool for large rewrites, which wait for the store for most of their time. */
+  static Executor createStepPool(String namePrefix, boolean isOnlyDuty) {
+    int threadCount = countByHeap(HEAP_BYTES_PER_STEP, computeThreadCount(isOnlyDuty));
+    return createPool(namePrefix, threadCount, countByHeap(HEAP_BYTES_PER_STEP, 2 * threadCount));
+  }
+
+  private static int countByHeap(long bytesPerThread, int maxCount) {
+    return Math.clamp(Runtime.getRuntime().maxMemory() / bytesPerThread, 1, maxCount);
+  }
+
   /** Returns a pool that starts further rewrites while others wait for the store. */
-  static Executor createMinorPool(int coresPerThread) {
-    int threadCount = computeThreadCount(coresPerThread);
-    int waitingThreadCount =
-        Math.clamp(
-            Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WAITING_THREAD,
-            1,
-            MAX_WAITING_THREAD_COUNT);
+  private static Executor createPool(String namePrefix, int threadCount, int waitingThreadCount) {
     return new ForkJoinPool(
         threadCount,
         pool -> {
           ForkJoinWorkerThread thread =
               ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
-          thread.setName("compaction-" + thread.threadId());
+          thread.setName(namePrefix + thread.threadId());
           return thread;
         },
         /* handler= */ null,
@@ -51,26 +64,12 @@ final class RewritePools {
         TimeUnit.MINUTES);
   }
 
-  /** Returns a pool of a fixed size, which also bounds the memory of large rewrites. */
-  static Executor createMajorPool(int coresPerThread) {
-    int threadCount = computeThreadCount(coresPerThread);
-    var pool =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("major-compaction-", 0).daemon().factory());
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
+  /** A node with other duties keeps half of its cores for them. */
+  private static int computeThreadCount(boolean isOnlyDuty) {
+    return Math.max(1, Runtime.getRuntime().availableProcessors() / (isOnlyDuty ? 1 : 2));
   }
 
-  private static int computeThreadCount(int coresPerThread) {
-    return Math.max(1, Runtime.getRuntime().availableProcessors() / coresPerThread);
-  }
-
-  /** Returns a store whose uploads the minor pool recognizes as waiting, as it does a future. */
+  /** Returns a store whose uploads a pool recognizes as waiting, as it does a future. */
   static ObjectStore wrapUploads(ObjectStore store) {
     return new ForwardingObjectStore(store) {
       @Override

@@ -2,6 +2,8 @@ package dev.lockstep.scan.file;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.format.Checksums;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
@@ -28,6 +30,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileStore {
 
+  /** A larger packed file reaches the disk only when it is fetched again. */
+  private static final int MAX_EAGERLY_WRITTEN_BYTES = 128 << 10;
+
+  private static final int MAX_REMEMBERED_FILE_COUNT = 16_384;
+
   private final CacheBudget memory;
   private final DiskCache disk;
   private final RangeFetcher fetcher;
@@ -36,6 +43,8 @@ public final class FileStore {
   private final SlotMap<Segment.SliceKey, Segment> slices;
   private final ReadAheadBudget readAheadBudget = new ReadAheadBudget();
   private final ScanCounters totals = new ScanCounters();
+  private final Cache<FileLocation, Boolean> fetchedPackedFiles =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_REMEMBERED_FILE_COUNT).build();
 
   /** Tables and schemas can import one object with different columns and types. */
   private record FileKey(
@@ -146,12 +155,24 @@ public final class FileStore {
     if (range.isWholeFile()) {
       smallFiles.addFile(range.location(), content);
     }
-    if (mode.writesToDisk()) {
+    if (mode.writesToDisk() && isAdmittedToDisk(range)) {
       disk.write(
           range.computeCacheName(),
           content,
           /* isReadAhead= */ mode.readsFromDisk() && range.blocks() != null);
     }
+  }
+
+  /**
+   * Compaction replaces most packed files while they are still in memory, and writing them all
+   * would take more of the disk than the store does. See journal/volume-collapse.md.
+   */
+  private boolean isAdmittedToDisk(FileRange range) {
+    FileLocation location = range.location();
+    return !location.isPacked()
+        || location.length() <= MAX_EAGERLY_WRITTEN_BYTES
+        || !smallFiles.containsFile(location)
+        || fetchedPackedFiles.asMap().putIfAbsent(location, true) != null;
   }
 
   public boolean containsWholeFile(FileLocation location) {

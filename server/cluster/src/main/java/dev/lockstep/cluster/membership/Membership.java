@@ -233,8 +233,9 @@ public final class Membership implements AutoCloseable {
   }
 
   /** Counts files and deletes that this node's sequencer has admitted, to plan their compaction. */
-  public void recordWrittenEntries(String dataset, int entryCount) {
+  public void recordWrittenEntries(String dataset, int entryCount, long byteCount) {
     compactors.addEntries(dataset, entryCount);
+    compactors.addBytes(dataset, byteCount);
   }
 
   public Member getSelf() {

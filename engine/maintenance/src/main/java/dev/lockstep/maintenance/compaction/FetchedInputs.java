@@ -16,27 +16,33 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The packed input files of one round, fetched with one GET per pack instead of one per file. */
-final class PackedInputs {
-  /** Bounds the memory of a round. The query engine fetches further files itself. */
-  private static final long MAX_BYTES = 64 << 20;
+/**
+ * Fetches the short-lived inputs of a rewrite at once, with one GET per object. They bypass the
+ * caches, where they would displace other files and be written to disk just before their removal.
+ */
+final class FetchedInputs {
+  /** Bounds the memory of a commit. The query engine fetches further files itself. */
+  private static final long MAX_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 24);
+
+  /** The query engine reads a larger file faster, with several requests. */
+  private static final long MAX_FILE_BYTES = 16 << 20;
 
   private static final int MAX_CONCURRENT_READS = 64;
 
   private record Span(String objectKey, long start, long end, List<FileLocation> files) {}
 
-  private PackedInputs() {}
+  private FetchedInputs() {}
 
   /**
-   * Returns the content of the packed files among {@code inputs}. A file that is unreadable or
-   * fails its checksum is left out, so that only the rewrite of its own table fails.
+   * Returns the content of the small, unsealed files among {@code inputs}. A file that is
+   * unreadable or fails its checksum is left out, so that only the rewrite of its own table fails.
    */
   static Map<FileLocation, byte[]> fetch(
       Stream<DataFile> inputs, ObjectStore store, Scheduler scheduler) {
     Map<String, List<FileLocation>> filesByPack =
         inputs
+            .filter(FetchedInputs::isShortLived)
             .map(DataFile::location)
-            .filter(FileLocation::isPacked)
             .collect(
                 Collectors.groupingBy(
                     FileLocation::objectKey, LinkedHashMap::new, Collectors.toList()));
@@ -58,6 +64,12 @@ final class PackedInputs {
     return contents;
   }
 
+  private static boolean isShortLived(DataFile file) {
+    FileLocation location = file.location();
+    return location.isPacked()
+        || (file.level() == 0 && !location.isImported() && location.length() <= MAX_FILE_BYTES);
+  }
+
   private static Map<FileLocation, byte[]> readFiles(ObjectStore store, Span span) {
     byte[] range;
     try {
@@ -68,7 +80,10 @@ final class PackedInputs {
     Map<FileLocation, byte[]> contents = new HashMap<>();
     for (FileLocation file : span.files) {
       int offset = Math.toIntExact(file.offset() - span.start);
-      byte[] content = Arrays.copyOfRange(range, offset, offset + Math.toIntExact(file.length()));
+      byte[] content =
+          file.length() == range.length
+              ? range
+              : Arrays.copyOfRange(range, offset, offset + Math.toIntExact(file.length()));
       if (Checksums.compute(content) == file.checksum()) {
         contents.put(file, content);
       }
