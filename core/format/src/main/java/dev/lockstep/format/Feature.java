@@ -24,7 +24,10 @@ public enum Feature {
   /** Relation trees hold stream positions. */
   STREAM_POSITIONS(5),
   /** Views have signatures. */
-  VIEW_SIGNATURES(6);
+  VIEW_SIGNATURES(6),
+
+  /** Data files have deletion vectors. */
+  DELETION_VECTORS(7);
 
   private final int bitIndex;
 

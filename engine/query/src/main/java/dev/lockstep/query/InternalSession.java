@@ -1,5 +1,6 @@
 package dev.lockstep.query;
 
+import org.roaringbitmap.RoaringBitmap;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
@@ -65,7 +66,7 @@ public interface InternalSession extends AutoCloseable {
   String bindFiles(List<Column> columns, Collection<FileEntry> entries);
 
   /**
-   * Returns the groups of {@code rollup} over every row of a stored file, deleted or not. It is
+   * Returns the groups of {@code rollup} over the rows of a stored file that its vector leaves. It is
    * empty if an expression fails on a row, or if the groups need more than {@code maxHeapBytes}.
    */
   Optional<Batch> aggregateFile(Table table, DataFile file, Rollup rollup, long maxHeapBytes);
@@ -73,7 +74,10 @@ public interface InternalSession extends AutoCloseable {
   /** Like {@link #aggregateFile}, for the rows of {@code entry} that are live in {@code table}. */
   Optional<Batch> aggregateLiveRows(Table table, FileEntry entry, Rollup rollup, long maxHeapBytes);
 
-  /** Validates an untrusted SELECT and returns it as a subquery with its own column names. */
+  /** Returns, for each of {@code files}, the positions of the rows that are not live. */
+List<RoaringBitmap> findDeletedPositions(Table table, List<FileEntry> files);
+
+/** Validates an untrusted SELECT and returns it as a subquery with its own column names. */
   String bindSelect(String sql, List<? extends @Nullable Object> parameters);
 
   /**

@@ -168,7 +168,7 @@ class NodeStartTest {
 
       setRootFormat(catalog, 2);
       assertThatThrownBy(() -> Node.start(second, backends))
-          .hasMessageContainingAll("node first", "formatVersion=3");
+          .hasMessageContainingAll("node first", "formatVersion=4");
     }
   }
 

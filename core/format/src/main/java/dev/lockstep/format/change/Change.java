@@ -25,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Change {
   /** Returns the features that a node needs to apply this change, or to read what it stores. */
   default FeatureSet getRequiredFeatures() {
+    for (EntryContent content : listContents()) {
+      if (content.findFile().filter(DataFile::hasDeletionVector).isPresent()) {
+        return FeatureSet.of(Feature.DELETION_VECTORS);
+      }
+    }
     return FeatureSet.NONE;
   }
 

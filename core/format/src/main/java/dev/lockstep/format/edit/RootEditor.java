@@ -300,7 +300,7 @@ final class RootEditor {
         addedEntries.add(
             findLocation(content).equals(findLocation(first.content()))
                 ? editor.addEquivalent(first, content)
-                : editor.addReplacement(content, first.sequence(), first.position(), version));
+                : editor.addReplacement(removed, content, first.sequence(), version));
       }
       return;
     }
@@ -308,7 +308,7 @@ final class RootEditor {
       addedEntries.add(editor.addExpeditedDelete(first));
       return;
     }
-    long position = removed.stream().mapToLong(FileEntry::position).min().orElseThrow();
+    
     long sequence = Sequences.getEndOfVersion(compact.snapshotVersion());
     if (first.isDelete()
         && removed.size() == 1
@@ -325,7 +325,7 @@ final class RootEditor {
               .mapToLong(FileEntry::objectVersion)
               .findFirst()
               .orElse(version);
-      addedEntries.add(editor.addReplacement(content, sequence, position, objectVersion));
+      addedEntries.add(editor.addReplacement(removed, content, sequence, objectVersion));
     }
   }
 

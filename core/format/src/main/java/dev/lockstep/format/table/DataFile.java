@@ -1,5 +1,6 @@
 package dev.lockstep.format.table;
 
+import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Comparators;
@@ -28,7 +29,9 @@ import java.util.Set;
  * @param level 0 until compaction seals the file. A sealed file is not merged for its size any
  *     more. Only a keyed table has levels above 1, which hold newer rows.
  * @param importIds a superset of the values of {@link ImportIds#COLUMN} that the file stores
- * @param partials what compaction has aggregated from the file, at most one for each rollup id
+ * @param partials what compaction has aggregated from the file, at most one for each rollup id.
+ * They lack the rows of {@code deletionVector}.
+ * @param deletionVector the rows that compaction has found deleted. {@code rowCount} and {@code bounds} still include them.
  */
 public record DataFile(
     FileLocation location,
@@ -42,7 +45,7 @@ public record DataFile(
     int level,
     List<Long> importIds,
     List<PartialAggregate> partials,
-    Resolution resolution) {
+    Resolution resolution, @Nullable DeletionVector deletionVector) {
   public static final int BYTES_PER_VALUE = 8;
 
   /** Each level is several times smaller than the one below it, so no table needs more. */
@@ -56,7 +59,8 @@ public record DataFile(
     importIds = List.copyOf(importIds);
     partials = List.copyOf(partials);
     checkArgument(rowCount >= 0, "rowCount=%s is negative", rowCount);
-    checkArgument(decodedBytes >= 0, "decodedBytes=%s is negative", decodedBytes);
+    checkArgument(deletionVector == null || deletionVector.rowCount() < rowCount, "deletionVector=%s leaves none of rowCount=%s", deletionVector, rowCount);
+checkArgument(decodedBytes >= 0, "decodedBytes=%s is negative", decodedBytes);
     checkArgument(level >= 0 && level <= MAX_LEVEL, "level=%s is out of range", level);
     checkArgument(
         importedNames.isEmpty() || importedNames.size() == columnIds.size(),
@@ -84,7 +88,7 @@ public record DataFile(
         0,
         List.of(),
         List.of(),
-        Resolution.NONE);
+        Resolution.NONE, /* deletionVector= */ null);
   }
 
   public DataFileBuilder toBuilder() {
@@ -123,7 +127,16 @@ public record DataFile(
     return toBuilder().setResolution(newResolution).build();
   }
 
-  public Optional<PartialAggregate> findPartial(long rollupId) {
+  public boolean hasDeletionVector() {
+ return deletionVector != null;
+}
+
+/** Returns the number of rows in the deletion vector. */
+public long getDeletedRowCount() {
+ return deletionVector == null ? 0 : deletionVector.rowCount();
+}
+
+public Optional<PartialAggregate> findPartial(long rollupId) {
     return partials.stream().filter(partial -> partial.rollupId() == rollupId).findFirst();
   }
 
@@ -139,19 +152,22 @@ public record DataFile(
     for (PartialAggregate partial : partials) {
       if (partial.file() != null) {
         files.addAll(partial.file().listFiles(partial.objectVersion()));
-      }
-    }
-    return files;
+      } }
+if (deletionVector != null) {
+ files.add(new FileReference(deletionVector.location(), deletionVector.objectVersion()));
+}
+return files;
   }
 
   /** Gives {@code version} to the derived files that no commit has referenced yet. */
   DataFile assignObjectVersions(long version) {
-    return partials.isEmpty()
-        ? this
-        : withPartials(Lists.transform(partials, partial -> partial.assignVersion(version)));
-  }
+    return partials.isEmpty() && deletionVector == null
+ ? this
+ : toBuilder().setPartials(Lists.transform(partials, partial -> partial.assignVersion(version)))
+   .setDeletionVector(deletionVector == null ? null : deletionVector.assignVersion(version)).build();
+}
 
-  /**
+/**
    * Returns the columns for which the statistics in the footer may be false. A commit stores bounds
    * for a column of a client's file only if it has compared its statistics with its values.
    */
@@ -198,9 +214,8 @@ public record DataFile(
     DataFile file = fromTrustedBytes(bytes);
     // The bytes may be a client's, whose malformed bounds must not reach a manifest.
     var _ = file.bounds.columns();
-    // Nothing checks these two against the rows, so only compaction may supply them.
-    return file.withPartials(List.of())
-        .withResolution(Comparators.min(file.resolution, Resolution.WITHIN_FILE));
+    // Nothing checks these against the rows, so only compaction may supply them.
+    return file.toBuilder().setPartials(List.of()).setDeletionVector(null).setResolution(Comparators.min(file.resolution, Resolution.WITHIN_FILE)).build();
   }
 
   /** Unlike {@link #fromBytes}, keeps what only compaction may supply. */
@@ -233,7 +248,10 @@ public record DataFile(
           .setTailChecksum(tail.checksum())
           .setBlockChecksums(tail.blockChecksums());
     }
-    return proto.build();
+    if (deletionVector != null) {
+proto.setDeletionVector(deletionVector.toProto());
+}
+return proto.build();
   }
 
   static DataFile fromProto(TableProtos.DataFile proto) {
@@ -255,6 +273,6 @@ public record DataFile(
         proto.getLevel(),
         proto.getImportIdsList(),
         Lists.transform(proto.getPartialsList(), PartialAggregate::fromProto),
-        RESOLUTIONS.get(proto.getResolution()));
+        RESOLUTIONS.get(proto.getResolution()), proto.hasDeletionVector() ? DeletionVector.fromProto(proto.getDeletionVector()) : null);
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.format.table;
 
+import org.jspecify.annotations.Nullable;
 import dev.lockstep.format.filter.Bounds;
 import java.util.List;
 
@@ -17,6 +18,7 @@ public final class DataFileBuilder {
   private List<Long> importIds;
   private List<PartialAggregate> partials;
   private Resolution resolution;
+private @Nullable DeletionVector deletionVector;
 
   DataFileBuilder(DataFile file) {
     this.location = file.location();
@@ -31,6 +33,7 @@ public final class DataFileBuilder {
     this.importIds = file.importIds();
     this.partials = file.partials();
     this.resolution = file.resolution();
+this.deletionVector = file.deletionVector();
   }
 
   public DataFileBuilder setLocation(FileLocation location) {
@@ -78,7 +81,12 @@ public final class DataFileBuilder {
     return this;
   }
 
-  public DataFile build() {
+  public DataFileBuilder setDeletionVector(@Nullable DeletionVector deletionVector) {
+this.deletionVector = deletionVector;
+return this;
+}
+
+public DataFile build() {
     return new DataFile(
         location,
         rowCount,
@@ -90,7 +98,6 @@ public final class DataFileBuilder {
         decodedBytes,
         level,
         importIds,
-        partials,
-        resolution);
+        partials, resolution, deletionVector);
   }
 }

@@ -26,7 +26,7 @@ public record EntrySummary(
     long minRowSequence,
     long oldestPackedVersion,
     Bounds bounds,
-    LayoutSummary layout) {
+    LayoutSummary layout, DeletionSummary deletions) {
   private static final long NONE = Long.MAX_VALUE;
 
   static final NodeCodec<EntrySummary> CODEC =
@@ -44,13 +44,13 @@ public record EntrySummary(
   private static EntrySummary of(FileEntry entry, Bounds bounds) {
     DataFile file = entry.content().findFile().orElse(null);
     if (file == null) {
-      return new EntrySummary(1, 1, 0, 0, NONE, NONE, NONE, bounds, LayoutSummary.EMPTY);
+      return new EntrySummary(1, 1, 0, 0, NONE, NONE, NONE, bounds, LayoutSummary.EMPTY, DeletionSummary.EMPTY);
     }
     FileLocation location = file.location();
     long packedVersion = location.isPacked() ? entry.objectVersion() : NONE;
     if (entry.isDelete()) {
       return new EntrySummary(
-          1, 1, 0, location.length(), NONE, NONE, packedVersion, bounds, LayoutSummary.EMPTY);
+          1, 1, 0, location.length(), NONE, NONE, packedVersion, bounds, LayoutSummary.EMPTY, DeletionSummary.EMPTY);
     }
     long ownedBytes =
         file.findImportUri().isPresent() || file.level() > 0 ? NONE : location.length();
@@ -63,7 +63,7 @@ public record EntrySummary(
         entry.sequence(),
         packedVersion,
         bounds,
-        LayoutSummary.of(entry, file));
+        LayoutSummary.of(entry, file), DeletionSummary.of(file));
   }
 
   /** Merges one or more summaries. */
@@ -75,7 +75,9 @@ public record EntrySummary(
     long minFileBytes = NONE;
     long minRowSequence = NONE;
     long oldestPackedVersion = NONE;
-    for (EntrySummary summary : summaries) {
+    DeletionSummary deletions = DeletionSummary.EMPTY;
+for (EntrySummary summary : summaries) {
+deletions = deletions.merge(summary.deletions);
       entryCount += summary.entryCount;
       deleteCount += summary.deleteCount;
       rowCount += summary.rowCount;
@@ -93,7 +95,7 @@ public record EntrySummary(
         minRowSequence,
         oldestPackedVersion,
         Bounds.unionAll(Lists.transform(summaries, EntrySummary::bounds)),
-        LayoutSummary.merge(Lists.transform(summaries, EntrySummary::layout)));
+        LayoutSummary.merge(Lists.transform(summaries, EntrySummary::layout)), deletions);
   }
 
   private ByteString toBytes() {
@@ -114,7 +116,10 @@ public record EntrySummary(
     if (oldestPackedVersion != NONE) {
       proto.setOldestPackedVersion(oldestPackedVersion);
     }
-    return proto.build().toByteString();
+    if (!deletions.isEmpty()) {
+proto.setDeletions(deletions.toProto());
+}
+return proto.build().toByteString();
   }
 
   private static EntrySummary fromBytes(ByteString bytes) {
@@ -131,7 +136,6 @@ public record EntrySummary(
         proto.hasMinFileBytes() ? proto.getMinFileBytes() : NONE,
         proto.hasMinRowSequence() ? proto.getMinRowSequence() : NONE,
         proto.hasOldestPackedVersion() ? proto.getOldestPackedVersion() : NONE,
-        isUnchecked ? Bounds.UNKNOWN : Bounds.fromProto(proto.getBoundsList()),
-        layout);
+        isUnchecked ? Bounds.UNKNOWN : Bounds.fromProto(proto.getBoundsList()), layout, proto.hasDeletions() ? DeletionSummary.fromProto(proto.getDeletions()) : DeletionSummary.EMPTY);
   }
 }

@@ -17,6 +17,7 @@ import java.util.List;
  * @param objectVersion the version that first referenced the entry's object
  * @param epochSecond the wall-clock time of the version before the entry, which schedules
  *     compaction; 0 for most packed rows, for an expedited delete, and in format version 1
+ * @param writeSequence at least the sequence at which a user wrote any of the rows. Compaction raises {@code sequence} but not this, so its output needs no comparison with the rows that were already compared with its inputs.
  */
 public record FileEntry(
     long id,
@@ -24,8 +25,12 @@ public record FileEntry(
     long position,
     long objectVersion,
     EntryContent content,
-    long epochSecond) {
-  public FileEntry(
+    long epochSecond, long writeSequence) {
+ public FileEntry(long id, long sequence, long position, long objectVersion, EntryContent content, long epochSecond) {
+ this(id, sequence, position, objectVersion, content, epochSecond, sequence);
+ }
+
+ public FileEntry(
       long id, long sequence, long position, long objectVersion, EntryContent content) {
     this(id, sequence, position, objectVersion, content, 0);
   }
@@ -56,7 +61,7 @@ public record FileEntry(
   }
 
   public FileEntry withContent(EntryContent newContent) {
-    return new FileEntry(id, sequence, position, objectVersion, newContent, epochSecond);
+    return new FileEntry(id, sequence, position, objectVersion, newContent, epochSecond, writeSequence);
   }
 
   /** Returns whether this is a delete or a small file as a user's commit wrote it. */
@@ -71,13 +76,18 @@ public record FileEntry(
 
   /**
    * Returns whether compaction wrote the file, and did not just keep an input. Only its output is
-   * newer than the version that it read. The id cannot tell, because a clone or restore changes it.
+   * newer than its rows. The id cannot tell, because a clone or restore changes it.
    */
   public boolean isRewritten() {
-    return isCompacted() && objectVersion > Sequences.getVersion(sequence);
+    return isCompacted() && objectVersion > Sequences.getVersion(writeSequence);
   }
 
-  /** Returns about the stored size of the predicates among {@code entries}. */
+  /** Returns whether the last compaction gave a new entry to a file that the table already had. */
+  public boolean isKeptInput() {
+    return isCompacted() && objectVersion <= Sequences.getVersion(sequence);
+  }
+
+/** Returns about the stored size of the predicates among {@code entries}. */
   public static long sumPredicateBytes(List<FileEntry> entries) {
     return entries.stream()
         .flatMap(entry -> entry.content.findPredicate().stream())
@@ -92,7 +102,7 @@ public record FileEntry(
         .setPositionOffset(id - position)
         .setObjectVersionOffset(getAddedVersion() - objectVersion)
         .setContent(content.toProto())
-        .setEpochSecond(epochSecond)
+        .setEpochSecond(epochSecond).setWriteSequenceOffset(sequence - writeSequence)
         .build();
   }
 
@@ -109,7 +119,7 @@ public record FileEntry(
             id - proto.getPositionOffset(),
             Sequences.getVersion(id) - proto.getObjectVersionOffset(),
             EntryContent.fromProto(proto.getContent()),
-            proto.getEpochSecond());
+            proto.getEpochSecond(), id - proto.getSequenceOffset() - proto.getWriteSequenceOffset());
     return entry.epochSecond == 0 ? entry.discardClientDescription() : entry;
   }
 

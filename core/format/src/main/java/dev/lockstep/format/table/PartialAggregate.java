@@ -21,7 +21,7 @@ public record PartialAggregate(
 
   /** Returns whether the groups already reflect {@code change}. */
   public boolean hasApplied(FileEntry change) {
-    return change.sequence() <= appliedSequence;
+    return change.writeSequence() <= appliedSequence;
   }
 
   /**

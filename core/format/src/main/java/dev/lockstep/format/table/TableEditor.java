@@ -114,17 +114,18 @@ public final class TableEditor {
     return entries;
   }
 
-  /** Adds a compaction output, which takes the place of older entries. */
+  /** Adds a compaction output, which takes the place of {@code inputs}. */
   public FileEntry addReplacement(
-      EntryContent content, long sequence, long position, long objectVersion) {
+      List<FileEntry> inputs, EntryContent content, long sequence, long objectVersion) {
+ long position = inputs.stream().mapToLong(FileEntry::position).min().orElseThrow();
+ long writeSequence = content.isDelete() ? sequence : inputs.stream().mapToLong(FileEntry::writeSequence).max().orElseThrow();
     FileEntry entry =
         new FileEntry(
             allocateId(),
             sequence,
             position,
             objectVersion,
-            assignObjectVersions(content),
-            getEntryTime(content));
+            assignObjectVersions(content), getEntryTime(content), Math.min(sequence, writeSequence));
     addEntry(entry);
     return entry;
   }
@@ -138,7 +139,7 @@ public final class TableEditor {
             removed.position(),
             removed.objectVersion(),
             assignObjectVersions(content),
-            removed.epochSecond());
+            removed.epochSecond(), removed.writeSequence());
     addEntry(entry);
     return entry;
   }

@@ -64,23 +64,7 @@ final class MisdescribedFiles {
   }
 
   private static FileEntry replaceDescription(FileEntry entry, long rowCount) {
-    DataFile file = FileWeights.getFile(entry);
-    DataFile corrected =
-        new DataFile(
-                file.location(),
-                rowCount,
-                file.schemaId(),
-                file.columnIds(),
-                List.of(),
-                Bounds.UNKNOWN)
-            .withLevel(file.level())
-            .withImportIds(file.importIds());
-    return new FileEntry(
-        entry.id(),
-        entry.sequence(),
-        entry.position(),
-        entry.objectVersion(),
-        new EntryContent.Rows(corrected),
-        entry.epochSecond());
+    return entry.withContent(entry.content().mapFiles(
+ file -> file.toBuilder().setRowCount(rowCount).setBounds(Bounds.UNKNOWN).setDecodedBytes(0).setPartials(List.of()).build()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.query.engine;
 
+import org.roaringbitmap.RoaringBitmap;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -250,7 +251,11 @@ final class ScanSources {
             request -> openScan(request.withEntries(List.of(entry))), context, maxHeapBytes);
   }
 
-  private String registerScan(Scan scan, List<Column> columns) {
+  List<RoaringBitmap> findDeletedPositions(Table table, List<FileEntry> files) {
+ return scanner.findDeletedPositions(context, table, files);
+}
+
+private String registerScan(Scan scan, List<Column> columns) {
     return execution.registerRowSource(
         new RowSource(
             toPhysicalColumns(columns),

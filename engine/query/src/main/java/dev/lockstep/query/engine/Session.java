@@ -1,5 +1,6 @@
 package dev.lockstep.query.engine;
 
+import org.roaringbitmap.RoaringBitmap;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.common.LoadQueue;
@@ -114,7 +115,12 @@ final class Session implements InternalSession {
   }
 
   @Override
-  public String bindSelect(String sql, List<? extends @Nullable Object> parameters) {
+public List<RoaringBitmap> findDeletedPositions(Table table, List<FileEntry> files) {
+ accessPolicy.checkUnrestricted("an internal scan");
+ return sources.findDeletedPositions(table, files);
+}
+
+@Override public String bindSelect(String sql, List<? extends @Nullable Object> parameters) {
     execution.limitHeap();
     BoundStatement statement = binder.bind(binder.parse(sql), SqlLiterals.renderAll(parameters));
     scans.addAll(statement.listTableScans());

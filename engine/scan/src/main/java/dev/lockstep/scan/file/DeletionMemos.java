@@ -27,14 +27,15 @@ public final class DeletionMemos {
    */
   public record Memo(long entryId, long contentVersion, long packSequence, RowSet deletedRows) {}
 
-  private record Rejections(long entryId, RowSet rows) {}
+  /** {@code key} is the id of a conditional entry, or the location of a stored vector. */
+private record IgnoredRows(Object key, RowSet rows) {}
 
   private final CacheBudget budget;
   private final CacheSlot<List<Memo>> slot;
   private final int segmentRowCount;
 
-  // Created on first use, because only segments of conditional entries need it.
-  private volatile @Nullable CacheSlot<Rejections> rejectionsSlot;
+  // Created on first use, because few segments need it.
+  private volatile @Nullable CacheSlot<IgnoredRows> ignoredRowsSlot;
 
   DeletionMemos(CacheBudget budget, int segmentRowCount) {
     this.budget = budget;
@@ -78,23 +79,23 @@ public final class DeletionMemos {
     slot.set(memos, MAX_MEMO_COUNT * (BYTES_PER_MEMO + maskBytes));
   }
 
-  /** Returns the rows of a conditional entry that never took effect, if they are cached. */
-  public @Nullable RowSet findRejectedRows(long entryId) {
-    CacheSlot<Rejections> current = rejectionsSlot;
-    Rejections rejections = current == null ? null : current.get();
-    return rejections != null && rejections.entryId == entryId ? rejections.rows : null;
+  /** Returns the cached rows that a conditional entry rejects or a stored vector deletes. */
+  public @Nullable RowSet findIgnoredRows(Object key) {
+    CacheSlot<IgnoredRows> current = ignoredRowsSlot;
+    IgnoredRows ignored = current == null ? null : current.get();
+    return ignored != null && ignored.key.equals(key) ? ignored.rows : null;
   }
 
-  public synchronized void setRejectedRows(long entryId, RowSet rows) {
-    CacheSlot<Rejections> current = rejectionsSlot;
+  public synchronized void setIgnoredRows(Object key, RowSet rows) {
+    CacheSlot<IgnoredRows> current = ignoredRowsSlot;
     current = current == null ? new CacheSlot<>(budget) : current;
-    current.set(new Rejections(entryId, rows), BYTES_PER_MEMO + segmentRowCount / Byte.SIZE);
-    rejectionsSlot = current;
+    current.set(new IgnoredRows(key, rows), BYTES_PER_MEMO + (rows.getRowCount() == 0 ? 0 : segmentRowCount / Byte.SIZE));
+    ignoredRowsSlot = current;
   }
 
-  void clear() {
+void clear() {
     slot.clear();
-    CacheSlot<Rejections> current = rejectionsSlot;
+    CacheSlot<IgnoredRows> current = ignoredRowsSlot;
     if (current != null) {
       current.clear();
     }

@@ -98,7 +98,8 @@ record FileFooter(
     Set<Integer> uncheckedIds = rowGroups.size() == 1 ? Set.of() : file.listUncheckedColumnIds();
     List<Column> checkedColumns =
         tableColumns.stream().filter(column -> !uncheckedIds.contains(column.id())).toList();
-    for (int index = 0; index < rowGroups.size(); index++) {
+    long firstPosition = 0;
+for (int index = 0; index < rowGroups.size(); index++) {
       RowGroup rowGroup = rowGroups.get(index);
       long rowCount = rowGroup.getNum_rows();
       List<ChunkLocation> chunks = new ArrayList<>(columns.size());
@@ -108,7 +109,8 @@ record FileFooter(
           rowGroups.size() == 1
               ? columnId -> fileBounds.findColumn(columnId)
               : computeBounds(rowGroup, source, checkedColumns);
-      Segment.RowGroupInfo info = new Segment.RowGroupInfo(index, rowCount, chunks, bounds);
+      Segment.RowGroupInfo info = new Segment.RowGroupInfo(index, firstPosition, rowCount, chunks, bounds);
+firstPosition += rowCount;
       long firstRow = 0;
       for (long endRow : listSegmentEnds(context, source, info)) {
         segments.add(new Segment(source, info, firstRow, (int) (endRow - firstRow)));

@@ -1,5 +1,6 @@
 package dev.lockstep.scan.file;
 
+import dev.lockstep.format.table.DeletionVector;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.scan.ScanContext;
@@ -72,7 +73,18 @@ public final class FileHandle {
     return peekSegments() == null ? List.of(FileRange.ofFooter(file.location())) : List.of();
   }
 
-  /** Returns the segments, which have bounds for {@code tableColumns}. It may block. */
+  /** Returns what {@link #readDeletionVector} would read, or nothing if the file has none. */
+public List<FileRange> listVectorRanges() {
+ DeletionVector vector = file.deletionVector();
+ return vector == null ? List.of() : List.of(FileRange.ofFooter(vector.location()));
+}
+
+/** Returns the verified bytes of the deletion vector, which must exist. It may block. */
+public byte[] readDeletionVector(ScanContext context) {
+ return store.readRanges(context, listVectorRanges()).getFirst();
+}
+
+/** Returns the segments, which have bounds for {@code tableColumns}. It may block. */
   public List<Segment> loadSegments(ScanContext context, List<Column> tableColumns) {
     List<Segment> segments = slot == null ? fixedSegments : slot.get();
     if (segments != null) {

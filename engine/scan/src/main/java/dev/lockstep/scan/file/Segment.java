@@ -65,7 +65,8 @@ public final class Segment implements BoundsSource {
       int rowCount,
       Object lookup) {}
 
-  record RowGroupInfo(int index, long rowCount, List<ChunkLocation> chunks, BoundsSource bounds) {}
+  /** {@code firstPosition} counts the rows of the earlier row groups. */
+record RowGroupInfo(int index, long firstPosition, long rowCount, List<ChunkLocation> chunks, BoundsSource bounds) {}
 
   private final Source source;
   private final RowGroupInfo rowGroup;
@@ -117,7 +118,7 @@ public final class Segment implements BoundsSource {
     Segment segment =
         new Segment(
                 new Source(store, file, null, Ints.toArray(file.columnIds()), List.of()),
-                new RowGroupInfo(0, rows.rowCount(), List.of(), _ -> null),
+                new RowGroupInfo(0, 0, rows.rowCount(), List.of(), _ -> null),
                 0,
                 rows.rowCount())
             .createPinnedView(Map.of());
@@ -198,7 +199,12 @@ public final class Segment implements BoundsSource {
     return baseRow;
   }
 
-  public boolean isInLargeFile() {
+  /** Returns the position in the file of this segment's first row. */
+public long getFirstPosition() {
+ return rowGroup.firstPosition + firstRow;
+}
+
+public boolean isInLargeFile() {
     return source.blocks != null;
   }
 
@@ -402,14 +408,19 @@ public final class Segment implements BoundsSource {
     return index;
   }
 
-  void releaseMemory() {
+  /** Evicts the key indexes, which a pinned view does not share with its segment. */
+public void releaseKeyIndexes() {
+keyIndexes.values().forEach(CacheSlot::clear);
+}
+
+void releaseMemory() {
     for (int index = 0; index < columnSlots.length(); index++) {
       CacheSlot<DecodedColumn> slot = columnSlots.get(index);
       if (slot != null) {
         slot.clear();
       }
     }
-    keyIndexes.values().forEach(CacheSlot::clear);
+    releaseKeyIndexes();
     partialsByRollupId.values().forEach(CacheSlot::clear);
     deletionMemos.clear();
   }

@@ -1,5 +1,7 @@
 package dev.lockstep.scan.service;
 
+import dev.lockstep.scan.table.DeletedPositions;
+import org.roaringbitmap.RoaringBitmap;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -157,14 +159,25 @@ public final class ScanService implements TableScanner, AutoCloseable {
   }
 
   /**
-   * Scans every row of {@code file}, which need not be in the request's table yet. No delete is
-   * applied.
+   * Scans {@code file}, which need not be in the request's table yet. Only its own vector is applied.
    */
   public Scan openFileScan(ScanContext context, ScanRequest request, DataFile file) {
     return LiveRowScan.openFile(context, index, request, file);
   }
 
-  /** Opens the {@link ChangeScan} of the request's table against {@code other}. */
+  /** Returns, for each of {@code files}, the positions of the rows that are not live. */
+public List<RoaringBitmap> findDeletedPositions(ScanContext context, Table table, List<FileEntry> files) {
+ TableView view = openReservedView(context, table);
+ try {
+  return DeletedPositions.findPositions(context, view, files);
+ } finally {
+  if (!isFollowed(table)) {
+   view.evictIndexAndFiles(files);
+  }
+ }
+}
+
+/** Opens the {@link ChangeScan} of the request's table against {@code other}. */
   public Scan openChangeScan(ScanContext context, ScanRequest request, Table other) {
     return ChangeScan.openScan(
         context,

@@ -101,9 +101,7 @@ final class TablePreparer {
   private void decodeEntries(List<ScanEntry> newEntries) {
     List<FileHandle> files = new ArrayList<>();
     for (ScanEntry entry : newEntries) {
-      if (!entry.getEntry().isDelete()) {
-        files.add(entry.getHandle());
-      }
+      if (!entry.getEntry().isDelete() && !isUnreadKeptInput(entry)) { files.add(entry.getHandle()); }
     }
     if (!files.isEmpty()) {
       decodeFiles(files);
@@ -115,7 +113,12 @@ final class TablePreparer {
     }
   }
 
-  private static void persistUnlessReplaced(FileStore store, FileHandle file) {
+  /** A delete gives new entries to many files of the history that it does not change. */
+private static boolean isUnreadKeptInput(ScanEntry entry) {
+ return entry.getEntry().isKeptInput() && !entry.getFile().hasDeletionVector() && entry.getHandle().peekSegments() == null;
+}
+
+private static void persistUnlessReplaced(FileStore store, FileHandle file) {
     DELAYED_PERSISTENCE.execute(
         () -> {
           if (file.peekSegments() != null) {
@@ -157,8 +160,14 @@ final class TablePreparer {
   void decodeFiles(List<FileHandle> files) {
     Map<TableSchema, List<FileHandle>> partialsBySchema = new HashMap<>();
     List<FileRange> ranges = new ArrayList<>();
-    for (FileHandle file : files) {
-      for (PartialAggregate partial : file.getFile().partials()) {
+    List<FileHandle> decodedFiles = new ArrayList<>();
+for (FileHandle file : files) {
+ // A new deletion vector is no reason to read a file that no scan has.
+ if (!file.getFile().hasDeletionVector() || file.peekSegments() != null) {
+  ranges.addAll(store.selectRemoteRanges(context, file.listVectorRanges()));
+  decodedFiles.add(file);
+ }
+ for (PartialAggregate partial : file.getFile().partials()) {
         TableSchema schema = watch.findUsedRollupSchema(partial.rollupId());
         if (schema != null && partial.file() != null) {
           FileHandle groups = store.getSharedHandle(watch.getTableId(), partial.file());
@@ -171,7 +180,7 @@ final class TablePreparer {
       var _ = store.prefetchRanges(context, ranges, /* isBulk= */ false);
     }
     List<ColumnRef> columns = watch.listUsedColumns(view.getSchema());
-    visitSegments(files, view.getSchema(), columns, segment -> decodeSegment(segment, columns));
+    visitSegments(decodedFiles, view.getSchema(), columns, segment -> decodeSegment(segment, columns));
     partialsBySchema.forEach(
         (schema, partials) -> {
           List<ColumnRef> groupColumns = ColumnRef.of(schema.columns());

@@ -1,5 +1,8 @@
 package dev.lockstep.scan.table;
 
+import dev.lockstep.format.table.FileLocation;
+import java.util.Collection;
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -29,15 +32,26 @@ public final class ChangeScan {
     }
   }
 
-  private final DeletionVectors otherDeletions;
-  private final Map<EntryKey, ScanEntry> otherEntries;
-
-  private ChangeScan(DeletionVectors otherDeletions, Map<EntryKey, ScanEntry> otherEntries) {
-    this.otherDeletions = otherDeletions;
-    this.otherEntries = otherEntries;
+  /** Also survives a new deletion vector. One object can be imported at several positions. */
+  private record FileKey(long position, FileLocation location) {
+    static FileKey of(ScanEntry entry) {
+      return new FileKey(entry.getEntry().position(), entry.getFile().location());
+    }
   }
 
-  /** Opens the rows of {@code view} that {@code other} lacks. It reads both file indexes. */
+  private final DeletionVectors otherDeletions;
+  private final Map<FileKey, ScanEntry> otherFiles = new HashMap<>();
+
+  private ChangeScan(DeletionVectors otherDeletions, Collection<ScanEntry> otherEntries) {
+    this.otherDeletions = otherDeletions;
+    for (ScanEntry entry : otherEntries) {
+      if (!entry.getEntry().isDelete()) {
+        otherFiles.put(FileKey.of(entry), entry);
+      }
+    }
+  }
+
+/** Opens the rows of {@code view} that {@code other} lacks. It reads both file indexes. */
   public static Scan openScan(
       ScanContext context, TableView view, TableView other, ScanRequest request) {
     Map<EntryKey, ScanEntry> entries = indexEntries(view);
@@ -55,7 +69,7 @@ public final class ChangeScan {
     entries.forEach(
         (key, entry) -> {
           if (!entry.getEntry().isDelete()
-              && (!otherEntries.containsKey(key) || !changes.areAllLive(entry))) {
+              && (!otherEntries.containsKey(key) || !changes.hasNoPendingChanges(entry))) {
             selectedEntries.add(entry.getEntry());
           }
         });
@@ -65,7 +79,7 @@ public final class ChangeScan {
     LiveRowScan scan =
         new LiveRowScan(
             context,
-            isSameTable ? view.restrictTo(new ChangeScan(otherDeletions, otherEntries)) : view,
+            isSameTable ? view.restrictTo(new ChangeScan(otherDeletions, otherEntries.values())) : view,
             request.withEntries(selectedEntries));
     scan.setCloseListener(otherDeletions::releaseMemory);
     return scan;
@@ -79,7 +93,7 @@ public final class ChangeScan {
 
   /** Returns {@code deletedRows} and the rows of {@code segment} that the other state has. */
   RowSet addSharedRows(ScanEntry entry, Segment segment, RowSet deletedRows) {
-    ScanEntry otherEntry = otherEntries.get(EntryKey.of(entry));
+    ScanEntry otherEntry = otherFiles.get(FileKey.of(entry));
     if (otherEntry == null) {
       return deletedRows;
     }

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Merge-on-read. A row is deleted if a newer entry has its key, equals it on the columns of an
  * equality delete, or has a predicate that is true for it. Each test looks only at the row itself,
  * so their order does not matter, and deleting the newest row of a key cannot expose an older one.
- * The {@link RejectedRows} of an entry are deleted too, and replace nothing. Thread-safe.
+ * The {@link RejectedRows} and the {@link StoredVectors stored vector} of an entry are deleted too, and replace nothing. Thread-safe.
  */
 public final class DeletionVectors {
   /**
@@ -59,7 +59,8 @@ public final class DeletionVectors {
   private final ScanContext context;
   private final TableView view;
   private final @Nullable RejectedRows rejectedRows;
-  private volatile @Nullable Relevance relevance;
+  private final MergedPredicates predicates = new MergedPredicates();
+private volatile @Nullable Relevance relevance;
 
   /** Counts against the cache, which may evict it during the scan. */
   private final CacheSlot<NewestKeys> newestKeysSlot;
@@ -88,9 +89,7 @@ public final class DeletionVectors {
 
   private RowSet computeDeletedRows(
       ScanEntry entry, Segment segment, @Nullable CompiledFilter filter) {
-    if (!view.mayHaveDeletedRows()) {
-      return RowSet.EMPTY;
-    }
+    if (!view.mayHaveDeletedRows()) { return findStoredRows(entry, segment); }
     Memo memo = findMemo(entry, segment);
     if (memo != null && isCurrent(memo)) {
       return memo.deletedRows();
@@ -120,9 +119,9 @@ public final class DeletionVectors {
     boolean skipsMostChanges = 2 * relevant.size() <= allChanges.size();
     List<ScanEntry> changes = selectOverlapping(relevant, segment);
     if (changes.isEmpty()) {
-      return skipsMostChanges ? createBuilder(segment, memo).build() : null;
+      return skipsMostChanges ? createBuilder(entry, segment, memo).build() : null;
     }
-    RowSet.Builder excluded = createBuilder(segment, memo);
+    RowSet.Builder excluded = createBuilder(entry, segment, memo);
     excludeUnmatchedRows(segment, filter, excluded);
     long selectedCount = (long) segment.getRowCount() - excluded.getRowCount();
     boolean isCheap = selectedCount * changes.size() <= MAX_REPEATED_TESTS;
@@ -146,22 +145,24 @@ public final class DeletionVectors {
   }
 
   private List<ScanEntry> selectRelevant(List<ScanEntry> changes, CompiledFilter filter) {
+ List<ScanEntry> relevant = new ArrayList<>(changes);
+ relevant.removeIf(change -> !isRelevant(change, filter));
+ return relevant;
+}
+
+/** Returns false only if {@code change} deletes no row that matches {@code filter}. */
+@SuppressWarnings("ReferenceEquality")
+boolean isRelevant(ScanEntry change, CompiledFilter filter) {
     Relevance known = relevance;
-    if (known == null || !known.filter().equals(filter)) {
+    // Comparing two long lists of values for each change would be quadratic.
+if (known == null || known.filter() != filter) {
       known = new Relevance(filter, new ConcurrentHashMap<>());
       relevance = known;
     }
-    List<ScanEntry> relevant = new ArrayList<>();
-    Function<ScanEntry, Boolean> test = change -> mayDeleteMatch(change, filter);
-    for (ScanEntry change : changes) {
-      if (known.changes().computeIfAbsent(change, test)) {
-        relevant.add(change);
-      }
-    }
-    return relevant;
-  }
+    return known.changes().computeIfAbsent(change, _ -> mayDeleteMatch(change, filter));
+}
 
-  /** A deleted row equals the row that deletes it only in the key's columns. */
+/** A deleted row equals the row that deletes it only in the key's columns. */
   private boolean mayDeleteMatch(ScanEntry change, CompiledFilter filter) {
     if (!change.hasFile()) {
       return filter.mayOverlap(change.getPredicate().filter());
@@ -203,8 +204,8 @@ public final class DeletionVectors {
     return isDeleted.get();
   }
 
-  /** Returns whether bounds prove that all rows of {@code split} are live. */
-  boolean areAllLive(Split split) {
+  /** Returns whether bounds prove that only stored vectors delete rows of {@code split}. */
+boolean hasNoPendingChanges(Split split) {
     if (view.findChangeScan() != null) {
       return false;
     }
@@ -263,11 +264,16 @@ public final class DeletionVectors {
     return !view.getTable().isProvisional() && !view.isTruncated();
   }
 
-  private RowSet findRejectedRows(ScanEntry entry, Segment segment) {
-    return rejectedRows == null ? RowSet.EMPTY : rejectedRows.findRows(entry, segment);
-  }
+  private RowSet findStoredRows(ScanEntry entry, Segment segment) {
+ return view.getStoredVectors().findRows(context, entry, segment);
+}
 
-  private boolean isCurrent(Memo memo) {
+/** Returns the rows that are deleted whatever follows {@code entry}, and replace nothing. */
+private RowSet findIgnoredRows(ScanEntry entry, Segment segment) {
+ return rejectedRows == null ? findStoredRows(entry, segment) : rejectedRows.findRows(entry, segment);
+}
+
+private boolean isCurrent(Memo memo) {
     return memo.contentVersion() == view.getTable().getContentVersion();
   }
 
@@ -283,14 +289,12 @@ public final class DeletionVectors {
     return rowCount;
   }
 
-  private static RowSet.Builder createBuilder(Segment segment, @Nullable Memo memo) {
-    return new RowSet.Builder(
-        memo == null ? RowSet.EMPTY : memo.deletedRows(), segment.getRowCount());
+  private RowSet.Builder createBuilder(ScanEntry entry, Segment segment, @Nullable Memo memo) { return new RowSet.Builder( memo == null ? findStoredRows(entry, segment) : memo.deletedRows(), segment.getRowCount());
   }
 
   private RowSet extendMemo(
       ScanEntry entry, Segment segment, @Nullable Memo memo, List<ScanEntry> changes) {
-    RowSet deleted = applyChanges(entry, segment, changes, null, createBuilder(segment, memo));
+    RowSet deleted = applyChanges(entry, segment, changes, null, createBuilder(entry, segment, memo));
     Table table = view.getTable();
     if (canAddMemos()) {
       segment
@@ -375,8 +379,18 @@ public final class DeletionVectors {
       List<ScanEntry> changes,
       @Nullable CompiledFilter filter,
       RowSet.Builder deleted) {
-    int liveRowCount = segment.getRowCount() - deleted.getRowCount();
-    NewestKeys newestKeys = isWorthMerging(changes, liveRowCount) ? getNewestKeys() : null;
+    List<ScanEntry> fileChanges = new ArrayList<>(changes.size());
+ List<ScanEntry> predicateDeletes = new ArrayList<>();
+ changes.forEach(change -> (change.hasFile() ? fileChanges : predicateDeletes).add(change));
+ if (!predicateDeletes.isEmpty()) {
+  predicates.applyPredicates(context, segment, predicateDeletes, deleted);
+ }
+ applyFiles(entry, segment, fileChanges, filter, deleted);
+ return deleted.build();
+}
+
+private void applyFiles(ScanEntry entry, Segment segment, List<ScanEntry> changes, @Nullable CompiledFilter filter, RowSet.Builder deleted) {
+int liveRowCount = segment.getRowCount() - deleted.getRowCount(); NewestKeys newestKeys = isWorthMerging(changes, liveRowCount) ? getNewestKeys() : null;
     boolean hasMergedChange = false;
     for (int start = 0;
         start < changes.size() && deleted.getRowCount() < segment.getRowCount();
@@ -386,13 +400,8 @@ public final class DeletionVectors {
       for (ScanEntry change :
           changes.subList(start, Math.min(changes.size(), start + MAX_CONCURRENT_LOADS))) {
         if (change.equals(entry)) {
-          deleted.addRows(findRejectedRows(entry, segment));
-        } else if (change.hasFile()) {
-          files.add(change);
-          footers.addAll(change.getHandle().listRequiredRanges());
-        } else {
-          applyPredicate(context, segment, change, deleted);
-        }
+          deleted.addRows(findIgnoredRows(entry, segment));
+        } else { files.add(change); footers.addAll(view.getStoredVectors().listRequiredRanges(change)); }
       }
       view.getStore().loadRanges(context, footers);
       List<KeySegment> keySegments = listKeySegments(segment, files, filter);
@@ -407,10 +416,7 @@ public final class DeletionVectors {
     if (newestKeys != null && hasMergedChange) {
       newestKeys.addReplacedRows(
           segment.loadKeyIndex(context, view.getPrimaryKey()),
-          entry.getEntry().sequence(),
-          deleted);
-    }
-    return deleted.build();
+          entry.getEntry().sequence(), deleted); }
   }
 
   private boolean isWorthMerging(List<ScanEntry> changes, int liveRowCount) {
@@ -438,7 +444,7 @@ public final class DeletionVectors {
             change ->
                 newestKeys.tryMergeSegment(
                     new SegmentSplit(change.entry(), change.segment()),
-                    findRejectedRows(change.entry(), change.segment()),
+                    findIgnoredRows(change.entry(), change.segment()),
                     Math.min(liveRowCount, change.segment().getRowCount()),
                     () -> change.segment().loadKeyIndex(context, change.key())));
     if (hasRemoved) {
@@ -482,7 +488,7 @@ public final class DeletionVectors {
             .computeIfAbsent(change.key(), key -> target.loadKeyIndex(context, key))
             .addMatchingRows(
                 change.segment().loadKeyIndex(context, change.key()),
-                findRejectedRows(change.entry(), change.segment()),
+                findIgnoredRows(change.entry(), change.segment()),
                 deleted);
         context.checkActive();
       }

@@ -1,5 +1,6 @@
 package dev.lockstep.scan.table;
 
+import java.util.OptionalLong;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.ColumnBounds;
@@ -127,7 +128,7 @@ public final class LiveRowScan implements Scan {
     queue.addNode(root);
   }
 
-  /** Scans every row of {@code file}, which need not be in the table. No delete is applied. */
+  /** Scans {@code file}, which need not be in the table. Only its own vector is applied. */
   public static LiveRowScan openFile(
       ScanContext context, IndexCache index, ScanRequest request, DataFile file) {
     return new LiveRowScan(
@@ -389,15 +390,24 @@ public final class LiveRowScan implements Scan {
           boolean isProven =
               split.hasExactRowCount()
                   && queue.getFilter().mustMatch(split)
-                  && deletions.areAllLive(split);
-          provenCount.addAndGet(isProven ? split.getRowCount() : 0);
-          return isProven;
+                  && deletions.hasNoPendingChanges(split);
+ OptionalLong rowCount = isProven ? countStoredLiveRows(split) : OptionalLong.empty();
+ rowCount.ifPresent(provenCount::addAndGet);
+ return rowCount.isPresent();
         });
     return reader.countRows() + provenCount.get();
   }
 
-  @Override
-  public List<ParquetSplit> extractParquetSplits(
+  /** Returns the rows outside the stored vectors, if the metadata has their number. */
+private static OptionalLong countStoredLiveRows(Split split) {
+ return switch (split) {
+  case Subtree subtree -> OptionalLong.of(subtree.getRowCount() - subtree.summary().deletions().rowCount());
+  case ScanEntry entry -> OptionalLong.of(entry.getRowCount() - entry.getFile().getDeletedRowCount());
+  case SegmentSplit(ScanEntry entry, Segment segment) -> entry.getFile().hasDeletionVector() ? OptionalLong.empty() : OptionalLong.of(segment.getRowCount());
+ };
+}
+
+@Override public List<ParquetSplit> extractParquetSplits(
       Supplier<Path> paths, long maxBytes, RecentCopies recentCopies) {
     RowGroupWriter writer = new RowGroupWriter(context, queue.listUsedColumns(), recentCopies);
     List<ParquetSplit> extracted = new ArrayList<>();

@@ -175,7 +175,7 @@ final class PredecessorSearch {
       ScanEntry file = files.removeLast().entry;
       if (undecidedRows.mayShareKey(file)) {
         batch.add(file);
-        footers.addAll(file.getHandle().listRequiredRanges());
+        footers.addAll(view.getStoredVectors().listRequiredRanges(file));
       }
     }
     view.getStore().loadRanges(context, footers);

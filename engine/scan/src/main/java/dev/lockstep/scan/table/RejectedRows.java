@@ -29,7 +29,7 @@ final class RejectedRows {
     this.view = view;
   }
 
-  /** Returns no rows for an entry that is not conditional. It may block. */
+  /** For an entry that is not conditional, returns those of its stored vector. It may block. */
   RowSet findRows(ScanEntry entry, Segment segment) {
     SegmentSplit split = new SegmentSplit(entry, segment);
     RowSet rows = findCachedRows(split);
@@ -50,7 +50,7 @@ final class RejectedRows {
       SegmentSplit target = search.getTarget();
       RowSet rows = search.buildRejectedRows();
       if (isCommitted(target.entry())) {
-        target.segment().getDeletionMemos().setRejectedRows(target.entry().getEntry().id(), rows);
+        target.segment().getDeletionMemos().setIgnoredRows(target.entry().getEntry().id(), rows);
       }
       if (searches.isEmpty()) {
         return rows; // It may be a slice, which has the key of its whole segment.
@@ -67,10 +67,10 @@ final class RejectedRows {
   private @Nullable RowSet findCachedRows(SegmentSplit split) {
     FileEntry entry = split.entry().getEntry();
     if (!MergeRule.isConditional(view.getSchema(), entry)) {
-      return RowSet.EMPTY;
+      return view.getStoredVectors().findRows(context, split.entry(), split.segment());
     }
     return isCommitted(split.entry())
-        ? split.segment().getDeletionMemos().findRejectedRows(entry.id())
+        ? split.segment().getDeletionMemos().findIgnoredRows(entry.id())
         : null;
   }
 

@@ -32,11 +32,13 @@ final class RollupCoverage {
 
   private final RollupRequest rollup;
   private final DeletionVectors deletions;
+private final CompiledFilter filter;
 
   RollupCoverage(
       TableView view, DeletionVectors deletions, CompiledFilter filter, RollupRequest rollup) {
     this.rollup = rollup;
     this.deletions = deletions;
+this.filter = filter;
     view.visitEntries(
         filter::mayMatch,
         entry -> {
@@ -61,7 +63,7 @@ final class RollupCoverage {
     return tryAddGroups(
         groups,
         Collections2.filter(
-            deletions.listOverlappingChanges(file, file),
+            listChanges(file),
             change -> !partial.hasApplied(change.getEntry())));
   }
 
@@ -70,7 +72,7 @@ final class RollupCoverage {
     if (slot == null) {
       return false;
     }
-    Collection<ScanEntry> changes = deletions.listOverlappingChanges(file, file);
+    Collection<ScanEntry> changes = listChanges(file);
     Optional<FileHandle> groups = slot.get();
     if (groups == null && removesOnlyWholeGroups(changes)) {
       cacheableFiles.add(file);
@@ -82,7 +84,20 @@ final class RollupCoverage {
         && tryAddGroups(file.replaceFile(groups.get(), file.getEntry().objectVersion()), changes);
   }
 
-  private boolean tryAddGroups(ScanEntry groups, Collection<ScanEntry> changes) {
+  /**
+ * Omits the changes to rows that the statement does not read, such as another tenant's. Those to whole groups stay, because all statements share the memos of their effect.
+ */
+private List<ScanEntry> listChanges(ScanEntry file) {
+ List<ScanEntry> changes = deletions.listOverlappingChanges(file, file);
+ changes.removeIf(change -> !removesWholeGroups(change) && !deletions.isRelevant(change, filter));
+ return changes;
+}
+
+private boolean removesWholeGroups(ScanEntry change) {
+ return PartialAggregate.removesWholeGroups(change.getEntry(), rollup.groupedColumnIds());
+}
+
+private boolean tryAddGroups(ScanEntry groups, Collection<ScanEntry> changes) {
     if (!removesOnlyWholeGroups(changes)) {
       return false;
     }
@@ -94,7 +109,6 @@ final class RollupCoverage {
   private boolean removesOnlyWholeGroups(Collection<ScanEntry> changes) {
     return Iterables.all(
         changes,
-        change ->
-            PartialAggregate.removesWholeGroups(change.getEntry(), rollup.groupedColumnIds()));
+        this::removesWholeGroups);
   }
 }

@@ -94,8 +94,7 @@ public final class ScanEntry implements Split {
                 entry.id(),
                 entry.sequence(),
                 entry.position(),
-                objectVersion,
-                new EntryContent.Rows(other.getFile())));
+                objectVersion, new EntryContent.Rows(other.getFile()), entry.epochSecond(), entry.writeSequence()));
     replacement.handle = other;
     return replacement;
   }
@@ -111,7 +110,13 @@ public final class ScanEntry implements Split {
     return ((EntryContent.PredicateDelete) entry.content()).predicate();
   }
 
-  CompiledFilter getDeleteFilter() {
+  /** Returns whether the predicate is a filter that is short enough to compile again. */
+boolean isMergeablePredicate() {
+ var _ = getDeleteFilter();
+ return deleteFilter != null && getPredicate().hasExactFilter();
+}
+
+CompiledFilter getDeleteFilter() {
     CompiledFilter filter = deleteFilter;
     if (filter != null) {
       return filter;

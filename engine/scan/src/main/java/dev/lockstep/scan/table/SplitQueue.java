@@ -362,7 +362,7 @@ final class SplitQueue {
       case SegmentSplit(_, Segment segment)
           when segment.getRowCount() > 0 && !segment.touchColumns(usedColumns) ->
           segment.listRequiredRanges(listRequiredColumns(segment));
-      case ScanEntry entry -> entry.getHandle().listRequiredRanges();
+      case ScanEntry entry -> view.getStoredVectors().listRequiredRanges(entry);
       case SegmentSplit _, Subtree _ -> List.of();
     };
   }

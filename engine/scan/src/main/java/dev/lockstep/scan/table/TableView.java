@@ -106,7 +106,7 @@ public final class TableView {
     return primaryKey;
   }
 
-  /** Returns false only if every row of every data file is live. */
+  /** Returns false only if no row is deleted other than by a stored vector. */
   public boolean mayHaveDeletedRows() {
     return hasDeletes || !primaryKey.isEmpty() || changeScan != null;
   }
@@ -115,7 +115,11 @@ public final class TableView {
     return index.getStore();
   }
 
-  IndexNode getRoot() {
+  StoredVectors getStoredVectors() {
+return index.getStoredVectors();
+}
+
+IndexNode getRoot() {
     return root;
   }
 

@@ -50,6 +50,7 @@ record ExportPlan(
             dataEntries.stream()
                 .filter(entry -> !misreadEntryIds.contains(entry.id()))
                 .filter(entry -> !MergeRule.isConditional(schema, entry))
+.filter(entry -> getFile(entry).location().isImported() || !getFile(entry).hasDeletionVector())
                 .filter(
                     entry ->
                         getFile(entry).location().isImported()
@@ -58,7 +59,7 @@ record ExportPlan(
             schema.primaryKey());
     for (FileEntry entry : entries) {
       findRemovedRows(schema, entry)
-          .ifPresent(filter -> candidates.removeOlderEntries(entry.sequence(), filter::mayMatch));
+          .ifPresent(filter -> candidates.removeOlderEntries(entry.writeSequence(), filter::mayMatch));
     }
     Set<Long> unchangedIds =
         candidates.streamRemainingEntries().map(FileEntry::id).collect(toSet());
