@@ -357,18 +357,6 @@ class ClientFilesTest extends StagingTestBase {
   }
 
   private static DataFile falsify(DataFile file) {
-    return new DataFile(
-        file.location(),
-        file.rowCount(),
-        file.schemaId(),
-        file.columnIds(),
-        List.of(),
-        new Bounds(Map.of(1, ColumnBounds.ONLY_NULLS)),
-        "s3://lake/other.parquet",
-        /* decodedBytes= */ 1,
-        /* level= */ 3,
-        /* importIds= */ List.of(1L),
-        List.of(),
-        Resolution.NONE);
+    return file.toBuilder().setBounds(new Bounds(Map.of(1, ColumnBounds.ONLY_NULLS))).setSourceUri("s3://lake/other.parquet").setDecodedBytes(1).setLevel(3).setImportIds(List.of(1L)).setResolution(Resolution.NONE).build();
   }
 }

@@ -26,7 +26,9 @@ record CompactionPlan(
     INPUT_IF_LIVE,
     /** The only input with all its rows and pending deletes, but new partial aggregates. */
     AGGREGATED_INPUT,
-    /** The rows of the only input that took effect, at its sequence. */
+    /** Each input itself, with a deletion vector of the rows that are not live. */
+MARKED_INPUTS,
+/** The rows of the only input that took effect, at its sequence. */
     RESOLVED_INPUT,
     /** Nothing, because the metadata proves that no row is live. */
     NONE
@@ -56,7 +58,12 @@ record CompactionPlan(
     return Stream.concat(listInputs().stream(), movedDeletes.stream()).toList();
   }
 
-  boolean readsInputs() {
+  /** Returns whether the plan's memory depends on the decoded size of its inputs. */
+boolean needsDecodedSizes() {
+ return merges.stream().anyMatch(merge -> merge.output != Output.NONE && merge.output != Output.MARKED_INPUTS);
+}
+
+boolean readsInputs() {
     return merges.stream().anyMatch(merge -> merge.output != Output.NONE);
   }
 

@@ -430,7 +430,7 @@ public final class CompactionScheduler {
     return table
         .findSummary()
         .filter(
-            summary -> summary.deleteCount() > 0 || summary.oldestPackedVersion() != Long.MAX_VALUE)
+            summary -> summary.deleteCount() > 0 || !summary.deletions().isEmpty() || summary.oldestPackedVersion() != Long.MAX_VALUE)
         .isEmpty();
   }
 }

@@ -1,5 +1,10 @@
 package dev.lockstep.maintenance.compaction;
 
+import java.util.function.Supplier;
+import java.util.Collections;
+import java.util.ArrayList;
+import dev.lockstep.format.table.DeletionVector;
+import dev.lockstep.format.table.DeletionSummary;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.Filter;
@@ -40,16 +45,18 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
 
   private static final int MAX_DELETES_FOR_BACKLOG = 16;
 
-  /** This many pending deletes slow the scans of a sealed file enough to rewrite it. */
-  private static final int MAX_DELETES_PER_SEALED_FILE = 128;
+  /** A file is rewritten once its vector has this share of its rows, whatever their age. */
+private static final int MAX_DELETED_PERCENT = 33;
 
-  /** Compared with 1, this saves a rewrite of every row for about one more file. */
+/** Compared with 1, this saves a rewrite of every row for about one more file. */
   private static final int UNKEYED_MERGE_RATIO = 2;
 
   /** Deletes after {@code agedVersion} wait for others, whatever the wall clock says. */
   Optional<CompactionPlan> findPlan(long agedVersion, Instant now) {
     PendingDeletes deletes = new PendingDeletes(table);
-    List<FileEntry> agedFiles = List.of();
+    VectorPlanner vectors = new VectorPlanner(table, weights, deletes);
+List<FileEntry> agedFiles = List.of();
+List<FileEntry> urgentFiles = List.of();
     Function<PendingDeletes.Delete, List<FileEntry>> mergedFileFinder =
         deletes.createAffectedFileFinder(
             file -> !file.isBacklog() && isAvailable.test(file), MAX_FILES_PER_DELETE);
@@ -67,23 +74,47 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
       if (!emptied.isEmpty()) {
         return Optional.of(new CompactionPlan(table, emptied, Output.NONE, /* level= */ 0));
       }
-      if (agedFiles.isEmpty()
-          && (deletes.isUrgent()
-              || (delete.isAged(agedVersion) && hasDelayElapsed(delete, affected, now)))) {
+      vectors.addAffectedFiles(affected);
+      if (agedFiles.isEmpty() && delete.isAged(agedVersion) && hasDelayElapsed(delete, affected, now)) {
         agedFiles = sortByPosition(affected.stream().filter(this::isCandidate).toList());
       }
+      if (urgentFiles.isEmpty() && deletes.isUrgent()) {
+        urgentFiles = sortByPosition(affected.stream().filter(file -> isCandidate(file) && !VectorPlanner.canMark(weights, file)).toList());
+      }
     }
-    List<FileEntry> unsealed = listUnsealedFiles();
+    // A file that is due for its rewrite needs no vector, unless writers would have to wait.
+    Predicate<FileEntry> mayMark = isAvailable.and(PendingDeletes.excludeEntries(deletes.isUrgent() ? List.of() : agedFiles));
+    Optional<CompactionPlan> urgentPurge = planPurge(urgentFiles);
     Optional<CompactionPlan> agedPurge = planPurge(agedFiles);
-    return agedPurge
-        .filter(_ -> deletes.isUrgent())
-        .or(() -> planMerge(unsealed))
-        .or(() -> planPurge(listFilesWithManyDeletes(unsealed, deletes)))
-        .or(() -> planPurge(listOutdatedFiles()))
-        .or(() -> agedPurge);
+    List<Supplier<Optional<CompactionPlan>>> searches =
+ new ArrayList<>(List.of(
+   () -> vectors.findPlan(mayMark, now).or(() -> urgentPurge),
+   () -> planMerge(listUnsealedFiles()).or(() -> planPurge(listOutdatedFiles())),
+   () -> planPurge(listFilesWithDueVectors(agedVersion, now)).or(() -> agedPurge)));
+ // On a large table, each kind can stay due for hours, so they take turns at being first.
+ Collections.rotate(searches, table.getManifestRef().hashCode());
+ return searches.stream().flatMap(search -> search.get().stream()).findFirst();
+}
+
+/** Returns the files whose deleted rows are many, or due for erasure. */
+  private List<FileEntry> listFilesWithDueVectors(long agedVersion, Instant now) {
+    DeletionSummary total = table.findSummary().map(EntrySummary::deletions).orElse(null);
+    if (total == null || total.isEmpty()) {
+      return List.of();
+    }
+    long dueEpochSecond = now.getEpochSecond() - Math.min(MAX_PURGE_DELAY.toSeconds(), total.fileBytes() / PURGE_BYTES_PER_SECOND);
+    // A later time comes from a wall clock that was wrong, and must not postpone the erasure.
+    Predicate<DeletionSummary> isDue =
+        deletions -> deletions.maxPercent() >= MAX_DELETED_PERCENT || deletions.minEpochSecond() <= dueEpochSecond || deletions.maxEpochSecond() > now.getEpochSecond();
+    return listFiles(
+        summary -> isDue.test(summary.deletions()),
+        file -> {
+          DeletionVector vector = FileWeights.getFile(file).deletionVector();
+          return vector != null && vector.deleteVersion() <= agedVersion && isAvailable.test(file);
+        });
   }
 
-  /**
+/**
    * Plans the removal of replaced rows from a file that no merge has reached for days, or of
    * dropped columns from the bounds of imports. It lists all files of the table.
    */
@@ -100,7 +131,7 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
                     && Math.abs(now.getEpochSecond() - file.epochSecond())
                         >= MAX_PURGE_DELAY.toSeconds()
                     && isAvailable.test(file)
-                    && hasNewerOverlap(file)));
+                    && KeyLevels.mayHaveReplacedRows(table, file)));
   }
 
   /** Plans new entries for imported {@code files}. One stays unless a delete removes rows of it. */
@@ -120,19 +151,6 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
   /** Plans the rewrite of {@code file} alone, even if all its rows are live. */
   CompactionPlan planRewrite(FileEntry file) {
     return new CompactionPlan(table, List.of(file), Output.STANDALONE, getOutputLevel(file));
-  }
-
-  private boolean hasNewerOverlap(FileEntry file) {
-    Filter keys = KeyLevels.createKeyFilter(table.getSchema(), List.of(file));
-    return !table
-        .listEntries(
-            summary -> keys.mayMatch(summary.bounds()),
-            entry ->
-                !entry.isDelete()
-                    && MergeRule.supersedes(entry.sequence(), file.sequence())
-                    && entry.content().mayMatch(keys),
-            1)
-        .isEmpty();
   }
 
   /** Returns how many files await sorting, merging or a new schema. Each kind has a cap. */
@@ -253,16 +271,6 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
 
   private List<FileEntry> listUnsealedFiles() {
     return listFiles(this::mayHoldUnsealedFile);
-  }
-
-  private List<FileEntry> listFilesWithManyDeletes(
-      List<FileEntry> unsealed, PendingDeletes deletes) {
-    for (FileEntry file : unsealed) {
-      if (deletes.countAffecting(file) * weights.getWeightPerDelete() >= weights.getWeight(file)) {
-        return List.of(file);
-      }
-    }
-    return listFiles(summary -> deletes.countAffecting(summary) >= MAX_DELETES_PER_SEALED_FILE);
   }
 
   // Small files are included unless they are packed, which minor compaction ends by itself.

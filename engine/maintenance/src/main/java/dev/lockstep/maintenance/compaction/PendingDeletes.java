@@ -22,11 +22,11 @@ import java.util.stream.Collectors;
 
 /** The oldest deletes of a table, and the data files that they may affect. */
 final class PendingDeletes {
-  private static final int MAX_DELETE_COUNT = 4_096;
+  private static final int MAX_DELETE_COUNT = 2 * BacklogThrottle.MAX_PENDING_DELETES;
   private static final int MAX_LISTED_FILE_COUNT = 32;
 
   /** From this count, all deletes are applied, well before writers are throttled. */
-  private static final int URGENT_DELETE_COUNT = BacklogThrottle.MAX_BACKLOG / 2;
+  private static final int URGENT_DELETE_COUNT = BacklogThrottle.MAX_PENDING_DELETES / 4;
 
   private static final long URGENT_PREDICATE_BYTES = BacklogThrottle.MAX_PREDICATE_BYTES / 2;
 
@@ -102,10 +102,6 @@ final class PendingDeletes {
     return deletes.stream().filter(delete -> delete.mayAffect(file)).count();
   }
 
-  long countAffecting(EntrySummary summary) {
-    return deletes.stream().filter(delete -> delete.mayAffect(summary)).count();
-  }
-
   List<FileEntry> listAffectedFiles(Delete delete, Predicate<FileEntry> filter, int limit) {
     return table.listEntries(
         delete::mayAffect,
@@ -141,7 +137,18 @@ final class PendingDeletes {
         .toList();
   }
 
-  /** Like {@link #listAffectedFiles}. One listing serves all deletes, unless many files pass. */
+  /** Like {@link #listRetiredBy}, without the deletes that a concurrent step may retire. */
+List<FileEntry> listResolvedBy(List<FileEntry> inputs) {
+ Function<Delete, List<FileEntry>> finder = createAffectedFileFinder(excludeEntries(inputs), /* limit= */ 1);
+ return deletes.stream()
+  .filter(delete -> inputs.stream().anyMatch(delete::mayAffect))
+  .filter(delete -> finder.apply(delete).isEmpty())
+  .map(Delete::entry)
+  .limit(CompactionPlan.MAX_INPUT_COUNT)
+  .toList();
+}
+
+/** Like {@link #listAffectedFiles}. One listing serves all deletes, unless many files pass. */
   Function<Delete, List<FileEntry>> createAffectedFileFinder(
       Predicate<FileEntry> filter, int limit) {
     int maxFileCount = MAX_LISTED_FILE_COUNT + deletes.size();
@@ -170,14 +177,16 @@ final class PendingDeletes {
         || (!isTruncated() && deletes.stream().noneMatch(delete -> mayHideKey(delete, inputs)))) {
       return false;
     }
-    Delete replacement =
-        new Delete(
-            Collections.max(inputs, Comparator.comparingLong(FileEntry::sequence)),
-            KeyLevels.createKeyFilter(schema, inputs));
-    return !listAffectedFiles(replacement, excludeEntries(inputs), 1).isEmpty();
-  }
+    long writeSequence = inputs.stream().mapToLong(FileEntry::writeSequence).max().orElseThrow();
+ Filter keys = KeyLevels.createKeyFilter(schema, inputs);
+ Predicate<FileEntry> remains = excludeEntries(inputs);
+ return !table.listEntries(
+   summary -> summary.minRowSequence() < writeSequence && keys.mayMatch(summary.bounds()),
+   file -> !file.isDelete() && file.sequence() < writeSequence && remains.test(file) && file.content().mayMatch(keys),
+   1).isEmpty();
+}
 
-  private boolean mayHideKey(Delete delete, List<FileEntry> inputs) {
+private boolean mayHideKey(Delete delete, List<FileEntry> inputs) {
     return maySpareOlderRows(delete) && inputs.stream().anyMatch(delete::mayAffect);
   }
 

@@ -77,7 +77,11 @@ record PlanRunner(
           .toList();
     }
 
-    private Stream<DataFile> streamOutputs() {
+    long countNewVectors() {
+ return streamOutputs().flatMap(file -> Stream.ofNullable(file.deletionVector())).filter(vector -> vector.objectVersion() == 0).count();
+}
+
+private Stream<DataFile> streamOutputs() {
       return changes.stream()
           .flatMap(change -> change.contents().stream())
           .flatMap(content -> content.findFile().stream());
@@ -107,7 +111,7 @@ record PlanRunner(
             plan.get().listInputs().stream()
                 .filter(input -> weights.getDecodedBytes(input) == 0)
                 .toList();
-        if (!unmeasured.isEmpty() && plan.get().readsInputs()) {
+        if (!unmeasured.isEmpty() && plan.get().needsDecodedSizes()) {
           try (InternalSession session = engine.openSession(createQueryContext(snapshot))) {
             weights.measureFiles(session, table.getSchema(), unmeasured);
           }
@@ -189,7 +193,11 @@ record PlanRunner(
           changes.add(partials.aggregateEntry(merge.inputs().getFirst()));
           continue;
         }
-        if (merge.output() == CompactionPlan.Output.RESOLVED_INPUT) {
+        if (merge.output() == CompactionPlan.Output.MARKED_INPUTS) {
+ changes.addAll(new VectorWriter(plan.table(), version, session, stager, partials).markFiles(merge.inputs(), writeOutputs(plan, merge, session, stager)));
+ continue;
+}
+if (merge.output() == CompactionPlan.Output.RESOLVED_INPUT) {
           changes.add(
               ConditionalEntries.resolveEntry(
                   plan.table(),
@@ -258,6 +266,7 @@ record PlanRunner(
     writtenBytes.forEach(metrics.compactionBytesWritten::add);
     for (Rewrite rewrite : rewrites) {
       claims.recordSuccess(rewrite.plan);
+metrics.deletionVectorCount.add(rewrite.countNewVectors());
       metrics.compactedEntryCount.add(rewrite.plan.listRemovedEntries().size());
     }
     return true;

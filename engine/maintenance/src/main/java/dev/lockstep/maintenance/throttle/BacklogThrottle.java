@@ -18,13 +18,16 @@ import java.util.Set;
 
 /**
  * Refuses writes to a table whose compaction is so far behind that its queries would suffer. A
- * truncation always passes, and other deletes do unless deletes themselves exceed the limit.
+ * truncation always passes. Added rows and deletes have separate limits, so neither refuses the other.
  */
 public final class BacklogThrottle implements WriteThrottle {
   /** Over two minutes of ingest on the hottest table at the reference load. */
   public static final int MAX_BACKLOG = 2_048;
 
-  /** About 750,000 integers. Every node that scans or compacts the table holds them in memory. */
+  /** A scan of a file without a deletion vector compares its bounds with each of them. */
+public static final int MAX_PENDING_DELETES = 4_096;
+
+/** About 750,000 integers. Every node that scans or compacts the table holds them in memory. */
   public static final long MAX_PREDICATE_BYTES = 16 << 20;
 
   static final EntryContent TRUNCATION = new EntryContent.PredicateDelete(RowPredicate.ALL_ROWS);
@@ -63,11 +66,6 @@ public final class BacklogThrottle implements WriteThrottle {
     return snapshot.findTable(target.name()).filter(table -> table.getId() == target.tableId());
   }
 
-  private static boolean isAdmissibleDelete(Table table, Change.WriteRows write) {
-    return write.contents().stream().allMatch(EntryContent::isDelete)
-        && table.findSummary().orElseThrow().deleteCount() <= MAX_BACKLOG;
-  }
-
   private static void checkPredicateBytes(Table table, Change.WriteRows write) {
     boolean hasLargePredicate =
         write.contents().stream()
@@ -84,11 +82,18 @@ public final class BacklogThrottle implements WriteThrottle {
 
   private static void checkBacklog(Table table, Change.WriteRows write) {
     checkPredicateBytes(table, write);
-    if (table.getBacklog() > MAX_BACKLOG && !isAdmissibleDelete(table, write)) {
-      throw new LockstepException(
-          ErrorCode.OVERLOADED,
-          "table %s has %d uncompacted files and deletes, above the limit of %d; retry later, commit less often or add maintenance nodes"
-              .formatted(table.getName(), table.getBacklog(), MAX_BACKLOG));
-    }
+    if (table.getBacklog() <= MAX_BACKLOG) {
+ return;
+}
+long deleteCount = table.findSummary().orElseThrow().deleteCount();
+if (deleteCount > MAX_PENDING_DELETES && write.contents().stream().anyMatch(EntryContent::isDelete)) {
+ throw new LockstepException(ErrorCode.OVERLOADED,
+  "table %s has %d deletes that compaction has not applied, above the limit of %d; retry later or add maintenance nodes".formatted(table.getName(), deleteCount, MAX_PENDING_DELETES));
+}
+long fileCount = table.getBacklog() - deleteCount;
+if (fileCount > MAX_BACKLOG && !write.contents().stream().allMatch(EntryContent::isDelete)) {
+ throw new LockstepException(ErrorCode.OVERLOADED,
+  "table %s has %d uncompacted files, above the limit of %d; retry later, commit less often or add maintenance nodes".formatted(table.getName(), fileCount, MAX_BACKLOG));
+}
   }
 }
