@@ -1,5 +1,7 @@
 package dev.lockstep.scan;
 
+import dev.lockstep.format.table.DataFile;
+import org.roaringbitmap.RoaringBitmap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -83,6 +85,7 @@ class RandomScanTest extends ScanTestBase {
 
   private Random random;
   private int keyCount;
+private int vectorCount;
 
   @ParameterizedTest
   @CsvSource({
@@ -125,10 +128,8 @@ class RandomScanTest extends ScanTestBase {
         }
       }
       if (random.nextInt(4) == 0) {
-        checkUncommittedWrites(model);
-      }
-    }
-  }
+        checkUncommittedWrites(model); } }
+assertThat(vectorCount).isPositive(); }
 
   /** Other readers see later manifests with the same content version as the transaction's base. */
   @ParameterizedTest
@@ -430,7 +431,8 @@ class RandomScanTest extends ScanTestBase {
             .map(row -> modelRows.get(row.stream().map(RandomScanTest::encodeScanned).toList()))
             .toList();
     List<EntryContent> outputs = new ArrayList<>();
-    if (!liveRows.isEmpty()) {
+ if (vectorCount == 0 || random.nextBoolean()) { outputs.addAll(markFiles(inputs));
+ } else if (!liveRows.isEmpty()) {
       outputs.add(history.stageRows(liveRows, 500));
     }
     if (keyCount > 0) {
@@ -445,4 +447,20 @@ class RandomScanTest extends ScanTestBase {
     }
     return inputs.isEmpty() ? null : history.createCompaction(inputs, outputs);
   }
+
+
+/** Returns the files of {@code inputs} that have a live row, with vectors of their other rows. */
+private List<EntryContent> markFiles(List<FileEntry> inputs) {
+ List<RoaringBitmap> positionsByFile = scanner.findDeletedPositions(this, history.getTable(), inputs);
+ List<EntryContent> outputs = new ArrayList<>();
+ for (int index = 0; index < inputs.size(); index++) {
+  DataFile file = inputs.get(index).content().findFile().orElseThrow();
+  RoaringBitmap positions = positionsByFile.get(index);
+  if (positions.getCardinality() < file.rowCount()) {
+   outputs.add(new EntryContent.Rows(positions.isEmpty() ? file : history.stageVector(file, positions)));
+   vectorCount += positions.isEmpty() ? 0 : 1;
+  }
+ }
+ return outputs;
+}
 }

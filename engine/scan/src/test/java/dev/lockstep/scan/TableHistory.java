@@ -1,5 +1,7 @@
 package dev.lockstep.scan;
 
+import dev.lockstep.format.table.DeletionVector;
+import org.roaringbitmap.RoaringBitmap;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
@@ -103,7 +105,12 @@ final class TableHistory {
         encoder.getBounds());
   }
 
-  /** Inserts zeros before the footer, so that the file is read in ranges. */
+  DataFile stageVector(DataFile file, RoaringBitmap positions) {
+ FileLocation location = pack.addFile(DeletionVector.encodePositions(positions));
+ return file.toBuilder().setDeletionVector(new DeletionVector(location, positions.getCardinality(), 0, 0, 0)).build();
+}
+
+/** Inserts zeros before the footer, so that the file is read in ranges. */
   private static byte[] padFile(byte[] content) {
     int bodyLength = content.length - ParquetFooter.getTailLength(content, content.length);
     return Bytes.concat(

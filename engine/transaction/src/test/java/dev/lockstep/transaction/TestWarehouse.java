@@ -56,7 +56,8 @@ public final class TestWarehouse implements AutoCloseable {
   private final InMemoryObjectStore objects = new InMemoryObjectStore();
   private final CountingObjectStore store = new CountingObjectStore(objects);
   private final InMemoryCatalog catalog = new InMemoryCatalog();
-  private final CommitService commitService;
+  private final MaintenanceMetrics maintenanceMetrics = new MaintenanceMetrics();
+private final CommitService commitService;
   private final Retention retention;
   private final SnapshotResolver resolver;
   private final QueryEngine engine;
@@ -135,7 +136,7 @@ public final class TestWarehouse implements AutoCloseable {
         engine,
         directory,
         MaintenanceDuties.ALL,
-        new MaintenanceMetrics(),
+        maintenanceMetrics,
         maxOutputBytes);
   }
 
@@ -151,7 +152,12 @@ public final class TestWarehouse implements AutoCloseable {
     assertThat(compactor.listFailingTableIds()).isEmpty();
   }
 
-  public CountingObjectStore getStore() {
+  /** Returns how many deletion vectors the compactors of this warehouse have committed. */
+public long countDeletionVectors() {
+return maintenanceMetrics.deletionVectorCount.sum();
+}
+
+public CountingObjectStore getStore() {
     return store;
   }
 

@@ -24,7 +24,7 @@ import java.util.Map;
  * together are the change between the states, plus the rows that a rewrite moved, which occur in
  * both. A file that both states have is read only if an entry of just one state overlaps it.
  */
-public final class ChangeScan {
+public final class ChangeScan implements RowExclusion {
   /** Survives a restore, unlike the id of an entry. */
   private record EntryKey(long sequence, EntryContent content) {
     static EntryKey of(ScanEntry entry) {
@@ -79,7 +79,7 @@ public final class ChangeScan {
     LiveRowScan scan =
         new LiveRowScan(
             context,
-            isSameTable ? view.restrictTo(new ChangeScan(otherDeletions, otherEntries.values())) : view,
+            isSameTable ? view.withExclusion(new ChangeScan(otherDeletions, otherEntries.values())) : view,
             request.withEntries(selectedEntries));
     scan.setCloseListener(otherDeletions::releaseMemory);
     return scan;
@@ -91,8 +91,9 @@ public final class ChangeScan {
     return entries;
   }
 
-  /** Returns {@code deletedRows} and the rows of {@code segment} that the other state has. */
-  RowSet addSharedRows(ScanEntry entry, Segment segment, RowSet deletedRows) {
+  /** Omits the rows that the other state has too. */
+@Override
+public RowSet addExcludedRows(ScanEntry entry, Segment segment, RowSet deletedRows) {
     ScanEntry otherEntry = otherFiles.get(FileKey.of(entry));
     if (otherEntry == null) {
       return deletedRows;

@@ -83,8 +83,7 @@ private volatile @Nullable Relevance relevance;
    */
   RowSet findDeletedRows(ScanEntry entry, Segment segment, @Nullable CompiledFilter filter) {
     RowSet deleted = computeDeletedRows(entry, segment, filter);
-    ChangeScan changeScan = view.findChangeScan();
-    return changeScan == null ? deleted : changeScan.addSharedRows(entry, segment, deleted);
+    RowExclusion exclusion = view.findExclusion(); return exclusion == null ? deleted : exclusion.addExcludedRows(entry, segment, deleted);
   }
 
   private RowSet computeDeletedRows(
@@ -206,7 +205,7 @@ if (known == null || known.filter() != filter) {
 
   /** Returns whether bounds prove that only stored vectors delete rows of {@code split}. */
 boolean hasNoPendingChanges(Split split) {
-    if (view.findChangeScan() != null) {
+    if (view.findExclusion() != null) {
       return false;
     }
     return !view.mayHaveDeletedRows()

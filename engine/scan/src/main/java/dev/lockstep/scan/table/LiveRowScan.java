@@ -163,18 +163,17 @@ public final class LiveRowScan implements Scan {
     if (coverage.partials.isEmpty()) {
       return Optional.empty();
     }
-    Scan groups =
-        new LiveRowScan(
-            context,
-            view.replaceEntries(
-                rollup.schema(),
-                Stream.concat(coverage.partials.stream(), coverage.groupDeletes.stream()).toList()),
+    TableView groupView = view.replaceEntries(rollup.schema(), Stream.concat(coverage.partials.stream(), coverage.groupDeletes.stream()).toList());
+ TableView rowView = view;
+ if (!coverage.touchedGroups.isEmpty()) {
+  groupView = groupView.withExclusion(new TouchedGroups(context, coverage.touchedGroups, /* keepsMatches= */ false));
+  rowView = view.withExclusion(new TouchedGroups(context, coverage.touchedGroups, /* keepsMatches= */ true));
+ }
+ Scan groups = new LiveRowScan(context, groupView,
             new ScanRequest(request.table(), rollup.columns(), rollup.filter(), null, null),
             new AtomicReference<@Nullable Filter>());
-    Scan rows =
-        new LiveRowScan(
-            context, view, request, new IndexNode(List.of(), coverage.rawFiles), uncountedFilter);
-    return Optional.of(
+ Scan rows = new LiveRowScan(context, rowView, request, new IndexNode(List.of(), coverage.rawFiles), uncountedFilter);
+return Optional.of(
         new RollupSplit(groups, rows, coverage.partials.size(), coverage.rawFiles.size()));
   }
 

@@ -1,5 +1,9 @@
 package dev.lockstep.scan.table;
 
+import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.filter.Filter;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.table.PartialAggregate;
@@ -17,6 +21,7 @@ import java.util.Set;
 /**
  * Decides for each file of a scan whether its partial aggregates can stand for its live rows. They
  * can if no later entry may remove one of its rows, except for predicates that remove whole groups.
+ * Another predicate on a grouped column costs only the groups that it may touch, whose rows are read.
  */
 final class RollupCoverage {
   /** Entries like those of the covered files, but with the partial aggregates as their rows. */
@@ -30,13 +35,21 @@ final class RollupCoverage {
   /** Those of {@link #rawFiles} that {@link CachedPartials} could cover. */
   final List<ScanEntry> cacheableFiles = new ArrayList<>();
 
-  private final RollupRequest rollup;
+  /** By entry id, the groups for which a file among {@link #partials} is also a raw file. */
+final Map<Long, CompiledFilter> touchedGroups = new HashMap<>();
+
+/** The same deletes overlap most files. */
+private final Map<List<ScanEntry>, Optional<CompiledFilter>> filtersByDeletes = new HashMap<>();
+
+private final TableView view;
+private final RollupRequest rollup;
   private final DeletionVectors deletions;
 private final CompiledFilter filter;
 
   RollupCoverage(
       TableView view, DeletionVectors deletions, CompiledFilter filter, RollupRequest rollup) {
-    this.rollup = rollup;
+    this.view = view;
+this.rollup = rollup;
     this.deletions = deletions;
 this.filter = filter;
     view.visitEntries(
@@ -60,8 +73,7 @@ this.filter = filter;
       return false;
     }
     PartialAggregate partial = file.getFile().findPartial(rollup.rollupId()).orElseThrow();
-    return tryAddGroups(
-        groups,
+    return tryAddGroups( file, groups,
         Collections2.filter(
             listChanges(file),
             change -> !partial.hasApplied(change.getEntry())));
@@ -81,7 +93,7 @@ this.filter = filter;
     file.getHandle().touchSegments();
     return groups != null
         && groups.isPresent()
-        && tryAddGroups(file.replaceFile(groups.get(), file.getEntry().objectVersion()), changes);
+        && tryAddGroups(file, file.replaceFile(groups.get(), file.getEntry().objectVersion()), changes);
   }
 
   /**
@@ -97,16 +109,41 @@ private boolean removesWholeGroups(ScanEntry change) {
  return PartialAggregate.removesWholeGroups(change.getEntry(), rollup.groupedColumnIds());
 }
 
-private boolean tryAddGroups(ScanEntry groups, Collection<ScanEntry> changes) {
-    if (!removesOnlyWholeGroups(changes)) {
-      return false;
-    }
-    partials.add(groups);
-    groupDeletes.addAll(changes);
-    return true;
+private boolean tryAddGroups(ScanEntry file, ScanEntry groups, Collection<ScanEntry> changes) {
+ List<ScanEntry> otherChanges = new ArrayList<>(changes);
+ otherChanges.removeIf(this::removesWholeGroups);
+ if (!otherChanges.isEmpty()) {
+  CompiledFilter touched = filtersByDeletes.computeIfAbsent(otherChanges, this::findTouchedGroups).orElse(null);
+  if (touched == null || touched.mustMatch(file)) {
+   return false;
   }
+  touchedGroups.put(file.getEntry().id(), touched);
+  rawFiles.add(file);
+ }
+ partials.add(groups);
+ changes.stream().filter(this::removesWholeGroups).forEach(groupDeletes::add);
+ return true;
+}
 
-  private boolean removesOnlyWholeGroups(Collection<ScanEntry> changes) {
+/** Returns a filter on the grouped columns that every row that {@code changes} remove satisfies. */
+private Optional<CompiledFilter> findTouchedGroups(List<ScanEntry> changes) {
+ List<Filter> filters = new ArrayList<>();
+ for (ScanEntry change : changes) {
+  if (change.hasFile() || !change.isMergeablePredicate()) {
+   return Optional.empty();
+  }
+  RowPredicate predicate = change.getPredicate();
+  Filter groups = predicate.filter().restrictTo(rollup.groupedColumnIds());
+  // The encoded values of a predicate have the types from before a column was widened.
+  if (groups.isAll() || !Iterables.all(groups.getColumnIds(), id -> view.getSchema().getColumn(id).type().equals(predicate.columnTypes().get(id)))) {
+   return Optional.empty();
+  }
+  filters.add(groups);
+ }
+ return Optional.of(view.compileFilter(Filter.or(filters)));
+}
+
+private boolean removesOnlyWholeGroups(Collection<ScanEntry> changes) {
     return Iterables.all(
         changes,
         this::removesWholeGroups);

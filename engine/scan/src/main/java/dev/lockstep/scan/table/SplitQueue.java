@@ -342,7 +342,7 @@ final class SplitQueue {
   }
 
   private boolean isSelected(Split split) {
-    if (!filter.mayMatch(split)) {
+    if (!filter.mayMatch(split) || view.excludesAllRows(split)) {
       return false;
     }
     boolean isDelete = split instanceof ScanEntry entry && entry.getEntry().isDelete();

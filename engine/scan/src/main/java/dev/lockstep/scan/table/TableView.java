@@ -37,7 +37,7 @@ public final class TableView {
   private final IndexNode root;
   private final List<ColumnRef> primaryKey;
   private final boolean hasDeletes;
-  private final @Nullable ChangeScan changeScan;
+  private final @Nullable RowExclusion exclusion;
 
   // Shared with the copies of this view; negative until they are computed.
   private final AtomicLong fileCount;
@@ -53,11 +53,11 @@ public final class TableView {
     this.hasDeletes = root.countDeletes() > 0;
     this.fileCount = new AtomicLong(-1);
     this.predicateBytes = new AtomicLong(-1);
-    this.changeScan = null;
+    this.exclusion = null;
   }
 
-  private TableView(TableView original, Table table, @Nullable ChangeScan changeScan) {
-    this.changeScan = changeScan;
+  private TableView(TableView original, Table table, @Nullable RowExclusion exclusion) {
+    this.exclusion = exclusion;
     this.index = original.index;
     this.table = table;
     this.schema = original.schema;
@@ -71,7 +71,7 @@ public final class TableView {
   /** Returns this view with the reader of {@code other}, or null if that has another manifest. */
   public @Nullable TableView reuseFor(Table other) {
     return other.getManifestRef().equals(table.getManifestRef())
-        ? new TableView(this, other, changeScan)
+        ? new TableView(this, other, exclusion)
         : null;
   }
 
@@ -80,13 +80,11 @@ public final class TableView {
     return new TableView(index, table, otherSchema, new IndexNode(List.of(), entries));
   }
 
-  /** Returns a view without the rows that the other state of {@code scan} has too. */
-  TableView restrictTo(ChangeScan scan) {
-    return new TableView(this, table, scan);
+  TableView withExclusion(RowExclusion newExclusion) { return new TableView(this, table, newExclusion);
   }
 
-  @Nullable ChangeScan findChangeScan() {
-    return changeScan;
+  @Nullable RowExclusion findExclusion() {
+    return exclusion;
   }
 
   public Table getTable() {
@@ -108,14 +106,20 @@ public final class TableView {
 
   /** Returns false only if no row is deleted other than by a stored vector. */
   public boolean mayHaveDeletedRows() {
-    return hasDeletes || !primaryKey.isEmpty() || changeScan != null;
+    // The files that are scanned in an empty view share an entry id, and so must get no memos.
+ return hasDeletes || (!primaryKey.isEmpty() && !root.isEmpty());
   }
 
   FileStore getStore() {
     return index.getStore();
   }
 
-  StoredVectors getStoredVectors() {
+  /** Returns true only if scans omit every row of {@code split}. */
+boolean excludesAllRows(Split split) {
+ return exclusion != null && split instanceof SegmentSplit(ScanEntry entry, Segment segment) && exclusion.excludesAllRows(entry, segment);
+}
+
+StoredVectors getStoredVectors() {
 return index.getStoredVectors();
 }
 
