@@ -90,6 +90,22 @@ def test_applies_pending_upserts_and_deletes():
     assert_same_rows(version, table)
 
 
+@pytest.mark.parametrize("constraint", ["PRIMARY KEY", "NOT NULL"])
+def test_applies_delete_files_to_large_files(constraint):
+    table = create_dataset() + ".events"
+    commit_sql(f"CREATE TABLE {table} (id BIGINT {constraint}, note VARCHAR)")
+    commit_sql(f"INSERT INTO {table} SELECT i, md5(i::VARCHAR) FROM range(130000) t(i)")
+    version = commit_sql(
+        f"DELETE FROM {table} WHERE id % 1000 = 7",
+        f"UPDATE {table} SET note = 'changed' WHERE id IN (0, 129999)",
+    )
+
+    tasks = open_catalog(version).load_table(table).scan().plan_files()
+    assert any(task.delete_files and "/data/" in task.file.file_path for task in tasks)
+    assert_same_rows(version, table)
+    assert_same_rows(version, table, "id > 125000")
+
+
 @pytest.mark.parametrize("row_count", [100, 80_000])
 def test_reads_column_types_before_and_after_schema_changes(row_count):
     table = create_dataset() + ".readings"

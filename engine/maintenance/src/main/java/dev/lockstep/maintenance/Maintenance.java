@@ -179,21 +179,6 @@ public final class Maintenance implements AutoCloseable {
     return metrics;
   }
 
-  /** Runs {@link DatasetCompactor#expediteDeletes} in the background. Any node may call it. */
-  public void expediteDeletes(TableName name) {
-    context
-        .scheduler()
-        .execute(
-            () -> {
-              try (SnapshotLease lease =
-                  context.snapshots().openSnapshot(new VersionSelector.Latest())) {
-                lease.getSnapshot().findTable(name).ifPresent(compactor::expediteDeletes);
-              } catch (RuntimeException e) {
-                LOG.warn("the deletes of table {} were not expedited", name, e);
-              }
-            });
-  }
-
   /** See {@link DatasetCompactor#runRewrite}. Any node may call it. */
   public <T> T runRewrite(List<FileEntry> inputs, Supplier<T> rewrite) {
     return compactor.runRewrite(inputs, rewrite);

@@ -245,7 +245,7 @@ Set<Row> oldRows = Set.copyOf(getRows(before));
     if (random.nextInt(3) == 0) {
       compactor.compactTables(snapshot, List.of(table), agedVersion);
     } else {
-      compactor.compactLargeFiles(snapshot, table, agedVersion, () -> {});
+      (random.nextBoolean() ? compactor : warehouse.createErasingCompactor(MAX_OUTPUT_BYTES)).compactLargeFiles(snapshot, table, agedVersion, () -> {});
     }
   }
 

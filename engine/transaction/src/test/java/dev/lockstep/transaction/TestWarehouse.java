@@ -1,5 +1,7 @@
 package dev.lockstep.transaction;
 
+import java.time.InstantSource;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -131,8 +133,16 @@ private final CommitService commitService;
   }
 
   public DatasetCompactor createCompactor(long maxOutputBytes) {
-    return new DatasetCompactor(
-        createMaintenanceContext(),
+ return createCompactor(createMaintenanceContext(), maxOutputBytes);
+}
+
+/** Returns a compactor for which the deleted rows of a small table are due for erasure. */
+public DatasetCompactor createErasingCompactor(long maxOutputBytes) {
+ return createCompactor(ShiftedSchedulers.replaceScheduler(createMaintenanceContext(), ShiftedSchedulers.replaceWallClock(InstantSource.offset(InstantSource.system(), Duration.ofHours(71)))), maxOutputBytes);
+}
+
+private DatasetCompactor createCompactor(MaintenanceContext context, long maxOutputBytes) {
+ return new DatasetCompactor(context,
         engine,
         directory,
         MaintenanceDuties.ALL,

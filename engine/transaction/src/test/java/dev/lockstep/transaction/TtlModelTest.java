@@ -302,11 +302,7 @@ final class TtlModelTest {
   }
 
   private void compactUntilIdle() {
-    if (random.nextBoolean()) {
-      compactor.expediteDeletes(
-          warehouse.getSnapshot(warehouse.getLatestVersion()).getTable(TABLE));
-    }
-    warehouse.compactUntilIdle(compactor, TABLE.toString(), Long.MAX_VALUE - 1);
+    warehouse.compactUntilIdle(random.nextBoolean() ? warehouse.createErasingCompactor(MAX_OUTPUT_BYTES) : compactor, TABLE.toString(), Long.MAX_VALUE - 1);
   }
 
   private void checkAllVersions(QueryConfig config) {

@@ -329,8 +329,7 @@ class TtlTest extends WarehouseTestBase {
   }
 
   private void compactTrips() {
-    DatasetCompactor compactor = warehouse.createCompactor(/* maxOutputBytes= */ 32 << 10);
-    compactor.expediteDeletes(getTrips());
+    DatasetCompactor compactor = warehouse.createErasingCompactor(/* maxOutputBytes= */ 32 << 10);
     warehouse.compactUntilIdle(compactor, TRIPS, Long.MAX_VALUE - 1);
   }
 

@@ -1,5 +1,7 @@
 package dev.lockstep.iceberg;
 
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileScanTask;
 import static org.apache.iceberg.expressions.Expressions.equal;
 import static org.apache.iceberg.expressions.Expressions.greaterThan;
 import static org.apache.iceberg.expressions.Expressions.isNull;
@@ -91,7 +93,7 @@ final class TableExportTest {
         "NOT NULL | DELETE FROM %s WHERE id = 5 | 159999",
         "NOT NULL | DELETE FROM %s WHERE id IN (SELECT 5) | 159999"
       })
-  void rewritesOnlyAffectedStandaloneFiles(
+  void givesADeleteFileOnlyToAffectedStandaloneFiles(
       String constraint, String change, String expectedRowCount) throws Exception {
     String name = createTable("id BIGINT %s, note VARCHAR".formatted(constraint));
     for (int firstId : List.of(0, STANDALONE_ROW_COUNT)) {
@@ -105,14 +107,12 @@ final class TableExportTest {
     warehouse.commitSql(change.formatted(name));
 
     Table table = loadTable(name);
-    assertThat(planFiles(table, lessThan("id", STANDALONE_ROW_COUNT)))
-        .singleElement()
-        .asString()
-        .contains(ExportPrefix.ROOT);
-    assertThat(planFiles(table, greaterThan("id", STANDALONE_ROW_COUNT)))
-        .singleElement()
-        .isIn(cleanFiles);
-    assertThat(queryFiles(table, "SELECT count(*) FROM %s")).containsExactly(expectedRowCount);
+    assertThat(planFiles(table, Expressions.alwaysTrue())).containsAll(cleanFiles);
+ assertThat(table.newScan().filter(equal("id", 6)).planFiles()).singleElement()
+  .satisfies(task -> assertThat(task.deletes()).singleElement().returns(1L, DeleteFile::recordCount));
+ assertThat(table.newScan().filter(greaterThan("id", STANDALONE_ROW_COUNT)).planFiles()).singleElement()
+  .satisfies(task -> assertThat(task.deletes()).isEmpty());
+assertThat(queryFiles(table, "SELECT count(*) FROM %s")).containsExactly(expectedRowCount);
     assertThat(queryFiles(table, "SELECT c1 FROM %s WHERE c2 = md5('5')")).isEmpty();
   }
 
@@ -451,14 +451,23 @@ final class TableExportTest {
         .toList();
   }
 
-  /** Runs {@code sql}, in which {@code %s} stands for the rows of all data files. */
+  /** Runs {@code sql}, in which {@code %s} stands for the live rows of all data files. */
   private static List<String> queryFiles(Table table, String sql) throws Exception {
     Path fileDirectory = Files.createTempDirectory(directory, "files");
-    for (String location : planFiles(table, Expressions.alwaysTrue())) {
-      Files.write(
-          Files.createTempFile(fileDirectory, "", ".parquet"), warehouse.store.getObject(location));
-    }
-    List<String> values = new ArrayList<>();
+    for (FileScanTask task : table.newScan().planFiles()) {
+ Path file = downloadFile(task.file().location());
+ Path target = fileDirectory.resolve(file.getFileName());
+ if (task.deletes().isEmpty()) {
+  Files.move(file, target);
+  continue;
+ }
+ try (Statement statement = duckDb.createStatement()) {
+  statement.execute(
+   "COPY (SELECT * EXCLUDE (file_row_number) FROM read_parquet('%s', file_row_number = true) WHERE file_row_number NOT IN (SELECT pos FROM '%s' WHERE file_path = '%s')) TO '%s'"
+    .formatted(file, downloadFile(Iterables.getOnlyElement(task.deletes()).location()), task.file().location(), target));
+ }
+}
+List<String> values = new ArrayList<>();
     try (Statement statement = duckDb.createStatement();
         ResultSet result =
             statement.executeQuery(sql.formatted("'" + fileDirectory + "/*.parquet'"))) {
@@ -468,4 +477,8 @@ final class TableExportTest {
     }
     return values;
   }
+
+private static Path downloadFile(String location) throws Exception {
+ return Files.write(Files.createTempFile(directory, "", ".parquet"), warehouse.store.getObject(location));
+}
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.simulation;
 
+import dev.lockstep.format.data.StagingPrefix;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.catalog.Catalog;
@@ -114,6 +115,25 @@ enum ProtocolBug implements NodeAdapter {
             scheduler.execute(() -> Requests.tryRequest(() -> store.putIfAbsent(key, content)));
           } else {
             super.putIfAbsent(key, content);
+          }
+        }
+      };
+    }
+  },
+
+  /** The collector takes the pack of a deletion vector for that of an abandoned attempt. */
+  DELETES_LIVE_DELETION_VECTORS(Promise.RETENTION) {
+    @Override
+    public ObjectStore adaptStore(ObjectStore store, Scheduler scheduler) {
+      return new ForwardingObjectStore(store) {
+        @Override
+        public void putIfAbsent(String key, byte[] content) {
+          super.putIfAbsent(key, content);
+          if (StagingPrefix.findOwner(key).filter(owner -> owner.isGeneratedKey(key)).isPresent()) {
+            scheduler.execute(() -> {
+              scheduler.sleep(Duration.ofSeconds(2));
+              Requests.tryRequest(() -> store.deleteObjects(List.of(key)));
+            });
           }
         }
       };

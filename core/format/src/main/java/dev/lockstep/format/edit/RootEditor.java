@@ -304,11 +304,6 @@ final class RootEditor {
       }
       return;
     }
-    if (first.isDelete() && compact.contents().equals(List.of(first.content()))) {
-      addedEntries.add(editor.addExpeditedDelete(first));
-      return;
-    }
-    
     long sequence = Sequences.getEndOfVersion(compact.snapshotVersion());
     if (first.isDelete()
         && removed.size() == 1

@@ -16,7 +16,7 @@ import java.util.List;
  *     similar age, and therefore similar bounds, stay in one subtree.
  * @param objectVersion the version that first referenced the entry's object
  * @param epochSecond the wall-clock time of the version before the entry, which schedules
- *     compaction; 0 for most packed rows, for an expedited delete, and in format version 1
+ *     compaction; 0 for most packed rows, for a delete that format 3 expedited, and in format version 1
  * @param writeSequence at least the sequence at which a user wrote any of the rows. Compaction raises {@code sequence} but not this, so its output needs no comparison with the rows that were already compared with its inputs.
  */
 public record FileEntry(
@@ -129,7 +129,7 @@ public record FileEntry(
           case EntryContent.Rows(DataFile file)
               when file.mayHaveClientDescription() && !isRewritten() ->
               new EntryContent.Rows(file.withoutDescription());
-          // An expedited delete has no time either, but a new id.
+          // A delete that format 3 expedited has no time either, but a new id.
           case EntryContent.EqualityDelete(DataFile file)
               when file.mayHaveClientDescription() && sequence == id ->
               new EntryContent.EqualityDelete(file.withoutDescription());

@@ -148,19 +148,6 @@ public final class TableEditor {
     return content.mapFiles(file -> file.assignObjectVersions(version));
   }
 
-  /** Adds a removed {@code delete} again without its time, which makes it due for compaction. */
-  public FileEntry addExpeditedDelete(FileEntry delete) {
-    FileEntry entry =
-        new FileEntry(
-            allocateId(),
-            delete.sequence(),
-            delete.position(),
-            delete.objectVersion(),
-            delete.content());
-    addEntry(entry);
-    return entry;
-  }
-
   /** Adds the {@code copy} of a removed {@code delete}, which is due at the same time. */
   public FileEntry addMovedDelete(FileEntry delete, EntryContent copy, long sequence) {
     FileEntry entry =

@@ -429,20 +429,6 @@ public final class DatasetCompactor {
     }
   }
 
-  /**
-   * Has the pending deletes of {@code table} applied after the shortest delay, by whichever node
-   * compacts it. It does nothing if one of them has been retired or expedited meanwhile.
-   */
-  public void expediteDeletes(Table table) {
-    List<Change> changes = new MajorPlanner(table, weights, _ -> true).listExpeditingChanges();
-    if (!changes.isEmpty()) {
-      MaintenanceContext context = runner.context();
-      try (Attempt attempt = context.committer().openMaintenanceAttempt()) {
-        context.submit(attempt, new ChangeSet(changes, ReadSet.EMPTY, "expedite deletes"));
-      }
-    }
-  }
-
   /** Returns the ids of the tables with a file whose last compaction failed. */
   public Set<Long> listFailingTableIds() {
     return claims.listFailingTableIds();

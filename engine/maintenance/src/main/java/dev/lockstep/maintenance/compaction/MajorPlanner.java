@@ -164,24 +164,6 @@ List<FileEntry> urgentFiles = List.of();
         .count();
   }
 
-  /** Returns the changes that end the delay of the deletes that affect large files. */
-  List<Change> listExpeditingChanges() {
-    PendingDeletes deletes = new PendingDeletes(table);
-    return deletes.getDeletes().stream()
-        .filter(delete -> delete.entry().epochSecond() != 0)
-        .filter(delete -> !deletes.listAffectedFiles(delete, this::isCandidate, 1).isEmpty())
-        .map(PendingDeletes.Delete::entry)
-        .limit(CompactionPlan.MAX_INPUT_COUNT)
-        .<Change>map(
-            entry ->
-                new Change.Compact(
-                    TableTarget.of(table),
-                    entry.getAddedVersion(),
-                    List.of(entry.getKey()),
-                    List.of(entry.content())))
-        .toList();
-  }
-
   // The delay holds the rate of a table's rewrites constant as its history grows.
   private static boolean hasDelayElapsed(
       PendingDeletes.Delete delete, List<FileEntry> affected, Instant now) {

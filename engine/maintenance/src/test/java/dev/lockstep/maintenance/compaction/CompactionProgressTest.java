@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
+import dev.lockstep.format.table.FileLocation;
 import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
 import static dev.lockstep.maintenance.compaction.CompactionTest.generatePayload;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -198,12 +199,12 @@ class CompactionProgressTest {
   }
 
   @Test
-  void throttlesDeletesButNotTruncationWhileDeletesExceedTheLimit() {
+  void throttlesDeletesButNotRowsOrTruncationWhileDeletesExceedTheLimit() {
     warehouse.commit(
-        _ -> Collections.nCopies(BacklogThrottle.MAX_BACKLOG + 1, createWrite(createDelete())));
+        _ -> Collections.nCopies(BacklogThrottle.MAX_PENDING_DELETES + 1, createWrite(createDelete())));
 
-    assertThatThrownBy(() -> checkWrite(createDelete()))
-        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+assertThatThrownBy(() -> checkWrite(createDelete())) .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+checkWrite(new EntryContent.Rows(new DataFile(new FileLocation("data/rows.parquet", 0, 1, 0, null), 1, 1, List.of(1), List.of(), Bounds.UNKNOWN)));
     checkWrite(new EntryContent.PredicateDelete(RowPredicate.ALL_ROWS));
 
     warehouse.compact(warehouse.getLatest(), -1);

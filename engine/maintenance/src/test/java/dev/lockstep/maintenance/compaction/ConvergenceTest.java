@@ -202,34 +202,6 @@ class ConvergenceTest {
   }
 
   @Test
-  void appliesExpeditedDeleteWithoutDelayAndToOlderRowsOnly() {
-    loadHistory();
-    deleteCustomer(20);
-    writeRows(LongStream.range(20_000, 22_000));
-
-    warehouse.compactor.expediteDeletes(warehouse.getTable(table));
-    long version = warehouse.getLatest().getVersion();
-    warehouse.compactor.expediteDeletes(warehouse.getTable(table));
-    assertThat(warehouse.getLatest().getVersion()).isEqualTo(version);
-    compactTable(ALL_AGED);
-
-    assertThat(warehouse.getTable(table).listEntries(Filter.all())).noneMatch(FileEntry::isDelete);
-  }
-
-  @Test
-  void expeditesDeleteBesideOneThatAffectsNoLargeFile() {
-    loadHistory();
-    deleteCustomer(20);
-    deleteCustomer(1_000_000);
-    writeRows(LongStream.range(20_000, 20_010));
-    long version = warehouse.getLatest().getVersion();
-
-    warehouse.compactor.expediteDeletes(warehouse.getTable(table));
-
-    assertThat(warehouse.getLatest().getVersion()).isEqualTo(version + 1);
-  }
-
-  @Test
   void keepsFilesInWhichDeleteMatchesNoRow() {
     loadHistory();
     List<DataFile> files = listFiles();

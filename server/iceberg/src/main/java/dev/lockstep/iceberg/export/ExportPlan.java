@@ -1,5 +1,6 @@
 package dev.lockstep.iceberg.export;
 
+import dev.lockstep.format.table.DeletionVector;
 import static java.util.stream.Collectors.toSet;
 
 import dev.lockstep.format.filter.Filter;
@@ -18,12 +19,13 @@ import java.util.Set;
  * Divides a table's data files by whether an Iceberg reader can use them unchanged.
  *
  * @param referencedFiles whole objects in which every row is live
- * @param imports imported files in which every row is live. Readers get a rewrite, because they
+ * @param changedFiles whole objects that readers can use, but of which rows may be deleted
+ * @param imports imported files of which no later entry removes a row. Readers get a rewrite, because they
  *     verify no checksums and decode foreign files differently.
  * @param rewrites the other entries with rows, in groups that each become one file
  */
 record ExportPlan(
-    List<DataFile> referencedFiles, List<FileEntry> imports, List<List<FileEntry>> rewrites) {
+    List<DataFile> referencedFiles, List<FileEntry> changedFiles, List<FileEntry> imports, List<List<FileEntry>> rewrites) {
   /** One rewrite takes at most this many input bytes, unless it has a single input. */
   static final long MAX_REWRITE_BYTES = 64 << 20;
 
@@ -31,7 +33,8 @@ record ExportPlan(
 
   ExportPlan {
     referencedFiles = List.copyOf(referencedFiles);
-    imports = List.copyOf(imports);
+    changedFiles = List.copyOf(changedFiles);
+imports = List.copyOf(imports);
     rewrites = List.copyOf(rewrites);
   }
 
@@ -45,18 +48,17 @@ record ExportPlan(
         entries.stream()
             .filter(entry -> !entry.isDelete() && getFile(entry).rowCount() > 0)
             .toList();
-    BoundsTree candidates =
-        new BoundsTree(
-            dataEntries.stream()
+    List<FileEntry> usableEntries = dataEntries.stream()
                 .filter(entry -> !misreadEntryIds.contains(entry.id()))
                 .filter(entry -> !MergeRule.isConditional(schema, entry))
-.filter(entry -> getFile(entry).location().isImported() || !getFile(entry).hasDeletionVector())
+
                 .filter(
                     entry ->
                         getFile(entry).location().isImported()
                             || isReadableInPlace(schema, getFile(entry)))
-                .toList(),
-            schema.primaryKey());
+                .toList();
+Set<Long> usableIds = usableEntries.stream().map(FileEntry::id).collect(toSet());
+BoundsTree candidates = new BoundsTree(usableEntries, schema.primaryKey());
     for (FileEntry entry : entries) {
       findRemovedRows(schema, entry)
           .ifPresent(filter -> candidates.removeOlderEntries(entry.writeSequence(), filter::mayMatch));
@@ -66,19 +68,24 @@ record ExportPlan(
     List<DataFile> referencedFiles = new ArrayList<>();
     List<FileEntry> imports = new ArrayList<>();
     List<FileEntry> inputs = new ArrayList<>();
-    for (FileEntry entry : dataEntries) {
-      if (!unchangedIds.contains(entry.id())) {
-        inputs.add(entry);
-      } else if (getFile(entry).location().isImported()) {
-        imports.add(entry);
-      } else {
-        referencedFiles.add(getFile(entry));
-      }
-    }
-    return new ExportPlan(referencedFiles, imports, groupInputs(inputs));
+    List<FileEntry> changedFiles = new ArrayList<>();
+ for (FileEntry entry : dataEntries) {
+  DataFile file = getFile(entry);
+  boolean isUnchanged = unchangedIds.contains(entry.id());
+  if (file.location().isImported()) {
+   (isUnchanged ? imports : inputs).add(entry);
+  } else if (isUnchanged && !file.hasDeletionVector()) {
+   referencedFiles.add(file);
+  } else if (usableIds.contains(entry.id()) && file.rowCount() <= DeletionVector.MAX_FILE_ROW_COUNT) {
+   changedFiles.add(entry);
+  } else {
+   inputs.add(entry);
   }
+ }
+ return new ExportPlan(referencedFiles, changedFiles, imports, groupInputs(inputs));
+}
 
-  private static boolean isReadableInPlace(TableSchema schema, DataFile file) {
+private static boolean isReadableInPlace(TableSchema schema, DataFile file) {
     return !file.location().isPacked()
         && file.listUncheckedColumnIds().isEmpty()
         && !hasConvertedColumn(schema, file)

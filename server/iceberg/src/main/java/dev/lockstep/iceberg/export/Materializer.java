@@ -80,7 +80,7 @@ final class Materializer {
     }
   }
 
-  /** Stores the {@link ImportCopy} of {@code entry}, in which every row must be live. */
+  /** Stores the {@link ImportCopy} of {@code entry}, of which no later entry may remove a row. */
   DataFile writeCopy(Snapshot snapshot, Table table, FileEntry entry) {
     // An export of another version may have stored it while this one wrote its earlier files.
     try {

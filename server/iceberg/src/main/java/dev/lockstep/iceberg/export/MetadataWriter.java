@@ -1,5 +1,8 @@
 package dev.lockstep.iceberg.export;
 
+import org.apache.iceberg.SnapshotUpdate;
+import org.apache.iceberg.RowDelta;
+import org.apache.iceberg.DeleteFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.MoreExecutors;
@@ -37,16 +40,22 @@ final class MetadataWriter {
   }
 
   /** Writes the manifests and the manifest list, and returns the table metadata as JSON. */
-  String writeManifests(List<DataFile> files) {
+  String writeManifests(List<DataFile> files, List<DeleteFile> deleteFiles) {
     BufferedTableOperations operations = new BufferedTableOperations(createEmptyTable());
-    AppendFiles append = new BaseTable(operations, prefix.getDirectory(), _ -> {}).newFastAppend();
-    files.forEach(file -> append.appendFile(convertFile(file)));
-    // Iceberg's own thread pool stops at SIGTERM, before the node has finished its requests.
-    append
-        .scanManifestsWith(MoreExecutors.newDirectExecutorService())
-        .writeManifestsWith(MoreExecutors.newDirectExecutorService(), 1)
-        .commit();
-    Futures.mapConcurrently(
+    BaseTable table = new BaseTable(operations, prefix.getDirectory(), _ -> {});
+ if (deleteFiles.isEmpty()) {
+  AppendFiles append = table.newFastAppend();
+  files.forEach(file -> append.appendFile(convertFile(file)));
+  commitUpdate(append);
+ } else {
+  // A position delete applies to the data files of its own commit.
+  RowDelta delta = table.newRowDelta();
+  files.forEach(file -> delta.addRows(convertFile(file)));
+  deleteFiles.forEach(delta::addDeletes);
+  commitUpdate(delta);
+ }
+
+Futures.mapConcurrently(
         operations.getFilesByName().entrySet(),
         file -> {
           store.putIfAbsent(prefix.getKey(file.getKey()), file.getValue());
@@ -56,7 +65,14 @@ final class MetadataWriter {
     return TableMetadataParser.toJson(operations.current());
   }
 
-  // TableMetadata.newTableMetadata would renumber the fields, which must keep their column ids.
+  // Iceberg's own thread pool stops at SIGTERM, before the node has finished its requests.
+private static void commitUpdate(SnapshotUpdate<?> update) {
+ update.scanManifestsWith(MoreExecutors.newDirectExecutorService());
+ update.writeManifestsWith(MoreExecutors.newDirectExecutorService(), 1);
+ update.commit();
+}
+
+// TableMetadata.newTableMetadata would renumber the fields, which must keep their column ids.
   private TableMetadata createEmptyTable() {
     String tableIdentity = store.getLocation().toString() + prefix.tableId();
     return TableMetadata.buildFromEmpty(FORMAT_VERSION)

@@ -1,5 +1,7 @@
 package dev.lockstep.iceberg.export;
 
+import com.google.common.collect.Iterables;
+import org.apache.iceberg.DeleteFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
@@ -41,7 +43,7 @@ public final class TableExporter {
   private final ObjectStore store;
   private final Materializer materializer;
   private final FileChecker fileChecker;
-  private final Maintenance maintenance;
+  private final QueryEngine engine;
 
   /** Also lets concurrent and retried requests wait for one export. Failures are not cached. */
   private final AsyncCache<ExportPrefix, TableExport> exports =
@@ -51,7 +53,7 @@ public final class TableExporter {
           .buildAsync();
 
   public TableExporter(ObjectStore store, QueryEngine engine, Maintenance maintenance) {
-    this.maintenance = maintenance;
+    this.engine = engine;
     this.store = store;
     this.materializer = new Materializer(store, engine, maintenance);
     this.fileChecker = new FileChecker(store);
@@ -73,8 +75,7 @@ public final class TableExporter {
     try {
       metadata = store.getObject(key);
     } catch (ObjectNotFoundException _) {
-      // Each export repeats the rewrites that compaction postpones for a delete.
-      maintenance.expediteDeletes(table.getName());
+      
       metadata = publishMetadata(key, writeFiles(prefix, snapshot, table));
     }
     return new TableExport(store.getLocation().toAbsoluteKey(key), new String(metadata, UTF_8));
@@ -97,21 +98,27 @@ public final class TableExporter {
         ExportPlan.create(
             table.getSchema(), entries, fileChecker.findMisreadEntries(table.getSchema(), entries));
     List<DataFile> files = new ArrayList<>(plan.referencedFiles());
-    files.addAll(copyImports(snapshot, table, plan.imports()));
+    List<DeleteFile> deleteFiles = new ArrayList<>();
+ for (PositionDeletes.ExportedFile changed : Iterables.concat(mapInBatches(
+   Lists.partition(plan.changedFiles(), PositionDeletes.MAX_FILES_PER_CALL), Materializer.MAX_CONCURRENT_REWRITES,
+   new PositionDeletes(store, engine, prefix, snapshot, table)::exportFiles))) {
+  files.add(changed.file());
+  Optional.ofNullable(changed.deletes()).ifPresent(deleteFiles::add);
+ }
+ int referencedCount = files.size();
+ files.addAll(copyImports(snapshot, table, plan.imports()));
     mapInBatches(
             plan.rewrites(),
             Materializer.MAX_CONCURRENT_REWRITES,
             inputs -> materializer.writeLiveRows(prefix, snapshot, table, inputs))
         .forEach(file -> file.ifPresent(files::add));
     byte[] metadata =
-        new MetadataWriter(store, prefix, table.getSchema()).writeManifests(files).getBytes(UTF_8);
+        new MetadataWriter(store, prefix, table.getSchema()).writeManifests(files, deleteFiles).getBytes(UTF_8);
     LOG.info(
-        "exported: table_id={} version={} referenced_files={} import_copies={} written_files={}",
+        "exported: table_id={} version={} referenced_files={} delete_files={} import_copies={} written_files={}",
         prefix.tableId(),
         prefix.version(),
-        plan.referencedFiles().size(),
-        plan.imports().size(),
-        files.size() - plan.referencedFiles().size() - plan.imports().size());
+        referencedCount, deleteFiles.size(), plan.imports().size(), files.size() - referencedCount - plan.imports().size());
     return metadata;
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.check;
 
+import dev.lockstep.format.table.DeletionVector;
 import static java.util.stream.Collectors.toSet;
 
 import dev.lockstep.catalog.Catalog;
@@ -175,7 +176,12 @@ public final class CatalogObserver {
       List<Row> rows = new ArrayList<>();
       for (FileEntry entry : Tables.listEntries(snapshot, tableIndex)) {
         FileLocation file = Tables.getLocation(entry);
-        objects.add(file.objectKey());
+        DeletionVector vector = entry.content().findFile().orElseThrow().deletionVector();
+objects.add(file.objectKey());
+if (vector != null) {
+ objects.add(vector.location().objectKey());
+ deletionVectors.add(vector.location());
+}
         rows.addAll(rowsByFile.computeIfAbsent(file, _ -> Tables.readRows(store, List.of(entry))));
       }
       rowsByTable.add(rows);

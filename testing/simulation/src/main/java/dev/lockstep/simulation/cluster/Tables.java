@@ -1,5 +1,9 @@
 package dev.lockstep.simulation.cluster;
 
+import dev.lockstep.format.table.DeletionVector;
+import org.roaringbitmap.RoaringBitmap;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -105,7 +109,18 @@ public final class Tables {
             computeBounds(rows)));
   }
 
-  public static List<FileEntry> listEntries(Snapshot snapshot, int tableIndex) {
+  /** Like {@link #addFile}, with a first row that only the result of {@link #markFirstRow} lacks. */
+public static EntryContent addFileWithDeletedRow(DataPack pack, List<Row> rows) {
+ return addFile(pack, Stream.concat(Stream.of(rows.getLast()), rows.stream()).toList());
+}
+
+/** Gives {@code rows} a new deletion vector, which it adds to {@code pack}. */
+public static EntryContent markFirstRow(DataPack pack, EntryContent rows) {
+ FileLocation location = pack.addFile(DeletionVector.encodePositions(RoaringBitmap.bitmapOf(0)));
+ return rows.mapFiles(file -> file.toBuilder().setDeletionVector(new DeletionVector(location, 1, 0, 0, 0)).build());
+}
+
+public static List<FileEntry> listEntries(Snapshot snapshot, int tableIndex) {
     return snapshot.getTable(getTarget(tableIndex).name()).listEntries(Filter.all());
   }
 
@@ -116,10 +131,16 @@ public final class Tables {
   public static List<Row> readRows(ObjectStore store, List<FileEntry> entries) {
     List<Row> rows = new ArrayList<>();
     for (FileEntry entry : entries) {
-      FileLocation file = getLocation(entry);
-      byte[] content = store.getRange(file.objectKey(), file.offset(), (int) file.length());
-      new String(content, UTF_8).lines().map(Row::parseLine).forEach(rows::add);
-    }
-    return rows;
+      DataFile file = entry.content().findFile().orElseThrow();
+ DeletionVector vector = file.deletionVector();
+ List<String> lines = new String(readFile(store, file.location()), UTF_8).lines().toList();
+ IntPredicate isDeleted = vector == null ? _ -> false : DeletionVector.decodePositions(readFile(store, vector.location()))::contains;
+ IntStream.range(0, lines.size()).filter(isDeleted.negate()).forEach(position -> rows.add(Row.parseLine(lines.get(position))));
+}
+return rows;
   }
+
+private static byte[] readFile(ObjectStore store, FileLocation file) {
+return store.getRange(file.objectKey(), file.offset(), (int) file.length());
+}
 }
