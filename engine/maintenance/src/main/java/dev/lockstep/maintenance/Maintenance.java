@@ -61,13 +61,12 @@ public final class Maintenance implements AutoCloseable {
   public static Maintenance start(
       MaintenanceContext context,
       QueryEngine engine,
-      Path scratchDirectory,
-      MaintenanceDuties duties,
+      Path scratchDirectory, long maxOutputBytes, MaintenanceDuties duties,
       InstantSource earliestClock,
       BooleanSupplier isClockConfirmed) {
     MaintenanceMetrics metrics = new MaintenanceMetrics();
     DatasetCompactor compactor =
-        new DatasetCompactor(context, engine, scratchDirectory, duties, metrics);
+        new DatasetCompactor(context, engine, scratchDirectory, duties, metrics, maxOutputBytes);
     Maintenance maintenance = new Maintenance(context, metrics, compactor);
     CompactionScheduler compactions = new CompactionScheduler(context, compactor, duties, metrics);
     var _ = maintenance.closed.thenRun(compactions::close);

@@ -221,8 +221,7 @@ final class NodeAssembly {
                 resolver,
                 SCHEDULER),
             engine,
-            createEmptyDirectory("compaction"),
-            duties,
+            createEmptyDirectory("compaction"), config.tuning().compactedFileBytes(), duties,
             commits::getEarliestClockTime,
             () -> isClockConfirmed(commits)));
   }

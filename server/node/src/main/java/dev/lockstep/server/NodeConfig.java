@@ -1,5 +1,6 @@
 package dev.lockstep.server;
 
+import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Sets;
@@ -163,14 +164,23 @@ public record NodeConfig(
   }
 
   /** Settings that change speed or logging, never answers. */
-  public record Tuning(Set<Optimization> disabledOptimizations, Duration slowQueryThreshold) {
+  public record Tuning(Set<Optimization> disabledOptimizations, Duration slowQueryThreshold, long compactedFileBytes) {
+private static final long MIN_COMPACTED_FILE_BYTES = 4 << 10;
+private static final long MAX_COMPACTED_FILE_BYTES = 256 << 20;
+
+
     /** For a node in a JVM that has other work, which a warm-up would only delay. */
     public static final Tuning EMBEDDED =
         new Tuning(Set.of(Optimization.WARM_UP), Duration.ofSeconds(1));
 
     public Tuning {
       disabledOptimizations = Sets.immutableEnumSet(disabledOptimizations);
-    }
+ checkArgument(compactedFileBytes >= MIN_COMPACTED_FILE_BYTES && compactedFileBytes <= MAX_COMPACTED_FILE_BYTES, "compacted-file-size=%s is not between 4KiB and 256MiB", compactedFileBytes);
+}
+
+public Tuning(Set<Optimization> disabledOptimizations, Duration slowQueryThreshold) {
+ this(disabledOptimizations, slowQueryThreshold, DatasetCompactor.DEFAULT_MAX_OUTPUT_BYTES);
+}
 
     public boolean isEnabled(Optimization optimization) {
       return !disabledOptimizations.contains(optimization);

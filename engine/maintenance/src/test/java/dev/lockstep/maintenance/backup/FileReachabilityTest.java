@@ -1,5 +1,7 @@
 package dev.lockstep.maintenance.backup;
 
+import dev.lockstep.maintenance.MaintenanceDuties;
+import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,8 +43,8 @@ final class FileReachabilityTest extends BackupFixture {
             .map(FileLocation::objectKey)
             .distinct()
             .toList();
-    // The rows, their partial aggregates and the equality delete.
-    assertThat(ownedKeys).hasSize(3);
+    // The rows, their partial aggregates, their vector and the equality delete.
+assertThat(ownedKeys).hasSize(4);
 
     warehouse.passTime(MaintainedWarehouse.RETENTION.multipliedBy(4));
     assertThat(warehouse.listKeys("data/")).hasSameElementsAs(ownedKeys);
@@ -82,7 +84,11 @@ final class FileReachabilityTest extends BackupFixture {
     warehouse.writeRows(
         name, LongStream.range(0, 100).mapToObj(id -> createRow(id, id % 2, "")).toList());
     warehouse.compactFully();
-    importRow(name, IMPORT_URI, 1_000);
+warehouse.deleteRows(name, "id = 0");
+// To this compactor, the file is large enough for a deletion vector.
+new DatasetCompactor(warehouse.context, warehouse.engine, directory, MaintenanceDuties.ALL, warehouse.metrics, /* maxOutputBytes= */ 4 << 10)
+  .compactLargeFiles(warehouse.getLatest(), warehouse.getTable(name), /* agedVersion= */ 0, () -> {});
+importRow(name, IMPORT_URI, 1_000);
     warehouse.deleteRows(name, "id = 1");
     warehouse.commit(
         stager -> {

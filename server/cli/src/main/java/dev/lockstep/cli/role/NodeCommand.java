@@ -1,5 +1,6 @@
 package dev.lockstep.cli.role;
 
+import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -151,6 +152,10 @@ public final class NodeCommand implements Callable<Integer> {
       description = "Queries that take this long are logged.")
   private Duration slowQueryThreshold;
 
+@Option(names = "--compacted-file-size", converter = ByteSizeConverter.class,
+ description = "The size up to which compaction merges files. Give all nodes the same. Default: 64MiB.")
+private long compactedFileBytes = DatasetCompactor.DEFAULT_MAX_OUTPUT_BYTES;
+
   @Option(
       names = "--disable",
       split = ",",
@@ -224,7 +229,7 @@ public final class NodeCommand implements Callable<Integer> {
         retention,
         importPrefixes,
         new NodeConfig.Resources(cacheBytes, memoryCacheBytes, queryMemoryBytes, queryThreadCount),
-        new NodeConfig.Tuning(disabledOptimizations, slowQueryThreshold),
+        new NodeConfig.Tuning(disabledOptimizations, slowQueryThreshold, compactedFileBytes),
         confirmedTime);
   }
 }

@@ -47,6 +47,7 @@ public final class CatalogObserver {
   private final Map<FileLocation, List<Row>> rowsByFile = new HashMap<>();
   private final Set<NodeRef> entryGroups = new HashSet<>();
   private final Set<NodeRef> fileIndexes = new HashSet<>();
+private final Set<FileLocation> deletionVectors = new HashSet<>();
   private final NodeReader reader = refs -> refs.stream().map(this::readNode).toList();
 
   private long observedTransactionCount;
@@ -88,7 +89,7 @@ public final class CatalogObserver {
   /** Returns how many groups of entries and roots of file indexes have been published. */
   public Map<String, Long> countManifestNodes() {
     return Map.of(
-        "entry_groups", (long) entryGroups.size(), "file_indexes", (long) fileIndexes.size());
+        "entry_groups", (long) entryGroups.size(), "file_indexes", (long) fileIndexes.size(), "deletion_vectors", (long) deletionVectors.size());
   }
 
   public void checkCatalog() {

@@ -131,4 +131,3 @@ private void storeVectors(DataPack vectors) {
  node.store().putIfAbsent(vectors.getObjectKey(), vectors.finish(ByteString.EMPTY));
 }
 }
-}
