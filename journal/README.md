@@ -10,6 +10,8 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [root-structure](root-structure.md): One root for 200,000 tables
 - [entry-groups](entry-groups.md): Less metadata per commit
 - [row-changes](row-changes.md): Upserts, overwrites and deletes without reading old rows
+- [deletion-vectors](deletion-vectors.md): Resolving a delete once, without rewriting its files
+- [format-4](format-4.md): The additions of format 4, and the rules for each
 - [latest-by](latest-by.md): Keeping the row with the latest event time
 - [ttl](ttl.md): Expiring rows without trusting a clock
 - [change-scan](change-scan.md): Reading the rows that differ between two versions

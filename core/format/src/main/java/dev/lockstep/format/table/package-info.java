@@ -15,6 +15,9 @@
  * epoch_second}, a summary's {@code layout} and a schema's {@code min_clustered_id}. Format version
  * 1 lacks them. A file in which every row is live may get a new entry without a rewrite.
  *
+ * <p>With the feature {@code DELETION_VECTORS}, so may any other file, with a {@link
+ * dev.lockstep.format.table.DeletionVector} of the rows that are not live.
+ *
  * <p>A schema has a rollup for each materialized view, identified by the hash of its definition. A
  * file entry references, for each rollup, a Parquet file with the groups of its rows, less those
  * that entries up to an {@code applied_sequence} remove. The ledger counts these references like

@@ -1,0 +1,44 @@
+# Format 4
+
+## Problem
+
+Real volumes need several additions to the stored format, from different areas and at different times. A review of format 3 found that a new field or kind
+would have failed silently: six places listed an entry's files by themselves, `DataFile` had eight hand-written copies, and two tests of a kind took any unknown entry for a delete.
+
+## Decision
+
+There is one new format version, and one feature bit for each addition that a reader must understand.
+
+| Option | Why not |
+|---|---|
+| Feature bits alone, under version 3 | Nodes of both releases would run together, so the internal protocols would have to stay compatible. |
+| A version for each addition | Each would stop the nodes again, and lock out a warehouse that never uses the addition. |
+
+The upgrade is that of format 3. All nodes stop. The first new node renews the catalog's id, which ends any paused old node, and its first commit stores
+version 4 in the root pointer, which old nodes refuse. No object is converted: a missing field means what it meant before.
+
+Rules for an addition:
+
+1. It comes with its first use, and its reader lands before its writer.
+2. It needs a `Feature` if ignoring it would give a wrong answer or lose an object. A hint, such as the write sequence, needs none.
+3. A new reference to an object goes into `DataFile.listFiles`, from which the ledger, backups and `verify` take it, and into `FileReachabilityTest`.
+4. A new kind of entry or change is a new case of a sealed type. `listFiles`, `mapFiles` and the switches over it have no default.
+5. It adds no durable state outside `Head`.
+
+## Additions
+
+| Addition | Area that owns it | State |
+|---|---|---|
+| Deletion vector of a file, and their summary in the file index | Scan of files | Built: [deletion-vectors](deletion-vectors.md) |
+| Write sequence of an entry | Scan of files | Built, in the same entry |
+| Key index | Scan of files | Planned |
+| Partition and outlier bounds, page indexes | Layout of history | Planned |
+| Constant columns, bounds of wide tables | Ingest and the rewrite's data path | Planned |
+| Encoding of a file; write nodes | Commit path | Planned |
+| Shard key of a table | Resident tables | Planned |
+| Row versions, for `REVERT` and branches | Transactions | Planned |
+| Archives of views | Materialized views | Planned |
+| Shared file indexes, for clones and restores | Format and cleanup | Planned |
+| Type tree | Nested types | Planned |
+
+A planned addition has no field or code yet.
