@@ -442,18 +442,18 @@ public final class Stager {
   }
 
   /** Stores {@code contents}, which need not be Parquet files, in a pack of their own. */
-public List<FileLocation> stageSeparatePack(List<byte[]> contents) {
- DataPack separatePack = new DataPack(generatePackKey());
- List<FileLocation> locations = contents.stream().map(separatePack::addFile).toList();
- store.putIfAbsent(separatePack.getObjectKey(), separatePack.finish(ByteString.EMPTY));
- return locations;
-}
+  public List<FileLocation> stageSeparatePack(List<byte[]> contents) {
+    DataPack separatePack = new DataPack(generatePackKey());
+    List<FileLocation> locations = contents.stream().map(separatePack::addFile).toList();
+    store.putIfAbsent(separatePack.getObjectKey(), separatePack.finish(ByteString.EMPTY));
+    return locations;
+  }
 
-private synchronized String generatePackKey() {
- return prefix.generatePackKey(random);
-}
+  private synchronized String generatePackKey() {
+    return prefix.generatePackKey(random);
+  }
 
-private synchronized String generateFileKey() {
+  private synchronized String generateFileKey() {
     return prefix.generateFileKey(random);
   }
 }

@@ -357,6 +357,13 @@ class ClientFilesTest extends StagingTestBase {
   }
 
   private static DataFile falsify(DataFile file) {
-    return file.toBuilder().setBounds(new Bounds(Map.of(1, ColumnBounds.ONLY_NULLS))).setSourceUri("s3://lake/other.parquet").setDecodedBytes(1).setLevel(3).setImportIds(List.of(1L)).setResolution(Resolution.NONE).build();
+    return file.toBuilder()
+        .setBounds(new Bounds(Map.of(1, ColumnBounds.ONLY_NULLS)))
+        .setSourceUri("s3://lake/other.parquet")
+        .setDecodedBytes(1)
+        .setLevel(3)
+        .setImportIds(List.of(1L))
+        .setResolution(Resolution.NONE)
+        .build();
   }
 }

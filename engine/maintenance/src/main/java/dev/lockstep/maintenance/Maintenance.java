@@ -2,10 +2,7 @@ package dev.lockstep.maintenance;
 
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
-import dev.lockstep.commit.retention.SnapshotLease;
-import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.runtime.Scheduler;
-import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.maintenance.backup.BackupLocations;
 import dev.lockstep.maintenance.backup.BackupService;
@@ -61,7 +58,9 @@ public final class Maintenance implements AutoCloseable {
   public static Maintenance start(
       MaintenanceContext context,
       QueryEngine engine,
-      Path scratchDirectory, long maxOutputBytes, MaintenanceDuties duties,
+      Path scratchDirectory,
+      long maxOutputBytes,
+      MaintenanceDuties duties,
       InstantSource earliestClock,
       BooleanSupplier isClockConfirmed) {
     MaintenanceMetrics metrics = new MaintenanceMetrics();

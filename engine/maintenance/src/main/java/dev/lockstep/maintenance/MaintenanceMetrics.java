@@ -9,7 +9,7 @@ public final class MaintenanceMetrics {
   public final LongAdder compactedEntryCount = new LongAdder();
   public final LongAdder compactionBytesWritten = new LongAdder();
   public final LongAdder deletionVectorCount = new LongAdder();
-public final LongAdder checkpointCount = new LongAdder();
+  public final LongAdder checkpointCount = new LongAdder();
   public final LongAdder deletedObjectCount = new LongAdder();
   public final LongAdder deletedOrphanCount = new LongAdder();
   public final LongAdder failureCount = new LongAdder();

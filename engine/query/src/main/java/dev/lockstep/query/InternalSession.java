@@ -1,6 +1,5 @@
 package dev.lockstep.query;
 
-import org.roaringbitmap.RoaringBitmap;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
@@ -19,6 +18,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Runs trusted SQL, which bypasses the allowlist and must never contain a user's text unquoted. Not
@@ -66,8 +66,8 @@ public interface InternalSession extends AutoCloseable {
   String bindFiles(List<Column> columns, Collection<FileEntry> entries);
 
   /**
-   * Returns the groups of {@code rollup} over the rows of a stored file that its vector leaves. It is
-   * empty if an expression fails on a row, or if the groups need more than {@code maxHeapBytes}.
+   * Returns the groups of {@code rollup} over the rows of a stored file that its vector leaves. It
+   * is empty if an expression fails on a row, or if the groups need more than {@code maxHeapBytes}.
    */
   Optional<Batch> aggregateFile(Table table, DataFile file, Rollup rollup, long maxHeapBytes);
 
@@ -75,9 +75,9 @@ public interface InternalSession extends AutoCloseable {
   Optional<Batch> aggregateLiveRows(Table table, FileEntry entry, Rollup rollup, long maxHeapBytes);
 
   /** Returns, for each of {@code files}, the positions of the rows that are not live. */
-List<RoaringBitmap> findDeletedPositions(Table table, List<FileEntry> files);
+  List<RoaringBitmap> findDeletedPositions(Table table, List<FileEntry> files);
 
-/** Validates an untrusted SELECT and returns it as a subquery with its own column names. */
+  /** Validates an untrusted SELECT and returns it as a subquery with its own column names. */
   String bindSelect(String sql, List<? extends @Nullable Object> parameters);
 
   /**

@@ -1,7 +1,5 @@
 package dev.lockstep.scan;
 
-import dev.lockstep.format.table.DataFile;
-import org.roaringbitmap.RoaringBitmap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -15,6 +13,7 @@ import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
@@ -36,6 +35,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Compares scans of a seeded random history with a list of rows to which each change is applied.
@@ -85,7 +85,7 @@ class RandomScanTest extends ScanTestBase {
 
   private Random random;
   private int keyCount;
-private int vectorCount;
+  private int vectorCount;
 
   @ParameterizedTest
   @CsvSource({
@@ -128,8 +128,11 @@ private int vectorCount;
         }
       }
       if (random.nextInt(4) == 0) {
-        checkUncommittedWrites(model); } }
-assertThat(vectorCount).isPositive(); }
+        checkUncommittedWrites(model);
+      }
+    }
+    assertThat(vectorCount).isPositive();
+  }
 
   /** Other readers see later manifests with the same content version as the transaction's base. */
   @ParameterizedTest
@@ -431,8 +434,9 @@ assertThat(vectorCount).isPositive(); }
             .map(row -> modelRows.get(row.stream().map(RandomScanTest::encodeScanned).toList()))
             .toList();
     List<EntryContent> outputs = new ArrayList<>();
- if (vectorCount == 0 || random.nextBoolean()) { outputs.addAll(markFiles(inputs));
- } else if (!liveRows.isEmpty()) {
+    if (vectorCount == 0 || random.nextBoolean()) {
+      outputs.addAll(markFiles(inputs));
+    } else if (!liveRows.isEmpty()) {
       outputs.add(history.stageRows(liveRows, 500));
     }
     if (keyCount > 0) {
@@ -448,19 +452,21 @@ assertThat(vectorCount).isPositive(); }
     return inputs.isEmpty() ? null : history.createCompaction(inputs, outputs);
   }
 
-
-/** Returns the files of {@code inputs} that have a live row, with vectors of their other rows. */
-private List<EntryContent> markFiles(List<FileEntry> inputs) {
- List<RoaringBitmap> positionsByFile = scanner.findDeletedPositions(this, history.getTable(), inputs);
- List<EntryContent> outputs = new ArrayList<>();
- for (int index = 0; index < inputs.size(); index++) {
-  DataFile file = inputs.get(index).content().findFile().orElseThrow();
-  RoaringBitmap positions = positionsByFile.get(index);
-  if (positions.getCardinality() < file.rowCount()) {
-   outputs.add(new EntryContent.Rows(positions.isEmpty() ? file : history.stageVector(file, positions)));
-   vectorCount += positions.isEmpty() ? 0 : 1;
+  /** Returns the files of {@code inputs} that have a live row, with vectors of their other rows. */
+  private List<EntryContent> markFiles(List<FileEntry> inputs) {
+    List<RoaringBitmap> positionsByFile =
+        scanner.findDeletedPositions(this, history.getTable(), inputs);
+    List<EntryContent> outputs = new ArrayList<>();
+    for (int index = 0; index < inputs.size(); index++) {
+      DataFile file = inputs.get(index).content().findFile().orElseThrow();
+      RoaringBitmap positions = positionsByFile.get(index);
+      if (positions.getCardinality() < file.rowCount()) {
+        outputs.add(
+            new EntryContent.Rows(
+                positions.isEmpty() ? file : history.stageVector(file, positions)));
+        vectorCount += positions.isEmpty() ? 0 : 1;
+      }
+    }
+    return outputs;
   }
- }
- return outputs;
-}
 }

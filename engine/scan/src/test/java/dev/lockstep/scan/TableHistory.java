@@ -1,7 +1,5 @@
 package dev.lockstep.scan;
 
-import dev.lockstep.format.table.DeletionVector;
-import org.roaringbitmap.RoaringBitmap;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
@@ -23,6 +21,7 @@ import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.DeletionVector;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
@@ -40,6 +39,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** The versions of one table in an in-memory store. Rows have canonical Java values. */
 final class TableHistory {
@@ -106,11 +106,13 @@ final class TableHistory {
   }
 
   DataFile stageVector(DataFile file, RoaringBitmap positions) {
- FileLocation location = pack.addFile(DeletionVector.encodePositions(positions));
- return file.toBuilder().setDeletionVector(new DeletionVector(location, positions.getCardinality(), 0, 0, 0)).build();
-}
+    FileLocation location = pack.addFile(DeletionVector.encodePositions(positions));
+    return file.toBuilder()
+        .setDeletionVector(new DeletionVector(location, positions.getCardinality(), 0, 0, 0))
+        .build();
+  }
 
-/** Inserts zeros before the footer, so that the file is read in ranges. */
+  /** Inserts zeros before the footer, so that the file is read in ranges. */
   private static byte[] padFile(byte[] content) {
     int bodyLength = content.length - ParquetFooter.getTailLength(content, content.length);
     return Bytes.concat(

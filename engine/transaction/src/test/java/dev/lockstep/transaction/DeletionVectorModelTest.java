@@ -1,11 +1,11 @@
 package dev.lockstep.transaction;
 
-import dev.lockstep.format.schema.Column;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Joiner;
 import com.google.common.collect.Sets;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
@@ -39,7 +39,8 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Applies random histories to a table of several sealed files and to a map, and compares every version. Each delete removes few rows, so that compaction stores vectors instead of rewriting.
+ * Applies random histories to a table of several sealed files and to a map, and compares every
+ * version. Each delete removes few rows, so that compaction stores vectors instead of rewriting.
  */
 final class DeletionVectorModelTest {
   private static final int STEP_COUNT = Integer.getInteger("vectors.stepCount", 70);
@@ -103,7 +104,8 @@ final class DeletionVectorModelTest {
     random.setSeed(seed);
     warehouse.execute(
         "CREATE SCHEMA d",
-        "CREATE TABLE d.events (id INT %s, tenant INT, vehicle INT, t INT NOT NULL) %s".formatted(kind.constraint, kind.clause),
+        "CREATE TABLE d.events (id INT %s, tenant INT, vehicle INT, t INT NOT NULL) %s"
+            .formatted(kind.constraint, kind.clause),
         "CREATE MATERIALIZED VIEW d.totals AS SELECT tenant, count(*) AS n, sum(id) AS total, max(t) AS last FROM d.events GROUP BY tenant",
         "CREATE POLICY own ON d.events USING (tenant = lockstep_claim('tenant'))");
     for (int batch = 0; batch < 4; batch++) {
@@ -116,8 +118,12 @@ final class DeletionVectorModelTest {
       runStep();
       // Without a check, the next one extends older memos.
       if (random.nextBoolean()) {
-        checkQueries(warehouse.getEngine(), createContext(warehouse.getLatestVersion()), model.values());
-        assertThat(formatRows(warehouse.queryAsTenant(Map.of("tenant", "1"), SELECT_ROWS + "d.events ORDER BY id")))
+        checkQueries(
+            warehouse.getEngine(), createContext(warehouse.getLatestVersion()), model.values());
+        assertThat(
+                formatRows(
+                    warehouse.queryAsTenant(
+                        Map.of("tenant", "1"), SELECT_ROWS + "d.events ORDER BY id")))
             .isEqualTo(selectRows(model.values(), row -> row.tenant == 1));
       }
     }
@@ -127,8 +133,10 @@ final class DeletionVectorModelTest {
 
     assertThat(warehouse.countDeletionVectors()).isGreaterThan(10);
     checkOldVersions(warehouse.createQueryConfig("java").toBuilder().setRowsPerWorker(64).build());
-    checkOldVersions(warehouse.createQueryConfig("duckdb").toBuilder().setExecutorMemoryBytes(0).build());
-    assertThat(Verifier.verifyWarehouse(warehouse.createMaintenanceContext(), _ -> {}).problems()).isEmpty();
+    checkOldVersions(
+        warehouse.createQueryConfig("duckdb").toBuilder().setExecutorMemoryBytes(0).build());
+    assertThat(Verifier.verifyWarehouse(warehouse.createMaintenanceContext(), _ -> {}).problems())
+        .isEmpty();
   }
 
   private void runStep() {
@@ -139,8 +147,14 @@ final class DeletionVectorModelTest {
       case 9 -> checkClone();
       case 10 -> checkDiff();
       case 11 -> runTransaction();
-      case 12 -> warehouse.execute("ALTER TABLE d.events ADD COLUMN extra_%d INT".formatted(nameCount++));
-      default -> warehouse.commit(BaseVersion.LATEST, Stream.generate(this::generateWrite).limit(random.nextInt(1, random.nextBoolean() ? 3 : 20)).toArray(Operation[]::new));
+      case 12 ->
+          warehouse.execute("ALTER TABLE d.events ADD COLUMN extra_%d INT".formatted(nameCount++));
+      default ->
+          warehouse.commit(
+              BaseVersion.LATEST,
+              Stream.generate(this::generateWrite)
+                  .limit(random.nextInt(1, random.nextBoolean() ? 3 : 20))
+                  .toArray(Operation[]::new));
     }
   }
 
@@ -156,7 +170,8 @@ final class DeletionVectorModelTest {
         yield new Operation.Delete(TABLE, "id % 499 = " + remainder);
       }
       case 4 -> {
-        model.replaceAll((id, row) -> condition.test.test(row) ? new Row(id, 2, row.vehicle, row.t + 1) : row);
+        model.replaceAll(
+            (id, row) -> condition.test.test(row) ? new Row(id, 2, row.vehicle, row.t + 1) : row);
         yield Operation.Sql.of("UPDATE d.events SET t = t + 1, tenant = 2 WHERE " + condition.sql);
       }
       default -> {
@@ -170,9 +185,16 @@ final class DeletionVectorModelTest {
     StringJoiner json = new StringJoiner(",");
     for (int index = 0; index < rowCount; index++) {
       int id = replacesRows && kind != Kind.UNKEYED ? random.nextInt(nextId) : nextId++;
-      Row row = new Row(id, random.nextInt(TENANT_COUNT), random.nextInt(VEHICLE_COUNT), random.nextInt(1_000));
+      Row row =
+          new Row(
+              id,
+              random.nextInt(TENANT_COUNT),
+              random.nextInt(VEHICLE_COUNT),
+              random.nextInt(1_000));
       model.merge(id, row, (live, _) -> kind == Kind.LATEST_BY && live.t > row.t ? live : row);
-      json.add("{'id':%d,'tenant':%d,'vehicle':%d,'t':%d}".formatted(id, row.tenant, row.vehicle, row.t));
+      json.add(
+          "{'id':%d,'tenant':%d,'vehicle':%d,'t':%d}"
+              .formatted(id, row.tenant, row.vehicle, row.t));
     }
     return kind == Kind.UNKEYED
         ? TestWarehouse.createAppend(TABLE.toString(), json.toString())
@@ -184,10 +206,19 @@ final class DeletionVectorModelTest {
     int vehicle = random.nextInt(VEHICLE_COUNT);
     int id = random.nextInt(nextId);
     return switch (random.nextInt(8)) {
-      case 0 -> new Condition("id BETWEEN %d AND %d".formatted(id, id + 20), row -> row.id >= id && row.id <= id + 20);
+      case 0 ->
+          new Condition(
+              "id BETWEEN %d AND %d".formatted(id, id + 20),
+              row -> row.id >= id && row.id <= id + 20);
       case 1, 2 -> new Condition("vehicle = " + vehicle, row -> row.vehicle == vehicle);
-      case 3 -> new Condition("tenant = %d AND t > 980".formatted(tenant), row -> row.tenant == tenant && row.t > 980);
-      default -> new Condition("tenant = %d AND vehicle = %d".formatted(tenant, vehicle), row -> row.tenant == tenant && row.vehicle == vehicle);
+      case 3 ->
+          new Condition(
+              "tenant = %d AND t > 980".formatted(tenant),
+              row -> row.tenant == tenant && row.t > 980);
+      default ->
+          new Condition(
+              "tenant = %d AND vehicle = %d".formatted(tenant, vehicle),
+              row -> row.tenant == tenant && row.vehicle == vehicle);
     };
   }
 
@@ -217,23 +248,34 @@ final class DeletionVectorModelTest {
     warehouse.execute("CREATE TABLE %s CLONE d.events AT VERSION %d".formatted(name, version));
     warehouse.commit(BaseVersion.LATEST, TestWarehouse.createDelete(name, condition.sql));
     warehouse.compactUntilIdle(compactor, name, /* agedVersion= */ 0);
-    assertThat(warehouse.query(SELECT_ROWS + name + " ORDER BY id")).isEqualTo(selectRows(getRows(version), condition.test.negate()));
+    assertThat(warehouse.query(SELECT_ROWS + name + " ORDER BY id"))
+        .isEqualTo(selectRows(getRows(version), condition.test.negate()));
   }
 
   private void checkDiff() {
     long before = pickVersion();
     long after = pickVersion();
     // An added column changes every row.
-if (!listColumns(before).equals(listColumns(after))) {
- return;
-}
-Set<Row> oldRows = Set.copyOf(getRows(before));
+    if (!listColumns(before).equals(listColumns(after))) {
+      return;
+    }
+    Set<Row> oldRows = Set.copyOf(getRows(before));
     Set<Row> newRows = Set.copyOf(getRows(after));
     List<RelationDiff> diffs =
-        new VersionComparator(warehouse.getEngine(), warehouse.getSnapshot(before), warehouse.getSnapshot(after), AccessPolicy.ALLOW_ALL).compareRelations(TABLE);
-    assertThat(List.of(diffs.stream().mapToLong(RelationDiff::addedRowCount).sum(), diffs.stream().mapToLong(RelationDiff::removedRowCount).sum()))
+        new VersionComparator(
+                warehouse.getEngine(),
+                warehouse.getSnapshot(before),
+                warehouse.getSnapshot(after),
+                AccessPolicy.ALLOW_ALL)
+            .compareRelations(TABLE);
+    assertThat(
+            List.of(
+                diffs.stream().mapToLong(RelationDiff::addedRowCount).sum(),
+                diffs.stream().mapToLong(RelationDiff::removedRowCount).sum()))
         .as("from version %d to %d", before, after)
-        .containsExactly((long) Sets.difference(newRows, oldRows).size(), (long) Sets.difference(oldRows, newRows).size());
+        .containsExactly(
+            (long) Sets.difference(newRows, oldRows).size(),
+            (long) Sets.difference(oldRows, newRows).size());
   }
 
   /** An older snapshot stands for a node that paused while commits and other steps passed it. */
@@ -245,7 +287,8 @@ Set<Row> oldRows = Set.copyOf(getRows(before));
     if (random.nextInt(3) == 0) {
       compactor.compactTables(snapshot, List.of(table), agedVersion);
     } else {
-      (random.nextBoolean() ? compactor : warehouse.createErasingCompactor(MAX_OUTPUT_BYTES)).compactLargeFiles(snapshot, table, agedVersion, () -> {});
+      (random.nextBoolean() ? compactor : warehouse.createErasingCompactor(MAX_OUTPUT_BYTES))
+          .compactLargeFiles(snapshot, table, agedVersion, () -> {});
     }
   }
 
@@ -256,7 +299,9 @@ Set<Row> oldRows = Set.copyOf(getRows(before));
   /** The newest version is first, so that its read finds nothing cached. */
   private void checkOldVersions(QueryConfig config) {
     try (QueryEngine engine = new DuckDbQueryEngine(config, warehouse.getStore())) {
-      for (long version = warehouse.getLatestVersion(); version >= rowsByVersion.firstKey(); version -= random.nextInt(1, 12)) {
+      for (long version = warehouse.getLatestVersion();
+          version >= rowsByVersion.firstKey();
+          version -= random.nextInt(1, 12)) {
         checkQueries(engine, createContext(version), getRows(version));
       }
     }
@@ -267,12 +312,17 @@ Set<Row> oldRows = Set.copyOf(getRows(before));
     int tenant = random.nextInt(TENANT_COUNT);
     List<Map.Entry<String, List<String>>> queries =
         List.of(
-            Map.entry("FROM d.totals WHERE tenant = " + tenant, computeTotals(rows, row -> row.tenant == tenant)),
+            Map.entry(
+                "FROM d.totals WHERE tenant = " + tenant,
+                computeTotals(rows, row -> row.tenant == tenant)),
             Map.entry("FROM d.totals ORDER BY tenant", computeTotals(rows, _ -> true)),
             Map.entry("SELECT count(*) FROM d.events", List.of(Integer.toString(rows.size()))),
-            Map.entry("%sd.events WHERE %s ORDER BY id".formatted(SELECT_ROWS, condition.sql), selectRows(rows, condition.test)),
+            Map.entry(
+                "%sd.events WHERE %s ORDER BY id".formatted(SELECT_ROWS, condition.sql),
+                selectRows(rows, condition.test)),
             Map.entry(SELECT_ROWS + "d.events ORDER BY id", selectRows(rows, _ -> true)));
-    for (var query : queries) { assertThat(formatRows(engine.execute(context, query.getKey(), List.of())))
+    for (var query : queries) {
+      assertThat(formatRows(engine.execute(context, query.getKey(), List.of())))
           .as("%s at version %d", query.getKey(), context.snapshot().getBaseVersion())
           .isEqualTo(query.getValue());
     }
@@ -280,16 +330,26 @@ Set<Row> oldRows = Set.copyOf(getRows(before));
 
   private static List<String> computeTotals(Collection<Row> rows, Predicate<Row> test) {
     List<String> totals = new ArrayList<>();
-    rows.stream().filter(test)
+    rows.stream()
+        .filter(test)
         .collect(Collectors.groupingBy(Row::tenant, TreeMap::new, Collectors.toList()))
-        .forEach((tenant, group) -> totals.add(Joiner.on('|').join(tenant, group.size(), group.stream().mapToLong(Row::id).sum(), group.stream().mapToInt(Row::t).max().orElseThrow())));
+        .forEach(
+            (tenant, group) ->
+                totals.add(
+                    Joiner.on('|')
+                        .join(
+                            tenant,
+                            group.size(),
+                            group.stream().mapToLong(Row::id).sum(),
+                            group.stream().mapToInt(Row::t).max().orElseThrow())));
     return totals;
   }
 
-  private List<Column> listColumns(long version) { return warehouse.getSnapshot(version).getTable(TABLE).getSchema().columns();
-}
+  private List<Column> listColumns(long version) {
+    return warehouse.getSnapshot(version).getTable(TABLE).getSchema().columns();
+  }
 
-private long pickVersion() {
+  private long pickVersion() {
     return random.nextLong(rowsByVersion.firstKey(), warehouse.getLatestVersion() + 1);
   }
 

@@ -289,7 +289,10 @@ final class LatestByModelTest {
     Table table = snapshot.getTable(TABLE);
     long agedVersion = random.nextBoolean() ? Long.MAX_VALUE - 1 : 0;
     switch (random.nextInt(6)) {
-      case 0 -> warehouse.createErasingCompactor(MAX_OUTPUT_BYTES).compactLargeFiles(snapshot, table, agedVersion, () -> {});
+      case 0 ->
+          warehouse
+              .createErasingCompactor(MAX_OUTPUT_BYTES)
+              .compactLargeFiles(snapshot, table, agedVersion, () -> {});
       case 1, 2 -> compactor.compactTables(snapshot, List.of(table), agedVersion);
       default -> compactor.compactLargeFiles(snapshot, table, agedVersion, () -> {});
     }

@@ -1,7 +1,5 @@
 package dev.lockstep.transaction;
 
-import java.time.InstantSource;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -40,6 +38,8 @@ import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +59,7 @@ public final class TestWarehouse implements AutoCloseable {
   private final CountingObjectStore store = new CountingObjectStore(objects);
   private final InMemoryCatalog catalog = new InMemoryCatalog();
   private final MaintenanceMetrics maintenanceMetrics = new MaintenanceMetrics();
-private final CommitService commitService;
+  private final CommitService commitService;
   private final Retention retention;
   private final SnapshotResolver resolver;
   private final QueryEngine engine;
@@ -133,21 +133,22 @@ private final CommitService commitService;
   }
 
   public DatasetCompactor createCompactor(long maxOutputBytes) {
- return createCompactor(createMaintenanceContext(), maxOutputBytes);
-}
+    return createCompactor(createMaintenanceContext(), maxOutputBytes);
+  }
 
-/** Returns a compactor for which the deleted rows of a small table are due for erasure. */
-public DatasetCompactor createErasingCompactor(long maxOutputBytes) {
- return createCompactor(ShiftedSchedulers.replaceScheduler(createMaintenanceContext(), ShiftedSchedulers.replaceWallClock(InstantSource.offset(InstantSource.system(), Duration.ofHours(71)))), maxOutputBytes);
-}
-
-private DatasetCompactor createCompactor(MaintenanceContext context, long maxOutputBytes) {
- return new DatasetCompactor(context,
-        engine,
-        directory,
-        MaintenanceDuties.ALL,
-        maintenanceMetrics,
+  /** Returns a compactor for which the deleted rows of a small table are due for erasure. */
+  public DatasetCompactor createErasingCompactor(long maxOutputBytes) {
+    return createCompactor(
+        ShiftedSchedulers.replaceScheduler(
+            createMaintenanceContext(),
+            ShiftedSchedulers.replaceWallClock(
+                InstantSource.offset(InstantSource.system(), Duration.ofHours(71)))),
         maxOutputBytes);
+  }
+
+  private DatasetCompactor createCompactor(MaintenanceContext context, long maxOutputBytes) {
+    return new DatasetCompactor(
+        context, engine, directory, MaintenanceDuties.ALL, maintenanceMetrics, maxOutputBytes);
   }
 
   public void compactUntilIdle(DatasetCompactor compactor, String name, long agedVersion) {
@@ -163,11 +164,11 @@ private DatasetCompactor createCompactor(MaintenanceContext context, long maxOut
   }
 
   /** Returns how many deletion vectors the compactors of this warehouse have committed. */
-public long countDeletionVectors() {
-return maintenanceMetrics.deletionVectorCount.sum();
-}
+  public long countDeletionVectors() {
+    return maintenanceMetrics.deletionVectorCount.sum();
+  }
 
-public CountingObjectStore getStore() {
+  public CountingObjectStore getStore() {
     return store;
   }
 

@@ -302,7 +302,10 @@ final class TtlModelTest {
   }
 
   private void compactUntilIdle() {
-    warehouse.compactUntilIdle(random.nextBoolean() ? warehouse.createErasingCompactor(MAX_OUTPUT_BYTES) : compactor, TABLE.toString(), Long.MAX_VALUE - 1);
+    warehouse.compactUntilIdle(
+        random.nextBoolean() ? warehouse.createErasingCompactor(MAX_OUTPUT_BYTES) : compactor,
+        TABLE.toString(),
+        Long.MAX_VALUE - 1);
   }
 
   private void checkAllVersions(QueryConfig config) {

@@ -1,7 +1,5 @@
 package dev.lockstep.iceberg;
 
-import org.apache.iceberg.DeleteFile;
-import org.apache.iceberg.FileScanTask;
 import static org.apache.iceberg.expressions.Expressions.equal;
 import static org.apache.iceberg.expressions.Expressions.greaterThan;
 import static org.apache.iceberg.expressions.Expressions.isNull;
@@ -32,6 +30,8 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -108,11 +108,15 @@ final class TableExportTest {
 
     Table table = loadTable(name);
     assertThat(planFiles(table, Expressions.alwaysTrue())).containsAll(cleanFiles);
- assertThat(table.newScan().filter(equal("id", 6)).planFiles()).singleElement()
-  .satisfies(task -> assertThat(task.deletes()).singleElement().returns(1L, DeleteFile::recordCount));
- assertThat(table.newScan().filter(greaterThan("id", STANDALONE_ROW_COUNT)).planFiles()).singleElement()
-  .satisfies(task -> assertThat(task.deletes()).isEmpty());
-assertThat(queryFiles(table, "SELECT count(*) FROM %s")).containsExactly(expectedRowCount);
+    assertThat(table.newScan().filter(equal("id", 6)).planFiles())
+        .singleElement()
+        .satisfies(
+            task ->
+                assertThat(task.deletes()).singleElement().returns(1L, DeleteFile::recordCount));
+    assertThat(table.newScan().filter(greaterThan("id", STANDALONE_ROW_COUNT)).planFiles())
+        .singleElement()
+        .satisfies(task -> assertThat(task.deletes()).isEmpty());
+    assertThat(queryFiles(table, "SELECT count(*) FROM %s")).containsExactly(expectedRowCount);
     assertThat(queryFiles(table, "SELECT c1 FROM %s WHERE c2 = md5('5')")).isEmpty();
   }
 
@@ -455,19 +459,23 @@ assertThat(queryFiles(table, "SELECT count(*) FROM %s")).containsExactly(expecte
   private static List<String> queryFiles(Table table, String sql) throws Exception {
     Path fileDirectory = Files.createTempDirectory(directory, "files");
     for (FileScanTask task : table.newScan().planFiles()) {
- Path file = downloadFile(task.file().location());
- Path target = fileDirectory.resolve(file.getFileName());
- if (task.deletes().isEmpty()) {
-  Files.move(file, target);
-  continue;
- }
- try (Statement statement = duckDb.createStatement()) {
-  statement.execute(
-   "COPY (SELECT * EXCLUDE (file_row_number) FROM read_parquet('%s', file_row_number = true) WHERE file_row_number NOT IN (SELECT pos FROM '%s' WHERE file_path = '%s')) TO '%s'"
-    .formatted(file, downloadFile(Iterables.getOnlyElement(task.deletes()).location()), task.file().location(), target));
- }
-}
-List<String> values = new ArrayList<>();
+      Path file = downloadFile(task.file().location());
+      Path target = fileDirectory.resolve(file.getFileName());
+      if (task.deletes().isEmpty()) {
+        Files.move(file, target);
+        continue;
+      }
+      try (Statement statement = duckDb.createStatement()) {
+        statement.execute(
+            "COPY (SELECT * EXCLUDE (file_row_number) FROM read_parquet('%s', file_row_number = true) WHERE file_row_number NOT IN (SELECT pos FROM '%s' WHERE file_path = '%s')) TO '%s'"
+                .formatted(
+                    file,
+                    downloadFile(Iterables.getOnlyElement(task.deletes()).location()),
+                    task.file().location(),
+                    target));
+      }
+    }
+    List<String> values = new ArrayList<>();
     try (Statement statement = duckDb.createStatement();
         ResultSet result =
             statement.executeQuery(sql.formatted("'" + fileDirectory + "/*.parquet'"))) {
@@ -478,7 +486,8 @@ List<String> values = new ArrayList<>();
     return values;
   }
 
-private static Path downloadFile(String location) throws Exception {
- return Files.write(Files.createTempFile(directory, "", ".parquet"), warehouse.store.getObject(location));
-}
+  private static Path downloadFile(String location) throws Exception {
+    return Files.write(
+        Files.createTempFile(directory, "", ".parquet"), warehouse.store.getObject(location));
+  }
 }

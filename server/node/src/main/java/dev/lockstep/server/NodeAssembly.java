@@ -221,7 +221,9 @@ final class NodeAssembly {
                 resolver,
                 SCHEDULER),
             engine,
-            createEmptyDirectory("compaction"), config.tuning().compactedFileBytes(), duties,
+            createEmptyDirectory("compaction"),
+            config.tuning().compactedFileBytes(),
+            duties,
             commits::getEarliestClockTime,
             () -> isClockConfirmed(commits)));
   }

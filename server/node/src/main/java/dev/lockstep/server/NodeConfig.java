@@ -1,12 +1,12 @@
 package dev.lockstep.server;
 
-import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
+import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import dev.lockstep.server.http.CorsPolicy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -164,10 +164,12 @@ public record NodeConfig(
   }
 
   /** Settings that change speed or logging, never answers. */
-  public record Tuning(Set<Optimization> disabledOptimizations, Duration slowQueryThreshold, long compactedFileBytes) {
-private static final long MIN_COMPACTED_FILE_BYTES = 4 << 10;
-private static final long MAX_COMPACTED_FILE_BYTES = 256 << 20;
-
+  public record Tuning(
+      Set<Optimization> disabledOptimizations,
+      Duration slowQueryThreshold,
+      long compactedFileBytes) {
+    private static final long MIN_COMPACTED_FILE_BYTES = 4 << 10;
+    private static final long MAX_COMPACTED_FILE_BYTES = 256 << 20;
 
     /** For a node in a JVM that has other work, which a warm-up would only delay. */
     public static final Tuning EMBEDDED =
@@ -175,12 +177,16 @@ private static final long MAX_COMPACTED_FILE_BYTES = 256 << 20;
 
     public Tuning {
       disabledOptimizations = Sets.immutableEnumSet(disabledOptimizations);
- checkArgument(compactedFileBytes >= MIN_COMPACTED_FILE_BYTES && compactedFileBytes <= MAX_COMPACTED_FILE_BYTES, "compacted-file-size=%s is not between 4KiB and 256MiB", compactedFileBytes);
-}
+      checkArgument(
+          compactedFileBytes >= MIN_COMPACTED_FILE_BYTES
+              && compactedFileBytes <= MAX_COMPACTED_FILE_BYTES,
+          "compacted-file-size=%s is not between 4KiB and 256MiB",
+          compactedFileBytes);
+    }
 
-public Tuning(Set<Optimization> disabledOptimizations, Duration slowQueryThreshold) {
- this(disabledOptimizations, slowQueryThreshold, DatasetCompactor.DEFAULT_MAX_OUTPUT_BYTES);
-}
+    public Tuning(Set<Optimization> disabledOptimizations, Duration slowQueryThreshold) {
+      this(disabledOptimizations, slowQueryThreshold, DatasetCompactor.DEFAULT_MAX_OUTPUT_BYTES);
+    }
 
     public boolean isEnabled(Optimization optimization) {
       return !disabledOptimizations.contains(optimization);

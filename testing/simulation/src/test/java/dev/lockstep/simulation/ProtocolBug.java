@@ -1,6 +1,5 @@
 package dev.lockstep.simulation;
 
-import dev.lockstep.format.data.StagingPrefix;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.catalog.Catalog;
@@ -14,6 +13,7 @@ import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.warehouse.RootEntry;
+import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeBatch;
 import dev.lockstep.format.pack.NodeCodec;
@@ -130,10 +130,11 @@ enum ProtocolBug implements NodeAdapter {
         public void putIfAbsent(String key, byte[] content) {
           super.putIfAbsent(key, content);
           if (StagingPrefix.findOwner(key).filter(owner -> owner.isGeneratedKey(key)).isPresent()) {
-            scheduler.execute(() -> {
-              scheduler.sleep(Duration.ofSeconds(2));
-              Requests.tryRequest(() -> store.deleteObjects(List.of(key)));
-            });
+            scheduler.execute(
+                () -> {
+                  scheduler.sleep(Duration.ofSeconds(2));
+                  Requests.tryRequest(() -> store.deleteObjects(List.of(key)));
+                });
           }
         }
       };

@@ -34,7 +34,7 @@ class SimulationTest {
     assertThat(totals.get("deletions")).isGreaterThan(MIN_DELETION_COUNT);
     assertThat(totals.get("entry_groups")).isGreaterThan(SEED_COUNT);
     assertThat(totals.get("file_indexes")).isPositive();
-assertThat(totals.get("deletion_vectors")).isGreaterThan(SEED_COUNT);
+    assertThat(totals.get("deletion_vectors")).isGreaterThan(SEED_COUNT);
   }
 
   @Test

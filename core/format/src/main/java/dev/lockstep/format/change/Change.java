@@ -195,7 +195,7 @@ public sealed interface Change {
 
   /**
    * Replaces entries with {@code contents}, which have the same effect as of {@code
-   * snapshotVersion}. 
+   * snapshotVersion}.
    */
   record Compact(
       TableTarget target,

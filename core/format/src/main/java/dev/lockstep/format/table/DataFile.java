@@ -1,6 +1,5 @@
 package dev.lockstep.format.table;
 
-import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Comparators;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Parquet file and what is known about its rows.
@@ -30,8 +30,9 @@ import java.util.Set;
  *     more. Only a keyed table has levels above 1, which hold newer rows.
  * @param importIds a superset of the values of {@link ImportIds#COLUMN} that the file stores
  * @param partials what compaction has aggregated from the file, at most one for each rollup id.
- * They lack the rows of {@code deletionVector}.
- * @param deletionVector the rows that compaction has found deleted. {@code rowCount} and {@code bounds} still include them.
+ *     They lack the rows of {@code deletionVector}.
+ * @param deletionVector the rows that compaction has found deleted. {@code rowCount} and {@code
+ *     bounds} still include them.
  */
 public record DataFile(
     FileLocation location,
@@ -45,7 +46,8 @@ public record DataFile(
     int level,
     List<Long> importIds,
     List<PartialAggregate> partials,
-    Resolution resolution, @Nullable DeletionVector deletionVector) {
+    Resolution resolution,
+    @Nullable DeletionVector deletionVector) {
   public static final int BYTES_PER_VALUE = 8;
 
   /** Each level is several times smaller than the one below it, so no table needs more. */
@@ -59,8 +61,12 @@ public record DataFile(
     importIds = List.copyOf(importIds);
     partials = List.copyOf(partials);
     checkArgument(rowCount >= 0, "rowCount=%s is negative", rowCount);
-    checkArgument(deletionVector == null || deletionVector.rowCount() < rowCount, "deletionVector=%s leaves none of rowCount=%s", deletionVector, rowCount);
-checkArgument(decodedBytes >= 0, "decodedBytes=%s is negative", decodedBytes);
+    checkArgument(
+        deletionVector == null || deletionVector.rowCount() < rowCount,
+        "deletionVector=%s leaves none of rowCount=%s",
+        deletionVector,
+        rowCount);
+    checkArgument(decodedBytes >= 0, "decodedBytes=%s is negative", decodedBytes);
     checkArgument(level >= 0 && level <= MAX_LEVEL, "level=%s is out of range", level);
     checkArgument(
         importedNames.isEmpty() || importedNames.size() == columnIds.size(),
@@ -88,7 +94,8 @@ checkArgument(decodedBytes >= 0, "decodedBytes=%s is negative", decodedBytes);
         0,
         List.of(),
         List.of(),
-        Resolution.NONE, /* deletionVector= */ null);
+        Resolution.NONE,
+        /* deletionVector= */ null);
   }
 
   public DataFileBuilder toBuilder() {
@@ -128,15 +135,15 @@ checkArgument(decodedBytes >= 0, "decodedBytes=%s is negative", decodedBytes);
   }
 
   public boolean hasDeletionVector() {
- return deletionVector != null;
-}
+    return deletionVector != null;
+  }
 
-/** Returns the number of rows in the deletion vector. */
-public long getDeletedRowCount() {
- return deletionVector == null ? 0 : deletionVector.rowCount();
-}
+  /** Returns the number of rows in the deletion vector. */
+  public long getDeletedRowCount() {
+    return deletionVector == null ? 0 : deletionVector.rowCount();
+  }
 
-public Optional<PartialAggregate> findPartial(long rollupId) {
+  public Optional<PartialAggregate> findPartial(long rollupId) {
     return partials.stream().filter(partial -> partial.rollupId() == rollupId).findFirst();
   }
 
@@ -152,22 +159,26 @@ public Optional<PartialAggregate> findPartial(long rollupId) {
     for (PartialAggregate partial : partials) {
       if (partial.file() != null) {
         files.addAll(partial.file().listFiles(partial.objectVersion()));
-      } }
-if (deletionVector != null) {
- files.add(new FileReference(deletionVector.location(), deletionVector.objectVersion()));
-}
-return files;
+      }
+    }
+    if (deletionVector != null) {
+      files.add(new FileReference(deletionVector.location(), deletionVector.objectVersion()));
+    }
+    return files;
   }
 
   /** Gives {@code version} to the derived files that no commit has referenced yet. */
   DataFile assignObjectVersions(long version) {
     return partials.isEmpty() && deletionVector == null
- ? this
- : toBuilder().setPartials(Lists.transform(partials, partial -> partial.assignVersion(version)))
-   .setDeletionVector(deletionVector == null ? null : deletionVector.assignVersion(version)).build();
-}
+        ? this
+        : toBuilder()
+            .setPartials(Lists.transform(partials, partial -> partial.assignVersion(version)))
+            .setDeletionVector(
+                deletionVector == null ? null : deletionVector.assignVersion(version))
+            .build();
+  }
 
-/**
+  /**
    * Returns the columns for which the statistics in the footer may be false. A commit stores bounds
    * for a column of a client's file only if it has compared its statistics with its values.
    */
@@ -215,7 +226,11 @@ return files;
     // The bytes may be a client's, whose malformed bounds must not reach a manifest.
     var _ = file.bounds.columns();
     // Nothing checks these against the rows, so only compaction may supply them.
-    return file.toBuilder().setPartials(List.of()).setDeletionVector(null).setResolution(Comparators.min(file.resolution, Resolution.WITHIN_FILE)).build();
+    return file.toBuilder()
+        .setPartials(List.of())
+        .setDeletionVector(null)
+        .setResolution(Comparators.min(file.resolution, Resolution.WITHIN_FILE))
+        .build();
   }
 
   /** Unlike {@link #fromBytes}, keeps what only compaction may supply. */
@@ -249,9 +264,9 @@ return files;
           .setBlockChecksums(tail.blockChecksums());
     }
     if (deletionVector != null) {
-proto.setDeletionVector(deletionVector.toProto());
-}
-return proto.build();
+      proto.setDeletionVector(deletionVector.toProto());
+    }
+    return proto.build();
   }
 
   static DataFile fromProto(TableProtos.DataFile proto) {
@@ -273,6 +288,7 @@ return proto.build();
         proto.getLevel(),
         proto.getImportIdsList(),
         Lists.transform(proto.getPartialsList(), PartialAggregate::fromProto),
-        RESOLUTIONS.get(proto.getResolution()), proto.hasDeletionVector() ? DeletionVector.fromProto(proto.getDeletionVector()) : null);
+        RESOLUTIONS.get(proto.getResolution()),
+        proto.hasDeletionVector() ? DeletionVector.fromProto(proto.getDeletionVector()) : null);
   }
 }

@@ -1,8 +1,8 @@
 package dev.lockstep.format.table;
 
-import org.jspecify.annotations.Nullable;
 import dev.lockstep.format.filter.Bounds;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Copies a {@link DataFile}, and keeps every field that is not set. Not thread-safe. */
 public final class DataFileBuilder {
@@ -18,7 +18,7 @@ public final class DataFileBuilder {
   private List<Long> importIds;
   private List<PartialAggregate> partials;
   private Resolution resolution;
-private @Nullable DeletionVector deletionVector;
+  private @Nullable DeletionVector deletionVector;
 
   DataFileBuilder(DataFile file) {
     this.location = file.location();
@@ -33,7 +33,7 @@ private @Nullable DeletionVector deletionVector;
     this.importIds = file.importIds();
     this.partials = file.partials();
     this.resolution = file.resolution();
-this.deletionVector = file.deletionVector();
+    this.deletionVector = file.deletionVector();
   }
 
   public DataFileBuilder setLocation(FileLocation location) {
@@ -82,11 +82,11 @@ this.deletionVector = file.deletionVector();
   }
 
   public DataFileBuilder setDeletionVector(@Nullable DeletionVector deletionVector) {
-this.deletionVector = deletionVector;
-return this;
-}
+    this.deletionVector = deletionVector;
+    return this;
+  }
 
-public DataFile build() {
+  public DataFile build() {
     return new DataFile(
         location,
         rowCount,
@@ -98,6 +98,8 @@ public DataFile build() {
         decodedBytes,
         level,
         importIds,
-        partials, resolution, deletionVector);
+        partials,
+        resolution,
+        deletionVector);
   }
 }

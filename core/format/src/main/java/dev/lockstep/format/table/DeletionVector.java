@@ -27,7 +27,9 @@ public record DeletionVector(
   /** A larger file is rewritten instead. */
   public static final long MAX_FILE_ROW_COUNT = Integer.MAX_VALUE;
 
-  /** The number of 32-bit bitmaps, which is 1, and the upper half of their positions, which is 0. */
+  /**
+   * The number of 32-bit bitmaps, which is 1, and the upper half of their positions, which is 0.
+   */
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
   public DeletionVector {
@@ -73,7 +75,11 @@ public record DeletionVector(
   static DeletionVector fromProto(TableProtos.DeletionVector proto) {
     return new DeletionVector(
         new FileLocation(
-            proto.getObjectKey(), proto.getOffset(), proto.getLength(), proto.getChecksum(), /* tail= */ null),
+            proto.getObjectKey(),
+            proto.getOffset(),
+            proto.getLength(),
+            proto.getChecksum(),
+            /* tail= */ null),
         proto.getRowCount(),
         proto.getObjectVersion(),
         proto.getDeleteVersion(),

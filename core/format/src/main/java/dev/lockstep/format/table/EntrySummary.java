@@ -26,7 +26,8 @@ public record EntrySummary(
     long minRowSequence,
     long oldestPackedVersion,
     Bounds bounds,
-    LayoutSummary layout, DeletionSummary deletions) {
+    LayoutSummary layout,
+    DeletionSummary deletions) {
   private static final long NONE = Long.MAX_VALUE;
 
   static final NodeCodec<EntrySummary> CODEC =
@@ -44,13 +45,23 @@ public record EntrySummary(
   private static EntrySummary of(FileEntry entry, Bounds bounds) {
     DataFile file = entry.content().findFile().orElse(null);
     if (file == null) {
-      return new EntrySummary(1, 1, 0, 0, NONE, NONE, NONE, bounds, LayoutSummary.EMPTY, DeletionSummary.EMPTY);
+      return new EntrySummary(
+          1, 1, 0, 0, NONE, NONE, NONE, bounds, LayoutSummary.EMPTY, DeletionSummary.EMPTY);
     }
     FileLocation location = file.location();
     long packedVersion = location.isPacked() ? entry.objectVersion() : NONE;
     if (entry.isDelete()) {
       return new EntrySummary(
-          1, 1, 0, location.length(), NONE, NONE, packedVersion, bounds, LayoutSummary.EMPTY, DeletionSummary.EMPTY);
+          1,
+          1,
+          0,
+          location.length(),
+          NONE,
+          NONE,
+          packedVersion,
+          bounds,
+          LayoutSummary.EMPTY,
+          DeletionSummary.EMPTY);
     }
     long ownedBytes =
         file.findImportUri().isPresent() || file.level() > 0 ? NONE : location.length();
@@ -63,7 +74,8 @@ public record EntrySummary(
         entry.sequence(),
         packedVersion,
         bounds,
-        LayoutSummary.of(entry, file), DeletionSummary.of(file));
+        LayoutSummary.of(entry, file),
+        DeletionSummary.of(file));
   }
 
   /** Merges one or more summaries. */
@@ -76,8 +88,8 @@ public record EntrySummary(
     long minRowSequence = NONE;
     long oldestPackedVersion = NONE;
     DeletionSummary deletions = DeletionSummary.EMPTY;
-for (EntrySummary summary : summaries) {
-deletions = deletions.merge(summary.deletions);
+    for (EntrySummary summary : summaries) {
+      deletions = deletions.merge(summary.deletions);
       entryCount += summary.entryCount;
       deleteCount += summary.deleteCount;
       rowCount += summary.rowCount;
@@ -95,7 +107,8 @@ deletions = deletions.merge(summary.deletions);
         minRowSequence,
         oldestPackedVersion,
         Bounds.unionAll(Lists.transform(summaries, EntrySummary::bounds)),
-        LayoutSummary.merge(Lists.transform(summaries, EntrySummary::layout)), deletions);
+        LayoutSummary.merge(Lists.transform(summaries, EntrySummary::layout)),
+        deletions);
   }
 
   private ByteString toBytes() {
@@ -117,9 +130,9 @@ deletions = deletions.merge(summary.deletions);
       proto.setOldestPackedVersion(oldestPackedVersion);
     }
     if (!deletions.isEmpty()) {
-proto.setDeletions(deletions.toProto());
-}
-return proto.build().toByteString();
+      proto.setDeletions(deletions.toProto());
+    }
+    return proto.build().toByteString();
   }
 
   private static EntrySummary fromBytes(ByteString bytes) {
@@ -136,6 +149,10 @@ return proto.build().toByteString();
         proto.hasMinFileBytes() ? proto.getMinFileBytes() : NONE,
         proto.hasMinRowSequence() ? proto.getMinRowSequence() : NONE,
         proto.hasOldestPackedVersion() ? proto.getOldestPackedVersion() : NONE,
-        isUnchecked ? Bounds.UNKNOWN : Bounds.fromProto(proto.getBoundsList()), layout, proto.hasDeletions() ? DeletionSummary.fromProto(proto.getDeletions()) : DeletionSummary.EMPTY);
+        isUnchecked ? Bounds.UNKNOWN : Bounds.fromProto(proto.getBoundsList()),
+        layout,
+        proto.hasDeletions()
+            ? DeletionSummary.fromProto(proto.getDeletions())
+            : DeletionSummary.EMPTY);
   }
 }

@@ -16,8 +16,11 @@ import java.util.List;
  *     similar age, and therefore similar bounds, stay in one subtree.
  * @param objectVersion the version that first referenced the entry's object
  * @param epochSecond the wall-clock time of the version before the entry, which schedules
- *     compaction; 0 for most packed rows, for a delete that format 3 expedited, and in format version 1
- * @param writeSequence at least the sequence at which a user wrote any of the rows. Compaction raises {@code sequence} but not this, so its output needs no comparison with the rows that were already compared with its inputs.
+ *     compaction; 0 for most packed rows, for a delete that format 3 expedited, and in format
+ *     version 1
+ * @param writeSequence at least the sequence at which a user wrote any of the rows. Compaction
+ *     raises {@code sequence} but not this, so its output needs no comparison with the rows that
+ *     were already compared with its inputs.
  */
 public record FileEntry(
     long id,
@@ -25,12 +28,19 @@ public record FileEntry(
     long position,
     long objectVersion,
     EntryContent content,
-    long epochSecond, long writeSequence) {
- public FileEntry(long id, long sequence, long position, long objectVersion, EntryContent content, long epochSecond) {
- this(id, sequence, position, objectVersion, content, epochSecond, sequence);
- }
+    long epochSecond,
+    long writeSequence) {
+  public FileEntry(
+      long id,
+      long sequence,
+      long position,
+      long objectVersion,
+      EntryContent content,
+      long epochSecond) {
+    this(id, sequence, position, objectVersion, content, epochSecond, sequence);
+  }
 
- public FileEntry(
+  public FileEntry(
       long id, long sequence, long position, long objectVersion, EntryContent content) {
     this(id, sequence, position, objectVersion, content, 0);
   }
@@ -61,7 +71,8 @@ public record FileEntry(
   }
 
   public FileEntry withContent(EntryContent newContent) {
-    return new FileEntry(id, sequence, position, objectVersion, newContent, epochSecond, writeSequence);
+    return new FileEntry(
+        id, sequence, position, objectVersion, newContent, epochSecond, writeSequence);
   }
 
   /** Returns whether this is a delete or a small file as a user's commit wrote it. */
@@ -87,7 +98,7 @@ public record FileEntry(
     return isCompacted() && objectVersion <= Sequences.getVersion(sequence);
   }
 
-/** Returns about the stored size of the predicates among {@code entries}. */
+  /** Returns about the stored size of the predicates among {@code entries}. */
   public static long sumPredicateBytes(List<FileEntry> entries) {
     return entries.stream()
         .flatMap(entry -> entry.content.findPredicate().stream())
@@ -102,7 +113,8 @@ public record FileEntry(
         .setPositionOffset(id - position)
         .setObjectVersionOffset(getAddedVersion() - objectVersion)
         .setContent(content.toProto())
-        .setEpochSecond(epochSecond).setWriteSequenceOffset(sequence - writeSequence)
+        .setEpochSecond(epochSecond)
+        .setWriteSequenceOffset(sequence - writeSequence)
         .build();
   }
 
@@ -119,7 +131,8 @@ public record FileEntry(
             id - proto.getPositionOffset(),
             Sequences.getVersion(id) - proto.getObjectVersionOffset(),
             EntryContent.fromProto(proto.getContent()),
-            proto.getEpochSecond(), id - proto.getSequenceOffset() - proto.getWriteSequenceOffset());
+            proto.getEpochSecond(),
+            id - proto.getSequenceOffset() - proto.getWriteSequenceOffset());
     return entry.epochSecond == 0 ? entry.discardClientDescription() : entry;
   }
 

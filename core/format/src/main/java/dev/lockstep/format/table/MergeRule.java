@@ -32,7 +32,10 @@ public final class MergeRule {
             .isPresent();
   }
 
-  /** Returns false only if {@code change} removes no row that was live at {@code rowSequence}. A row that compaction has kept was live ever since it was written, so no other live row had its key. */
+  /**
+   * Returns false only if {@code change} removes no row that was live at {@code rowSequence}. A row
+   * that compaction has kept was live ever since it was written, so no other live row had its key.
+   */
   public static boolean canRemoveRows(TableSchema schema, FileEntry change, long rowSequence) {
     return supersedes(change.writeSequence(), rowSequence)
         && (change.isDelete() || schema.hasPrimaryKey());

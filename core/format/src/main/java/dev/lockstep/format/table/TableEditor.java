@@ -117,15 +117,20 @@ public final class TableEditor {
   /** Adds a compaction output, which takes the place of {@code inputs}. */
   public FileEntry addReplacement(
       List<FileEntry> inputs, EntryContent content, long sequence, long objectVersion) {
- long position = inputs.stream().mapToLong(FileEntry::position).min().orElseThrow();
- long writeSequence = content.isDelete() ? sequence : inputs.stream().mapToLong(FileEntry::writeSequence).max().orElseThrow();
+    long position = inputs.stream().mapToLong(FileEntry::position).min().orElseThrow();
+    long writeSequence =
+        content.isDelete()
+            ? sequence
+            : inputs.stream().mapToLong(FileEntry::writeSequence).max().orElseThrow();
     FileEntry entry =
         new FileEntry(
             allocateId(),
             sequence,
             position,
             objectVersion,
-            assignObjectVersions(content), getEntryTime(content), Math.min(sequence, writeSequence));
+            assignObjectVersions(content),
+            getEntryTime(content),
+            Math.min(sequence, writeSequence));
     addEntry(entry);
     return entry;
   }
@@ -139,7 +144,8 @@ public final class TableEditor {
             removed.position(),
             removed.objectVersion(),
             assignObjectVersions(content),
-            removed.epochSecond(), removed.writeSequence());
+            removed.epochSecond(),
+            removed.writeSequence());
     addEntry(entry);
     return entry;
   }

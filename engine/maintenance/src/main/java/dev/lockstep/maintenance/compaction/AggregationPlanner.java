@@ -38,7 +38,9 @@ record AggregationPlanner(Table table) {
       FileWeights weights, Predicate<FileEntry> isAvailable, Instant now) {
     List<FileEntry> unaggregated = listUnaggregatedFiles(isAvailable);
     List<FileEntry> files =
-        unaggregated.isEmpty() ? listStaleFiles(isAvailable.and(file -> !VectorPlanner.canMark(weights, file)), now) : unaggregated;
+        unaggregated.isEmpty()
+            ? listStaleFiles(isAvailable.and(file -> !VectorPlanner.canMark(weights, file)), now)
+            : unaggregated;
     if (files.isEmpty()) {
       return Optional.empty();
     }
@@ -57,7 +59,7 @@ record AggregationPlanner(Table table) {
   }
 
   /** The files that can have a deletion vector are aggregated again when they get it. */
-private List<FileEntry> listStaleFiles(Predicate<FileEntry> isAvailable, Instant now) {
+  private List<FileEntry> listStaleFiles(Predicate<FileEntry> isAvailable, Instant now) {
     if (table.getSchema().rollups().isEmpty()) {
       return List.of();
     }

@@ -27,8 +27,8 @@ record CompactionPlan(
     /** The only input with all its rows and pending deletes, but new partial aggregates. */
     AGGREGATED_INPUT,
     /** Each input itself, with a deletion vector of the rows that are not live. */
-MARKED_INPUTS,
-/** The rows of the only input that took effect, at its sequence. */
+    MARKED_INPUTS,
+    /** The rows of the only input that took effect, at its sequence. */
     RESOLVED_INPUT,
     /** Nothing, because the metadata proves that no row is live. */
     NONE
@@ -59,11 +59,12 @@ MARKED_INPUTS,
   }
 
   /** Returns whether the plan's memory depends on the decoded size of its inputs. */
-boolean needsDecodedSizes() {
- return merges.stream().anyMatch(merge -> merge.output != Output.NONE && merge.output != Output.MARKED_INPUTS);
-}
+  boolean needsDecodedSizes() {
+    return merges.stream()
+        .anyMatch(merge -> merge.output != Output.NONE && merge.output != Output.MARKED_INPUTS);
+  }
 
-boolean readsInputs() {
+  boolean readsInputs() {
     return merges.stream().anyMatch(merge -> merge.output != Output.NONE);
   }
 

@@ -363,7 +363,10 @@ public final class CompactionScheduler {
       Table table = tables.get(index);
       long dueCount = context.scheduler().getResult(dueCounts.get(index));
       totalCount += dueCount;
-      if (fullRound || dueCount > 0 || table.getBacklog() > BacklogThrottle.MAX_BACKLOG / 8) {
+      if (fullRound
+          || dueCount > 0
+          || table.getBacklog() > BacklogThrottle.MAX_BACKLOG / 8
+          || PendingDeletes.hasDeletes(table)) {
         largeRewrites.requestMajorSteps(table.getName(), agedVersion);
       }
     }
@@ -430,7 +433,10 @@ public final class CompactionScheduler {
     return table
         .findSummary()
         .filter(
-            summary -> summary.deleteCount() > 0 || !summary.deletions().isEmpty() || summary.oldestPackedVersion() != Long.MAX_VALUE)
+            summary ->
+                summary.deleteCount() > 0
+                    || !summary.deletions().isEmpty()
+                    || summary.oldestPackedVersion() != Long.MAX_VALUE)
         .isEmpty();
   }
 }

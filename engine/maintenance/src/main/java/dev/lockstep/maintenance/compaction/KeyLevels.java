@@ -1,6 +1,5 @@
 package dev.lockstep.maintenance.compaction;
 
-import dev.lockstep.format.table.MergeRule;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.Filter;
@@ -9,6 +8,7 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.LayoutSummary;
+import dev.lockstep.format.table.MergeRule;
 import dev.lockstep.format.table.Table;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -108,18 +108,27 @@ record KeyLevels(Table table, FileWeights weights, Predicate<FileEntry> isAvaila
         MAX_LISTED_FILE_COUNT);
   }
 
-  /** Returns whether a later upsert may have replaced a row that the vector of {@code file} lacks. */
-static boolean mayHaveReplacedRows(Table table, FileEntry file) {
- TableSchema schema = table.getSchema();
- if (!schema.hasPrimaryKey()) {
-  return false;
- }
- Filter keys = createKeyFilter(schema, List.of(file));
- return !table.listEntries(summary -> keys.mayMatch(summary.bounds()),
-   entry -> !entry.isDelete() && MergeRule.canRemoveRows(schema, entry, file.sequence()) && entry.content().mayMatch(keys), 1).isEmpty();
-}
+  /**
+   * Returns whether a later upsert may have replaced a row that the vector of {@code file} lacks.
+   */
+  static boolean mayHaveReplacedRows(Table table, FileEntry file) {
+    TableSchema schema = table.getSchema();
+    if (!schema.hasPrimaryKey()) {
+      return false;
+    }
+    Filter keys = createKeyFilter(schema, List.of(file));
+    return !table
+        .listEntries(
+            summary -> keys.mayMatch(summary.bounds()),
+            entry ->
+                !entry.isDelete()
+                    && MergeRule.canRemoveRows(schema, entry, file.sequence())
+                    && entry.content().mayMatch(keys),
+            1)
+        .isEmpty();
+  }
 
-/** Returns a filter that every key of {@code files} satisfies. */
+  /** Returns a filter that every key of {@code files} satisfies. */
   static Filter createKeyFilter(TableSchema schema, List<FileEntry> files) {
     return Bounds.unionAll(Lists.transform(files, file -> file.content().getBounds()))
         .toFilter(schema.primaryKey());

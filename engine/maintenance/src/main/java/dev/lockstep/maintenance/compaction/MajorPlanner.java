@@ -1,27 +1,24 @@
 package dev.lockstep.maintenance.compaction;
 
-import java.util.function.Supplier;
-import java.util.Collections;
-import java.util.ArrayList;
-import dev.lockstep.format.table.DeletionVector;
-import dev.lockstep.format.table.DeletionSummary;
-import dev.lockstep.format.change.Change;
-import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.table.DeletionSummary;
+import dev.lockstep.format.table.DeletionVector;
 import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.LayoutSummary;
-import dev.lockstep.format.table.MergeRule;
 import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.compaction.CompactionPlan.Output;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -46,17 +43,17 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
   private static final int MAX_DELETES_FOR_BACKLOG = 16;
 
   /** A file is rewritten once its vector has this share of its rows, whatever their age. */
-private static final int MAX_DELETED_PERCENT = 33;
+  private static final int MAX_DELETED_PERCENT = 33;
 
-/** Compared with 1, this saves a rewrite of every row for about one more file. */
+  /** Compared with 1, this saves a rewrite of every row for about one more file. */
   private static final int UNKEYED_MERGE_RATIO = 2;
 
   /** Deletes after {@code agedVersion} wait for others, whatever the wall clock says. */
   Optional<CompactionPlan> findPlan(long agedVersion, Instant now) {
     PendingDeletes deletes = new PendingDeletes(table);
     VectorPlanner vectors = new VectorPlanner(table, weights, deletes);
-List<FileEntry> agedFiles = List.of();
-List<FileEntry> urgentFiles = List.of();
+    List<FileEntry> agedFiles = List.of();
+    List<FileEntry> urgentFiles = List.of();
     Function<PendingDeletes.Delete, List<FileEntry>> mergedFileFinder =
         deletes.createAffectedFileFinder(
             file -> !file.isBacklog() && isAvailable.test(file), MAX_FILES_PER_DELETE);
@@ -75,37 +72,50 @@ List<FileEntry> urgentFiles = List.of();
         return Optional.of(new CompactionPlan(table, emptied, Output.NONE, /* level= */ 0));
       }
       vectors.addAffectedFiles(affected);
-      if (agedFiles.isEmpty() && delete.isAged(agedVersion) && hasDelayElapsed(delete, affected, now)) {
+      if (agedFiles.isEmpty()
+          && delete.isAged(agedVersion)
+          && hasDelayElapsed(delete, affected, now)) {
         agedFiles = sortByPosition(affected.stream().filter(this::isCandidate).toList());
       }
       if (urgentFiles.isEmpty() && deletes.isUrgent()) {
-        urgentFiles = sortByPosition(affected.stream().filter(file -> isCandidate(file) && !VectorPlanner.canMark(weights, file)).toList());
+        urgentFiles =
+            sortByPosition(
+                affected.stream()
+                    .filter(file -> isCandidate(file) && !VectorPlanner.canMark(weights, file))
+                    .toList());
       }
     }
     // A file that is due for its rewrite needs no vector, unless writers would have to wait.
-    Predicate<FileEntry> mayMark = isAvailable.and(PendingDeletes.excludeEntries(deletes.isUrgent() ? List.of() : agedFiles));
+    Predicate<FileEntry> mayMark =
+        isAvailable.and(PendingDeletes.excludeEntries(deletes.isUrgent() ? List.of() : agedFiles));
     Optional<CompactionPlan> urgentPurge = planPurge(urgentFiles);
     Optional<CompactionPlan> agedPurge = planPurge(agedFiles);
     List<Supplier<Optional<CompactionPlan>>> searches =
- new ArrayList<>(List.of(
-   () -> vectors.findPlan(mayMark, now).or(() -> urgentPurge),
-   () -> planMerge(listUnsealedFiles()).or(() -> planPurge(listOutdatedFiles())),
-   () -> planPurge(listFilesWithDueVectors(agedVersion, now)).or(() -> agedPurge)));
- // On a large table, each kind can stay due for hours, so they take turns at being first.
- Collections.rotate(searches, table.getManifestRef().hashCode());
- return searches.stream().flatMap(search -> search.get().stream()).findFirst();
-}
+        new ArrayList<>(
+            List.of(
+                () -> vectors.findPlan(mayMark, now).or(() -> urgentPurge),
+                () -> planMerge(listUnsealedFiles()).or(() -> planPurge(listOutdatedFiles())),
+                () -> planPurge(listFilesWithDueVectors(agedVersion, now)).or(() -> agedPurge)));
+    // On a large table, each kind can stay due for hours, so they take turns at being first.
+    Collections.rotate(searches, table.getManifestRef().hashCode());
+    return searches.stream().flatMap(search -> search.get().stream()).findFirst();
+  }
 
-/** Returns the files whose deleted rows are many, or due for erasure. */
+  /** Returns the files whose deleted rows are many, or due for erasure. */
   private List<FileEntry> listFilesWithDueVectors(long agedVersion, Instant now) {
     DeletionSummary total = table.findSummary().map(EntrySummary::deletions).orElse(null);
     if (total == null || total.isEmpty()) {
       return List.of();
     }
-    long dueEpochSecond = now.getEpochSecond() - Math.min(MAX_PURGE_DELAY.toSeconds(), total.fileBytes() / PURGE_BYTES_PER_SECOND);
+    long dueEpochSecond =
+        now.getEpochSecond()
+            - Math.min(MAX_PURGE_DELAY.toSeconds(), total.fileBytes() / PURGE_BYTES_PER_SECOND);
     // A later time comes from a wall clock that was wrong, and must not postpone the erasure.
     Predicate<DeletionSummary> isDue =
-        deletions -> deletions.maxPercent() >= MAX_DELETED_PERCENT || deletions.minEpochSecond() <= dueEpochSecond || deletions.maxEpochSecond() > now.getEpochSecond();
+        deletions ->
+            deletions.maxPercent() >= MAX_DELETED_PERCENT
+                || deletions.minEpochSecond() <= dueEpochSecond
+                || deletions.maxEpochSecond() > now.getEpochSecond();
     return listFiles(
         summary -> isDue.test(summary.deletions()),
         file -> {
@@ -114,7 +124,7 @@ List<FileEntry> urgentFiles = List.of();
         });
   }
 
-/**
+  /**
    * Plans the removal of replaced rows from a file that no merge has reached for days, or of
    * dropped columns from the bounds of imports. It lists all files of the table.
    */

@@ -3,7 +3,6 @@ package dev.lockstep.maintenance.compaction;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
-import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.input.InputOptions;
@@ -64,7 +63,16 @@ final class MisdescribedFiles {
   }
 
   private static FileEntry replaceDescription(FileEntry entry, long rowCount) {
-    return entry.withContent(entry.content().mapFiles(
- file -> file.toBuilder().setRowCount(rowCount).setBounds(Bounds.UNKNOWN).setDecodedBytes(0).setPartials(List.of()).build()));
+    return entry.withContent(
+        entry
+            .content()
+            .mapFiles(
+                file ->
+                    file.toBuilder()
+                        .setRowCount(rowCount)
+                        .setBounds(Bounds.UNKNOWN)
+                        .setDecodedBytes(0)
+                        .setPartials(List.of())
+                        .build()));
   }
 }

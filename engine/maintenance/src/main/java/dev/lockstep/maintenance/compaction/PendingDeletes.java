@@ -12,8 +12,6 @@ import dev.lockstep.format.table.MergeRule;
 import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.throttle.BacklogThrottle;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -81,6 +79,13 @@ final class PendingDeletes {
     };
   }
 
+  static boolean hasDeletes(Table table) {
+    return table.getBacklog() > 0
+        && !table
+            .listEntries(summary -> summary.deleteCount() > 0, FileEntry::isDelete, 1)
+            .isEmpty();
+  }
+
   /** Returns whether all deletes of {@code table} are due for the size of their predicates. */
   static boolean hasUrgentSize(Table table) {
     return table.getBacklog() > 0 && table.estimatePredicateBytes() >= URGENT_PREDICATE_BYTES;
@@ -138,17 +143,18 @@ final class PendingDeletes {
   }
 
   /** Like {@link #listRetiredBy}, without the deletes that a concurrent step may retire. */
-List<FileEntry> listResolvedBy(List<FileEntry> inputs) {
- Function<Delete, List<FileEntry>> finder = createAffectedFileFinder(excludeEntries(inputs), /* limit= */ 1);
- return deletes.stream()
-  .filter(delete -> inputs.stream().anyMatch(delete::mayAffect))
-  .filter(delete -> finder.apply(delete).isEmpty())
-  .map(Delete::entry)
-  .limit(CompactionPlan.MAX_INPUT_COUNT)
-  .toList();
-}
+  List<FileEntry> listResolvedBy(List<FileEntry> inputs) {
+    Function<Delete, List<FileEntry>> finder =
+        createAffectedFileFinder(excludeEntries(inputs), /* limit= */ 1);
+    return deletes.stream()
+        .filter(delete -> inputs.stream().anyMatch(delete::mayAffect))
+        .filter(delete -> finder.apply(delete).isEmpty())
+        .map(Delete::entry)
+        .limit(CompactionPlan.MAX_INPUT_COUNT)
+        .toList();
+  }
 
-/** Like {@link #listAffectedFiles}. One listing serves all deletes, unless many files pass. */
+  /** Like {@link #listAffectedFiles}. One listing serves all deletes, unless many files pass. */
   Function<Delete, List<FileEntry>> createAffectedFileFinder(
       Predicate<FileEntry> filter, int limit) {
     int maxFileCount = MAX_LISTED_FILE_COUNT + deletes.size();
@@ -178,15 +184,21 @@ List<FileEntry> listResolvedBy(List<FileEntry> inputs) {
       return false;
     }
     long writeSequence = inputs.stream().mapToLong(FileEntry::writeSequence).max().orElseThrow();
- Filter keys = KeyLevels.createKeyFilter(schema, inputs);
- Predicate<FileEntry> remains = excludeEntries(inputs);
- return !table.listEntries(
-   summary -> summary.minRowSequence() < writeSequence && keys.mayMatch(summary.bounds()),
-   file -> !file.isDelete() && file.sequence() < writeSequence && remains.test(file) && file.content().mayMatch(keys),
-   1).isEmpty();
-}
+    Filter keys = KeyLevels.createKeyFilter(schema, inputs);
+    Predicate<FileEntry> remains = excludeEntries(inputs);
+    return !table
+        .listEntries(
+            summary -> summary.minRowSequence() < writeSequence && keys.mayMatch(summary.bounds()),
+            file ->
+                !file.isDelete()
+                    && file.sequence() < writeSequence
+                    && remains.test(file)
+                    && file.content().mayMatch(keys),
+            1)
+        .isEmpty();
+  }
 
-private boolean mayHideKey(Delete delete, List<FileEntry> inputs) {
+  private boolean mayHideKey(Delete delete, List<FileEntry> inputs) {
     return maySpareOlderRows(delete) && inputs.stream().anyMatch(delete::mayAffect);
   }
 

@@ -78,10 +78,13 @@ record PlanRunner(
     }
 
     long countNewVectors() {
- return streamOutputs().flatMap(file -> Stream.ofNullable(file.deletionVector())).filter(vector -> vector.objectVersion() == 0).count();
-}
+      return streamOutputs()
+          .flatMap(file -> Stream.ofNullable(file.deletionVector()))
+          .filter(vector -> vector.objectVersion() == 0)
+          .count();
+    }
 
-private Stream<DataFile> streamOutputs() {
+    private Stream<DataFile> streamOutputs() {
       return changes.stream()
           .flatMap(change -> change.contents().stream())
           .flatMap(content -> content.findFile().stream());
@@ -194,10 +197,12 @@ private Stream<DataFile> streamOutputs() {
           continue;
         }
         if (merge.output() == CompactionPlan.Output.MARKED_INPUTS) {
- changes.addAll(new VectorWriter(plan.table(), version, session, stager, partials).markFiles(merge.inputs(), writeOutputs(plan, merge, session, stager)));
- continue;
-}
-if (merge.output() == CompactionPlan.Output.RESOLVED_INPUT) {
+          changes.addAll(
+              new VectorWriter(plan.table(), version, session, stager, partials)
+                  .markFiles(merge.inputs(), writeOutputs(plan, merge, session, stager)));
+          continue;
+        }
+        if (merge.output() == CompactionPlan.Output.RESOLVED_INPUT) {
           changes.add(
               ConditionalEntries.resolveEntry(
                   plan.table(),
@@ -266,7 +271,7 @@ if (merge.output() == CompactionPlan.Output.RESOLVED_INPUT) {
     writtenBytes.forEach(metrics.compactionBytesWritten::add);
     for (Rewrite rewrite : rewrites) {
       claims.recordSuccess(rewrite.plan);
-metrics.deletionVectorCount.add(rewrite.countNewVectors());
+      metrics.deletionVectorCount.add(rewrite.countNewVectors());
       metrics.compactedEntryCount.add(rewrite.plan.listRemovedEntries().size());
     }
     return true;

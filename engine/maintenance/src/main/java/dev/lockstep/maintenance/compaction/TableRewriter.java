@@ -109,9 +109,9 @@ final class TableRewriter {
   }
 
   private List<DataFile> writeLiveRows() {
- if (merge.output() == CompactionPlan.Output.MARKED_INPUTS) {
-  return List.of();
- }
+    if (merge.output() == CompactionPlan.Output.MARKED_INPUTS) {
+      return List.of();
+    }
     if (merge.output() == CompactionPlan.Output.INPUT_IF_LIVE && countLiveRows() == inputRowCount) {
       FileEntry input = merge.inputs().getFirst();
       return List.of(FileWeights.getFile(input).withDecodedBytes(weights.getDecodedBytes(input)));

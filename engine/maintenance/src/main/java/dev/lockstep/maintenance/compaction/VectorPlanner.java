@@ -16,11 +16,13 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Plans the step that turns pending deletes into deletion vectors. It reads metadata only. See journal/deletion-vectors.md. Not thread-safe.
+ * Plans the step that turns pending deletes into deletion vectors. It reads metadata only. See
+ * journal/deletion-vectors.md. Not thread-safe.
  */
 final class VectorPlanner {
   /**
-   * A file gets a new entry at most once in the time that all affected files take at this rate. So the first delete is resolved at once, and a stream of them in batches.
+   * A file gets a new entry at most once in the time that all affected files take at this rate. So
+   * the first delete is resolved at once, and a stream of them in batches.
    */
   private static final long MARKED_BYTES_PER_SECOND = 16 << 20;
 
@@ -74,7 +76,10 @@ final class VectorPlanner {
 
   /** Plans the marking of added files that pass {@code filter}, and retires their deletes. */
   Optional<CompactionPlan> findPlan(Predicate<FileEntry> filter, Instant now) {
-    long intervalSeconds = deletes.isUrgent() || unresolvedDeleteCount >= URGENT_DELETE_COUNT ? 0 : computeInterval().toSeconds();
+    long intervalSeconds =
+        deletes.isUrgent() || unresolvedDeleteCount >= URGENT_DELETE_COUNT
+            ? 0
+            : computeInterval().toSeconds();
     List<FileEntry> dueFiles =
         filesById.values().stream()
             .filter(filter)
@@ -85,7 +90,8 @@ final class VectorPlanner {
     if (dueFiles.isEmpty()) {
       return Optional.empty();
     }
-    List<FileEntry> inputs = weights.takePrefix(dueFiles, MAX_STEP_OUTPUT_COUNT * weights.getMaxOutputWeight());
+    List<FileEntry> inputs =
+        weights.takePrefix(dueFiles, MAX_STEP_OUTPUT_COUNT * weights.getMaxOutputWeight());
     return Optional.of(
         new CompactionPlan(
             table,
@@ -95,7 +101,11 @@ final class VectorPlanner {
   }
 
   private Duration computeInterval() {
-    long byteCount = filesById.values().stream().mapToLong(file -> FileWeights.getFile(file).location().length()).sum();
-    return Comparators.min(MAX_MARKING_INTERVAL, Duration.ofSeconds(byteCount / MARKED_BYTES_PER_SECOND));
+    long byteCount =
+        filesById.values().stream()
+            .mapToLong(file -> FileWeights.getFile(file).location().length())
+            .sum();
+    return Comparators.min(
+        MAX_MARKING_INTERVAL, Duration.ofSeconds(byteCount / MARKED_BYTES_PER_SECOND));
   }
 }

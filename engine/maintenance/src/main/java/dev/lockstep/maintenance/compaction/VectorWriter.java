@@ -17,9 +17,15 @@ import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Compacts files without rewriting them. Each gets a deletion vector of the rows that are not live at {@code snapshotVersion}, and the last sequence of that version, as its rewrite would.
+ * Compacts files without rewriting them. Each gets a deletion vector of the rows that are not live
+ * at {@code snapshotVersion}, and the last sequence of that version, as its rewrite would.
  */
-record VectorWriter(Table table, long snapshotVersion, InternalSession session, Stager stager, PartialAggregates partials) {
+record VectorWriter(
+    Table table,
+    long snapshotVersion,
+    InternalSession session,
+    Stager stager,
+    PartialAggregates partials) {
   private record Marking(FileEntry entry, RoaringBitmap positions) {
     DataFile getFile() {
       return FileWeights.getFile(entry);
@@ -42,34 +48,44 @@ record VectorWriter(Table table, long snapshotVersion, InternalSession session, 
    */
   List<Change.Compact> markFiles(List<FileEntry> entries, List<EntryContent> deadKeys) {
     Iterator<RoaringBitmap> positions = session.findDeletedPositions(table, entries).iterator();
-    List<Marking> markings = entries.stream().map(entry -> new Marking(entry, positions.next())).toList();
+    List<Marking> markings =
+        entries.stream().map(entry -> new Marking(entry, positions.next())).toList();
     Iterator<FileLocation> locations = stageVectors(markings).iterator();
     PendingDeletes deletes = new PendingDeletes(table);
     List<Change.Compact> changes = new ArrayList<>();
     for (Marking marking : markings) {
       List<EntryContent> outputs = new ArrayList<>(changes.isEmpty() ? deadKeys : List.of());
       if (marking.needsNewVector()) {
-        outputs.add(replaceVector(marking.getFile(), describeVector(marking, locations.next(), deletes)));
+        outputs.add(
+            replaceVector(marking.getFile(), describeVector(marking, locations.next(), deletes)));
       } else if (marking.hasLiveRows()) {
         outputs.add(marking.entry.content());
       }
-      changes.add(new Change.Compact(TableTarget.of(table), snapshotVersion, List.of(marking.entry.getKey()), outputs));
+      changes.add(
+          new Change.Compact(
+              TableTarget.of(table), snapshotVersion, List.of(marking.entry.getKey()), outputs));
     }
     return changes;
   }
 
   private List<FileLocation> stageVectors(List<Marking> markings) {
     List<byte[]> vectors =
-        markings.stream().filter(Marking::needsNewVector).map(marking -> DeletionVector.encodePositions(marking.positions)).toList();
+        markings.stream()
+            .filter(Marking::needsNewVector)
+            .map(marking -> DeletionVector.encodePositions(marking.positions))
+            .toList();
     // In the attempt's pack, a vector would keep the rows of other files from being erased.
     return vectors.isEmpty() ? List.of() : stager.stageSeparatePack(vectors);
   }
 
   /** Dates the vector by the oldest change that may have deleted one of its rows. */
-  private DeletionVector describeVector(Marking marking, FileLocation location, PendingDeletes deletes) {
+  private DeletionVector describeVector(
+      Marking marking, FileLocation location, PendingDeletes deletes) {
     FileEntry entry = marking.entry;
     List<FileEntry> causes = new ArrayList<>();
-    deletes.getDeletes().stream().filter(delete -> delete.mayAffect(entry)).forEach(delete -> causes.add(delete.entry()));
+    deletes.getDeletes().stream()
+        .filter(delete -> delete.mayAffect(entry))
+        .forEach(delete -> causes.add(delete.entry()));
     // An upsert has no time, but it followed the entry.
     if (causes.isEmpty() || KeyLevels.mayHaveReplacedRows(table, entry)) {
       causes.add(entry);
@@ -81,7 +97,12 @@ record VectorWriter(Table table, long snapshotVersion, InternalSession session, 
       version = Math.min(version, Sequences.getVersion(cause.sequence()));
       epochSecond = Math.min(epochSecond, cause.epochSecond());
     }
-    return new DeletionVector(location, marking.positions.getLongCardinality(), /* objectVersion= */ 0, version, epochSecond);
+    return new DeletionVector(
+        location,
+        marking.positions.getLongCardinality(),
+        /* objectVersion= */ 0,
+        version,
+        epochSecond);
   }
 
   private EntryContent replaceVector(DataFile file, DeletionVector vector) {
@@ -90,7 +111,8 @@ record VectorWriter(Table table, long snapshotVersion, InternalSession session, 
             file.toBuilder()
                 .setDeletionVector(vector)
                 // Fewer rows are no more worth aggregating.
-                .setPartials(file.partials().stream().filter(partial -> partial.file() == null).toList())
+                .setPartials(
+                    file.partials().stream().filter(partial -> partial.file() == null).toList())
                 .build()));
   }
 }

@@ -18,16 +18,17 @@ import java.util.Set;
 
 /**
  * Refuses writes to a table whose compaction is so far behind that its queries would suffer. A
- * truncation always passes. Added rows and deletes have separate limits, so neither refuses the other.
+ * truncation always passes. Added rows and deletes have separate limits, so neither refuses the
+ * other.
  */
 public final class BacklogThrottle implements WriteThrottle {
   /** Over two minutes of ingest on the hottest table at the reference load. */
   public static final int MAX_BACKLOG = 2_048;
 
   /** A scan of a file without a deletion vector compares its bounds with each of them. */
-public static final int MAX_PENDING_DELETES = 4_096;
+  public static final int MAX_PENDING_DELETES = 4_096;
 
-/** About 750,000 integers. Every node that scans or compacts the table holds them in memory. */
+  /** About 750,000 integers. Every node that scans or compacts the table holds them in memory. */
   public static final long MAX_PREDICATE_BYTES = 16 << 20;
 
   static final EntryContent TRUNCATION = new EntryContent.PredicateDelete(RowPredicate.ALL_ROWS);
@@ -83,17 +84,22 @@ public static final int MAX_PENDING_DELETES = 4_096;
   private static void checkBacklog(Table table, Change.WriteRows write) {
     checkPredicateBytes(table, write);
     if (table.getBacklog() <= MAX_BACKLOG) {
- return;
-}
-long deleteCount = table.findSummary().orElseThrow().deleteCount();
-if (deleteCount > MAX_PENDING_DELETES && write.contents().stream().anyMatch(EntryContent::isDelete)) {
- throw new LockstepException(ErrorCode.OVERLOADED,
-  "table %s has %d deletes that compaction has not applied, above the limit of %d; retry later or add maintenance nodes".formatted(table.getName(), deleteCount, MAX_PENDING_DELETES));
-}
-long fileCount = table.getBacklog() - deleteCount;
-if (fileCount > MAX_BACKLOG && !write.contents().stream().allMatch(EntryContent::isDelete)) {
- throw new LockstepException(ErrorCode.OVERLOADED,
-  "table %s has %d uncompacted files, above the limit of %d; retry later, commit less often or add maintenance nodes".formatted(table.getName(), fileCount, MAX_BACKLOG));
-}
+      return;
+    }
+    long deleteCount = table.findSummary().orElseThrow().deleteCount();
+    if (deleteCount > MAX_PENDING_DELETES
+        && write.contents().stream().anyMatch(EntryContent::isDelete)) {
+      throw new LockstepException(
+          ErrorCode.OVERLOADED,
+          "table %s has %d deletes that compaction has not applied, above the limit of %d; retry later or add maintenance nodes"
+              .formatted(table.getName(), deleteCount, MAX_PENDING_DELETES));
+    }
+    long fileCount = table.getBacklog() - deleteCount;
+    if (fileCount > MAX_BACKLOG && !write.contents().stream().allMatch(EntryContent::isDelete)) {
+      throw new LockstepException(
+          ErrorCode.OVERLOADED,
+          "table %s has %d uncompacted files, above the limit of %d; retry later, commit less often or add maintenance nodes"
+              .formatted(table.getName(), fileCount, MAX_BACKLOG));
+    }
   }
 }

@@ -1,7 +1,5 @@
 package dev.lockstep.maintenance.backup;
 
-import dev.lockstep.maintenance.MaintenanceDuties;
-import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +13,8 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintainedWarehouse;
+import dev.lockstep.maintenance.MaintenanceDuties;
+import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.storage.InMemoryObjectStore;
@@ -44,7 +44,7 @@ final class FileReachabilityTest extends BackupFixture {
             .distinct()
             .toList();
     // The rows, their partial aggregates, their vector and the equality delete.
-assertThat(ownedKeys).hasSize(4);
+    assertThat(ownedKeys).hasSize(4);
 
     warehouse.passTime(MaintainedWarehouse.RETENTION.multipliedBy(4));
     assertThat(warehouse.listKeys("data/")).hasSameElementsAs(ownedKeys);
@@ -84,11 +84,18 @@ assertThat(ownedKeys).hasSize(4);
     warehouse.writeRows(
         name, LongStream.range(0, 100).mapToObj(id -> createRow(id, id % 2, "")).toList());
     warehouse.compactFully();
-warehouse.deleteRows(name, "id = 0");
-// To this compactor, the file is large enough for a deletion vector.
-new DatasetCompactor(warehouse.context, warehouse.engine, directory, MaintenanceDuties.ALL, warehouse.metrics, /* maxOutputBytes= */ 4 << 10)
-  .compactLargeFiles(warehouse.getLatest(), warehouse.getTable(name), /* agedVersion= */ 0, () -> {});
-importRow(name, IMPORT_URI, 1_000);
+    warehouse.deleteRows(name, "id = 0");
+    // To this compactor, the file is large enough for a deletion vector.
+    new DatasetCompactor(
+            warehouse.context,
+            warehouse.engine,
+            directory,
+            MaintenanceDuties.ALL,
+            warehouse.metrics,
+            /* maxOutputBytes= */ 4 << 10)
+        .compactLargeFiles(
+            warehouse.getLatest(), warehouse.getTable(name), /* agedVersion= */ 0, () -> {});
+    importRow(name, IMPORT_URI, 1_000);
     warehouse.deleteRows(name, "id = 1");
     warehouse.commit(
         stager -> {

@@ -100,13 +100,18 @@ class ErasureTest {
                 stageKeyDelete(stager, warehouse.getTable(sessions))));
     FileEntry delete = getOnlyDelete(sessions);
 
-// Without major steps, the delete stays pending.
-assertErased(() -> {
- for (int round = 0; round < 3; round++) {
-  Snapshot snapshot = warehouse.getLatest();
-  var _ = warehouse.compactor.compactTables(snapshot, List.of(snapshot.getTable(drivers), snapshot.getTable(sessions)), Long.MAX_VALUE - 1);
- }
-});
+    // Without major steps, the delete stays pending.
+    assertErased(
+        () -> {
+          for (int round = 0; round < 3; round++) {
+            Snapshot snapshot = warehouse.getLatest();
+            var _ =
+                warehouse.compactor.compactTables(
+                    snapshot,
+                    List.of(snapshot.getTable(drivers), snapshot.getTable(sessions)),
+                    Long.MAX_VALUE - 1);
+          }
+        });
 
     assertThat(getOnlyDelete(sessions).epochSecond()).isEqualTo(delete.epochSecond());
     assertThat(warehouse.readRowsCold(new VersionSelector.AtLeast(0), sessions))
@@ -399,13 +404,14 @@ assertErased(() -> {
   }
 
   private void assertErased() {
-assertErased(warehouse::compactFully);
-}
+    assertErased(warehouse::compactFully);
+  }
 
-private void assertErased(Runnable compaction) {
+  private void assertErased(Runnable compaction) {
     checkState(!listKeysWithSecret().isEmpty(), "no object has the value before its deletion");
     warehouse.deleteRows(drivers, "id = 1");
-    compaction.run(); checkState(warehouse.getTable(drivers).countFiles() == 0, "the row was not rewritten");
+    compaction.run();
+    checkState(warehouse.getTable(drivers).countFiles() == 0, "the row was not rewritten");
 
     warehouse.passTime(ERASURE_TIME);
 

@@ -1,6 +1,5 @@
 package dev.lockstep.maintenance.compaction;
 
-import dev.lockstep.format.table.FileLocation;
 import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
 import static dev.lockstep.maintenance.compaction.CompactionTest.generatePayload;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +20,7 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.maintenance.MaintainedWarehouse;
 import dev.lockstep.maintenance.throttle.BacklogThrottle;
 import java.nio.file.Path;
@@ -201,10 +201,21 @@ class CompactionProgressTest {
   @Test
   void throttlesDeletesButNotRowsOrTruncationWhileDeletesExceedTheLimit() {
     warehouse.commit(
-        _ -> Collections.nCopies(BacklogThrottle.MAX_PENDING_DELETES + 1, createWrite(createDelete())));
+        _ ->
+            Collections.nCopies(
+                BacklogThrottle.MAX_PENDING_DELETES + 1, createWrite(createDelete())));
 
-assertThatThrownBy(() -> checkWrite(createDelete())) .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
-checkWrite(new EntryContent.Rows(new DataFile(new FileLocation("data/rows.parquet", 0, 1, 0, null), 1, 1, List.of(1), List.of(), Bounds.UNKNOWN)));
+    assertThatThrownBy(() -> checkWrite(createDelete()))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    checkWrite(
+        new EntryContent.Rows(
+            new DataFile(
+                new FileLocation("data/rows.parquet", 0, 1, 0, null),
+                1,
+                1,
+                List.of(1),
+                List.of(),
+                Bounds.UNKNOWN)));
     checkWrite(new EntryContent.PredicateDelete(RowPredicate.ALL_ROWS));
 
     warehouse.compact(warehouse.getLatest(), -1);

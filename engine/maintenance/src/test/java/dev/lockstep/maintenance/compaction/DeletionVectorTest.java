@@ -74,11 +74,19 @@ final class DeletionVectorTest {
     warehouse.compactUntilIdle(/* agedVersion= */ 0, /* maxRoundCount= */ 3);
 
     assertThat(listEntries()).noneMatch(FileEntry::isDelete);
-    assertThat(listFiles()).allMatch(DataFile::hasDeletionVector).map(DataFile::location).hasSameElementsAs(locations);
+    assertThat(listFiles())
+        .allMatch(DataFile::hasDeletionVector)
+        .map(DataFile::location)
+        .hasSameElementsAs(locations);
     assertThat(warehouse.metrics.compactionBytesWritten.sum()).isEqualTo(writtenBytes);
     assertThat(warehouse.metrics.deletionVectorCount.sum()).isEqualTo(locations.size());
-    assertThat(readRowsCold()).hasSize(ROW_COUNT - 2_200 * ROWS_PER_CUSTOMER).allMatch(row -> (long) row.get(1) >= 2_200);
-    assertThat(FeatureSet.of(Feature.DELETION_VECTORS).minus(warehouse.context.heads().readLatest().requiredFeatures())).isEqualTo(FeatureSet.NONE);
+    assertThat(readRowsCold())
+        .hasSize(ROW_COUNT - 2_200 * ROWS_PER_CUSTOMER)
+        .allMatch(row -> (long) row.get(1) >= 2_200);
+    assertThat(
+            FeatureSet.of(Feature.DELETION_VECTORS)
+                .minus(warehouse.context.heads().readLatest().requiredFeatures()))
+        .isEqualTo(FeatureSet.NONE);
   }
 
   @Test
@@ -88,8 +96,13 @@ final class DeletionVectorTest {
     warehouse.compactUntilIdle(/* agedVersion= */ 0, /* maxRoundCount= */ 3);
 
     try (QueryEngine engine = warehouse.createColdEngine()) {
-      QueryResult result = engine.execute(QueryContext.of(warehouse.getLatest(), AccessPolicy.ALLOW_ALL), "SELECT count(*) FROM fleet.events", List.of());
-      assertThat(result.readAllRows()).containsExactly(List.of(ROW_COUNT - 10L * ROWS_PER_CUSTOMER));
+      QueryResult result =
+          engine.execute(
+              QueryContext.of(warehouse.getLatest(), AccessPolicy.ALLOW_ALL),
+              "SELECT count(*) FROM fleet.events",
+              List.of());
+      assertThat(result.readAllRows())
+          .containsExactly(List.of(ROW_COUNT - 10L * ROWS_PER_CUSTOMER));
       assertThat(result.getStats().fetchedBytes()).isZero();
     }
   }
@@ -103,11 +116,13 @@ final class DeletionVectorTest {
     // A later delete must not postpone the erasure.
     shiftWallClocks(Duration.ofSeconds(5));
     warehouse.createTable("clock", /* keyed= */ false);
-    long firstEpochSecond = Objects.requireNonNull(listFiles().getFirst().deletionVector()).deleteEpochSecond();
+    long firstEpochSecond =
+        Objects.requireNonNull(listFiles().getFirst().deletionVector()).deleteEpochSecond();
     warehouse.deleteRows(events, "customer = 8");
     warehouse.compactFully();
     warehouse.passTime(RETENTION.multipliedBy(2));
-    assertThat(listFiles().getFirst().deletionVector()).satisfies(vector -> assertThat(vector.deleteEpochSecond()).isEqualTo(firstEpochSecond));
+    assertThat(listFiles().getFirst().deletionVector())
+        .satisfies(vector -> assertThat(vector.deleteEpochSecond()).isEqualTo(firstEpochSecond));
     assertThat(listKeysWithSecret()).isNotEmpty();
 
     shiftWallClocks(Duration.ofDays(3));
@@ -138,7 +153,8 @@ final class DeletionVectorTest {
   @Test
   void rewritesOnlyTheFileOfWhichAThirdIsDeleted() {
     loadHistory(/* keyed= */ false);
-    warehouse.deleteRows(events, "customer = 7 OR id < %d".formatted(listFiles().getFirst().rowCount() / 2));
+    warehouse.deleteRows(
+        events, "customer = 7 OR id < %d".formatted(listFiles().getFirst().rowCount() / 2));
     warehouse.compactUntilIdle(/* agedVersion= */ 0, /* maxRoundCount= */ 3);
     int fileCount = listFiles().size();
 
@@ -169,10 +185,19 @@ final class DeletionVectorTest {
     loadHistory(/* keyed= */ false);
     warehouse.deleteRows(events, "id IN (3, 40000)");
     warehouse.compactUntilIdle(/* agedVersion= */ 0, /* maxRoundCount= */ 3);
-    FileLocation vector = listFiles().stream().filter(DataFile::hasDeletionVector).findFirst().orElseThrow().listLocations().getLast();
+    FileLocation vector =
+        listFiles().stream()
+            .filter(DataFile::hasDeletionVector)
+            .findFirst()
+            .orElseThrow()
+            .listLocations()
+            .getLast();
 
     Roaring64NavigableMap positions = new Roaring64NavigableMap();
-    positions.deserializePortable(ByteStreams.newDataInput(warehouse.objects.getRange(vector.objectKey(), vector.offset(), (int) vector.length())));
+    positions.deserializePortable(
+        ByteStreams.newDataInput(
+            warehouse.objects.getRange(
+                vector.objectKey(), vector.offset(), (int) vector.length())));
 
     assertThat(positions.toArray()).containsExactly(3, 40_000);
   }
@@ -194,7 +219,12 @@ final class DeletionVectorTest {
       warehouse.writeRows(
           events,
           LongStream.range((long) index * ROWS_PER_FILE, (index + 1L) * ROWS_PER_FILE)
-              .mapToObj(id -> createRow(id, id % CUSTOMER_COUNT, id == 7 ? SECRET : Long.toHexString(id * 0x9E3779B97F4A7C15L)))
+              .mapToObj(
+                  id ->
+                      createRow(
+                          id,
+                          id % CUSTOMER_COUNT,
+                          id == 7 ? SECRET : Long.toHexString(id * 0x9E3779B97F4A7C15L)))
               .toList());
       warehouse.compactFully();
     }
@@ -204,7 +234,10 @@ final class DeletionVectorTest {
     Table table = warehouse.getTable(events);
     List<EntryContent> deletes =
         LongStream.range(0, customerCount)
-            .<EntryContent>mapToObj(id -> new EntryContent.PredicateDelete(RowPredicate.of(Filter.equalTo(2, Value.ofLong(id)), table.getSchema())))
+            .<EntryContent>mapToObj(
+                id ->
+                    new EntryContent.PredicateDelete(
+                        RowPredicate.of(Filter.equalTo(2, Value.ofLong(id)), table.getSchema())))
             .toList();
     warehouse.commit(_ -> List.of(new Change.WriteRows(TableTarget.of(table), deletes, null)));
   }
@@ -227,6 +260,8 @@ final class DeletionVectorTest {
   }
 
   private List<String> listKeysWithSecret() {
-    return warehouse.listKeys("").stream().filter(key -> new String(warehouse.objects.getObject(key), ISO_8859_1).contains(SECRET)).toList();
+    return warehouse.listKeys("").stream()
+        .filter(key -> new String(warehouse.objects.getObject(key), ISO_8859_1).contains(SECRET))
+        .toList();
   }
 }

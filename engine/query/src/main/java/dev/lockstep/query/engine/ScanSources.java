@@ -1,6 +1,5 @@
 package dev.lockstep.query.engine;
 
-import org.roaringbitmap.RoaringBitmap;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -41,6 +40,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Lets DuckDB read the scans of one execution. Each source has physical column names. */
 final class ScanSources {
@@ -252,10 +252,10 @@ final class ScanSources {
   }
 
   List<RoaringBitmap> findDeletedPositions(Table table, List<FileEntry> files) {
- return scanner.findDeletedPositions(context, table, files);
-}
+    return scanner.findDeletedPositions(context, table, files);
+  }
 
-private String registerScan(Scan scan, List<Column> columns) {
+  private String registerScan(Scan scan, List<Column> columns) {
     return execution.registerRowSource(
         new RowSource(
             toPhysicalColumns(columns),

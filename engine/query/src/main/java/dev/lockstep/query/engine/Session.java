@@ -1,6 +1,5 @@
 package dev.lockstep.query.engine;
 
-import org.roaringbitmap.RoaringBitmap;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.common.LoadQueue;
@@ -42,6 +41,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** An {@link InternalSession} on one execution, and so on one connection. */
 final class Session implements InternalSession {
@@ -115,12 +115,13 @@ final class Session implements InternalSession {
   }
 
   @Override
-public List<RoaringBitmap> findDeletedPositions(Table table, List<FileEntry> files) {
- accessPolicy.checkUnrestricted("an internal scan");
- return sources.findDeletedPositions(table, files);
-}
+  public List<RoaringBitmap> findDeletedPositions(Table table, List<FileEntry> files) {
+    accessPolicy.checkUnrestricted("an internal scan");
+    return sources.findDeletedPositions(table, files);
+  }
 
-@Override public String bindSelect(String sql, List<? extends @Nullable Object> parameters) {
+  @Override
+  public String bindSelect(String sql, List<? extends @Nullable Object> parameters) {
     execution.limitHeap();
     BoundStatement statement = binder.bind(binder.parse(sql), SqlLiterals.renderAll(parameters));
     scans.addAll(statement.listTableScans());

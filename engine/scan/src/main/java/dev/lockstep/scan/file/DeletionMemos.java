@@ -28,7 +28,7 @@ public final class DeletionMemos {
   public record Memo(long entryId, long contentVersion, long packSequence, RowSet deletedRows) {}
 
   /** {@code key} is the id of a conditional entry, or the location of a stored vector. */
-private record IgnoredRows(Object key, RowSet rows) {}
+  private record IgnoredRows(Object key, RowSet rows) {}
 
   private final CacheBudget budget;
   private final CacheSlot<List<Memo>> slot;
@@ -89,11 +89,13 @@ private record IgnoredRows(Object key, RowSet rows) {}
   public synchronized void setIgnoredRows(Object key, RowSet rows) {
     CacheSlot<IgnoredRows> current = ignoredRowsSlot;
     current = current == null ? new CacheSlot<>(budget) : current;
-    current.set(new IgnoredRows(key, rows), BYTES_PER_MEMO + (rows.getRowCount() == 0 ? 0 : segmentRowCount / Byte.SIZE));
+    current.set(
+        new IgnoredRows(key, rows),
+        BYTES_PER_MEMO + (rows.getRowCount() == 0 ? 0 : segmentRowCount / Byte.SIZE));
     ignoredRowsSlot = current;
   }
 
-void clear() {
+  void clear() {
     slot.clear();
     CacheSlot<IgnoredRows> current = ignoredRowsSlot;
     if (current != null) {

@@ -99,7 +99,7 @@ record FileFooter(
     List<Column> checkedColumns =
         tableColumns.stream().filter(column -> !uncheckedIds.contains(column.id())).toList();
     long firstPosition = 0;
-for (int index = 0; index < rowGroups.size(); index++) {
+    for (int index = 0; index < rowGroups.size(); index++) {
       RowGroup rowGroup = rowGroups.get(index);
       long rowCount = rowGroup.getNum_rows();
       List<ChunkLocation> chunks = new ArrayList<>(columns.size());
@@ -109,8 +109,9 @@ for (int index = 0; index < rowGroups.size(); index++) {
           rowGroups.size() == 1
               ? columnId -> fileBounds.findColumn(columnId)
               : computeBounds(rowGroup, source, checkedColumns);
-      Segment.RowGroupInfo info = new Segment.RowGroupInfo(index, firstPosition, rowCount, chunks, bounds);
-firstPosition += rowCount;
+      Segment.RowGroupInfo info =
+          new Segment.RowGroupInfo(index, firstPosition, rowCount, chunks, bounds);
+      firstPosition += rowCount;
       long firstRow = 0;
       for (long endRow : listSegmentEnds(context, source, info)) {
         segments.add(new Segment(source, info, firstRow, (int) (endRow - firstRow)));

@@ -1,8 +1,8 @@
 package dev.lockstep.scan.file;
 
-import dev.lockstep.format.table.DeletionVector;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.DeletionVector;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.cache.CacheSlot;
 import dev.lockstep.scan.column.DecodedColumn;
@@ -74,17 +74,17 @@ public final class FileHandle {
   }
 
   /** Returns what {@link #readDeletionVector} would read, or nothing if the file has none. */
-public List<FileRange> listVectorRanges() {
- DeletionVector vector = file.deletionVector();
- return vector == null ? List.of() : List.of(FileRange.ofFooter(vector.location()));
-}
+  public List<FileRange> listVectorRanges() {
+    DeletionVector vector = file.deletionVector();
+    return vector == null ? List.of() : List.of(FileRange.ofFooter(vector.location()));
+  }
 
-/** Returns the verified bytes of the deletion vector, which must exist. It may block. */
-public byte[] readDeletionVector(ScanContext context) {
- return store.readRanges(context, listVectorRanges()).getFirst();
-}
+  /** Returns the verified bytes of the deletion vector, which must exist. It may block. */
+  public byte[] readDeletionVector(ScanContext context) {
+    return store.readRanges(context, listVectorRanges()).getFirst();
+  }
 
-/** Returns the segments, which have bounds for {@code tableColumns}. It may block. */
+  /** Returns the segments, which have bounds for {@code tableColumns}. It may block. */
   public List<Segment> loadSegments(ScanContext context, List<Column> tableColumns) {
     List<Segment> segments = slot == null ? fixedSegments : slot.get();
     if (segments != null) {

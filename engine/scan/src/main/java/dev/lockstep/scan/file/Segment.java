@@ -66,7 +66,12 @@ public final class Segment implements BoundsSource {
       Object lookup) {}
 
   /** {@code firstPosition} counts the rows of the earlier row groups. */
-record RowGroupInfo(int index, long firstPosition, long rowCount, List<ChunkLocation> chunks, BoundsSource bounds) {}
+  record RowGroupInfo(
+      int index,
+      long firstPosition,
+      long rowCount,
+      List<ChunkLocation> chunks,
+      BoundsSource bounds) {}
 
   private final Source source;
   private final RowGroupInfo rowGroup;
@@ -200,11 +205,11 @@ record RowGroupInfo(int index, long firstPosition, long rowCount, List<ChunkLoca
   }
 
   /** Returns the position in the file of this segment's first row. */
-public long getFirstPosition() {
- return rowGroup.firstPosition + firstRow;
-}
+  public long getFirstPosition() {
+    return rowGroup.firstPosition + firstRow;
+  }
 
-public boolean isInLargeFile() {
+  public boolean isInLargeFile() {
     return source.blocks != null;
   }
 
@@ -409,11 +414,11 @@ public boolean isInLargeFile() {
   }
 
   /** Evicts the key indexes, which a pinned view does not share with its segment. */
-public void releaseKeyIndexes() {
-keyIndexes.values().forEach(CacheSlot::clear);
-}
+  public void releaseKeyIndexes() {
+    keyIndexes.values().forEach(CacheSlot::clear);
+  }
 
-void releaseMemory() {
+  void releaseMemory() {
     for (int index = 0; index < columnSlots.length(); index++) {
       CacheSlot<DecodedColumn> slot = columnSlots.get(index);
       if (slot != null) {

@@ -1,7 +1,5 @@
 package dev.lockstep.scan.service;
 
-import dev.lockstep.scan.table.DeletedPositions;
-import org.roaringbitmap.RoaringBitmap;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -26,6 +24,7 @@ import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.file.SmallFileCache;
 import dev.lockstep.scan.table.CachedPartials;
 import dev.lockstep.scan.table.ChangeScan;
+import dev.lockstep.scan.table.DeletedPositions;
 import dev.lockstep.scan.table.IndexCache;
 import dev.lockstep.scan.table.LiveRowScan;
 import dev.lockstep.scan.table.RawFileReader;
@@ -47,6 +46,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.LoggerFactory;
 
 /** The scanner of one node, with its memory and disk caches. Thread-safe. */
@@ -159,25 +159,27 @@ public final class ScanService implements TableScanner, AutoCloseable {
   }
 
   /**
-   * Scans {@code file}, which need not be in the request's table yet. Only its own vector is applied.
+   * Scans {@code file}, which need not be in the request's table yet. Only its own vector is
+   * applied.
    */
   public Scan openFileScan(ScanContext context, ScanRequest request, DataFile file) {
     return LiveRowScan.openFile(context, index, request, file);
   }
 
   /** Returns, for each of {@code files}, the positions of the rows that are not live. */
-public List<RoaringBitmap> findDeletedPositions(ScanContext context, Table table, List<FileEntry> files) {
- TableView view = openReservedView(context, table);
- try {
-  return DeletedPositions.findPositions(context, view, files);
- } finally {
-  if (!isFollowed(table)) {
-   view.evictIndexAndFiles(files);
+  public List<RoaringBitmap> findDeletedPositions(
+      ScanContext context, Table table, List<FileEntry> files) {
+    TableView view = openReservedView(context, table);
+    try {
+      return DeletedPositions.findPositions(context, view, files);
+    } finally {
+      if (!isFollowed(table)) {
+        view.evictIndexAndFiles(files);
+      }
+    }
   }
- }
-}
 
-/** Opens the {@link ChangeScan} of the request's table against {@code other}. */
+  /** Opens the {@link ChangeScan} of the request's table against {@code other}. */
   public Scan openChangeScan(ScanContext context, ScanRequest request, Table other) {
     return ChangeScan.openScan(
         context,

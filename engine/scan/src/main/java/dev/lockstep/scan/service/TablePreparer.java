@@ -101,7 +101,9 @@ final class TablePreparer {
   private void decodeEntries(List<ScanEntry> newEntries) {
     List<FileHandle> files = new ArrayList<>();
     for (ScanEntry entry : newEntries) {
-      if (!entry.getEntry().isDelete() && !isUnreadKeptInput(entry)) { files.add(entry.getHandle()); }
+      if (!entry.getEntry().isDelete() && !isUnreadKeptInput(entry)) {
+        files.add(entry.getHandle());
+      }
     }
     if (!files.isEmpty()) {
       decodeFiles(files);
@@ -114,11 +116,13 @@ final class TablePreparer {
   }
 
   /** A delete gives new entries to many files of the history that it does not change. */
-private static boolean isUnreadKeptInput(ScanEntry entry) {
- return entry.getEntry().isKeptInput() && !entry.getFile().hasDeletionVector() && entry.getHandle().peekSegments() == null;
-}
+  private static boolean isUnreadKeptInput(ScanEntry entry) {
+    return entry.getEntry().isKeptInput()
+        && !entry.getFile().hasDeletionVector()
+        && entry.getHandle().peekSegments() == null;
+  }
 
-private static void persistUnlessReplaced(FileStore store, FileHandle file) {
+  private static void persistUnlessReplaced(FileStore store, FileHandle file) {
     DELAYED_PERSISTENCE.execute(
         () -> {
           if (file.peekSegments() != null) {
@@ -161,13 +165,13 @@ private static void persistUnlessReplaced(FileStore store, FileHandle file) {
     Map<TableSchema, List<FileHandle>> partialsBySchema = new HashMap<>();
     List<FileRange> ranges = new ArrayList<>();
     List<FileHandle> decodedFiles = new ArrayList<>();
-for (FileHandle file : files) {
- // A new deletion vector is no reason to read a file that no scan has.
- if (!file.getFile().hasDeletionVector() || file.peekSegments() != null) {
-  ranges.addAll(store.selectRemoteRanges(context, file.listVectorRanges()));
-  decodedFiles.add(file);
- }
- for (PartialAggregate partial : file.getFile().partials()) {
+    for (FileHandle file : files) {
+      // A new deletion vector is no reason to read a file that no scan has.
+      if (!file.getFile().hasDeletionVector() || file.peekSegments() != null) {
+        ranges.addAll(store.selectRemoteRanges(context, file.listVectorRanges()));
+        decodedFiles.add(file);
+      }
+      for (PartialAggregate partial : file.getFile().partials()) {
         TableSchema schema = watch.findUsedRollupSchema(partial.rollupId());
         if (schema != null && partial.file() != null) {
           FileHandle groups = store.getSharedHandle(watch.getTableId(), partial.file());
@@ -180,7 +184,8 @@ for (FileHandle file : files) {
       var _ = store.prefetchRanges(context, ranges, /* isBulk= */ false);
     }
     List<ColumnRef> columns = watch.listUsedColumns(view.getSchema());
-    visitSegments(decodedFiles, view.getSchema(), columns, segment -> decodeSegment(segment, columns));
+    visitSegments(
+        decodedFiles, view.getSchema(), columns, segment -> decodeSegment(segment, columns));
     partialsBySchema.forEach(
         (schema, partials) -> {
           List<ColumnRef> groupColumns = ColumnRef.of(schema.columns());

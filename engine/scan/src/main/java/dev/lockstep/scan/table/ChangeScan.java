@@ -1,13 +1,11 @@
 package dev.lockstep.scan.table;
 
-import dev.lockstep.format.table.FileLocation;
-import java.util.Collection;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanRequest;
@@ -15,6 +13,8 @@ import dev.lockstep.scan.column.PackedCodes;
 import dev.lockstep.scan.column.RowSet;
 import dev.lockstep.scan.file.Segment;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +51,7 @@ public final class ChangeScan implements RowExclusion {
     }
   }
 
-/** Opens the rows of {@code view} that {@code other} lacks. It reads both file indexes. */
+  /** Opens the rows of {@code view} that {@code other} lacks. It reads both file indexes. */
   public static Scan openScan(
       ScanContext context, TableView view, TableView other, ScanRequest request) {
     Map<EntryKey, ScanEntry> entries = indexEntries(view);
@@ -79,7 +79,9 @@ public final class ChangeScan implements RowExclusion {
     LiveRowScan scan =
         new LiveRowScan(
             context,
-            isSameTable ? view.withExclusion(new ChangeScan(otherDeletions, otherEntries.values())) : view,
+            isSameTable
+                ? view.withExclusion(new ChangeScan(otherDeletions, otherEntries.values()))
+                : view,
             request.withEntries(selectedEntries));
     scan.setCloseListener(otherDeletions::releaseMemory);
     return scan;
@@ -92,8 +94,8 @@ public final class ChangeScan implements RowExclusion {
   }
 
   /** Omits the rows that the other state has too. */
-@Override
-public RowSet addExcludedRows(ScanEntry entry, Segment segment, RowSet deletedRows) {
+  @Override
+  public RowSet addExcludedRows(ScanEntry entry, Segment segment, RowSet deletedRows) {
     ScanEntry otherEntry = otherFiles.get(FileKey.of(entry));
     if (otherEntry == null) {
       return deletedRows;

@@ -1,6 +1,5 @@
 package dev.lockstep.scan.table;
 
-import java.util.Map;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.scan.ScanContext;
@@ -11,11 +10,13 @@ import dev.lockstep.scan.file.Segment;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Finds the positions of all deleted rows of files. It reads only the columns that the pending changes compare, in the row groups that their bounds admit. Not thread-safe.
+ * Finds the positions of all deleted rows of files. It reads only the columns that the pending
+ * changes compare, in the row groups that their bounds admit. Not thread-safe.
  */
 public final class DeletedPositions {
   private static final int SEGMENTS_PER_LOAD = 64;
@@ -33,18 +34,26 @@ public final class DeletedPositions {
   }
 
   /** Returns, for each of {@code files}, the rows that are not live in {@code view}. */
-  public static List<RoaringBitmap> findPositions(ScanContext context, TableView view, List<FileEntry> files) {
+  public static List<RoaringBitmap> findPositions(
+      ScanContext context, TableView view, List<FileEntry> files) {
     DeletedPositions finder = new DeletedPositions(context, view);
     try {
       return finder.findPositions(
-          files.stream().map(file -> new ScanEntry(view.getStore(), view.getTable().getId(), file)).toList());
+          files.stream()
+              .map(file -> new ScanEntry(view.getStore(), view.getTable().getId(), file))
+              .toList());
     } finally {
       finder.deletions.releaseMemory();
     }
   }
 
   private List<RoaringBitmap> findPositions(List<ScanEntry> files) {
-    view.getStore().loadRanges(context, files.stream().flatMap(file -> view.getStoredVectors().listRequiredRanges(file).stream()).toList());
+    view.getStore()
+        .loadRanges(
+            context,
+            files.stream()
+                .flatMap(file -> view.getStoredVectors().listRequiredRanges(file).stream())
+                .toList());
     List<RoaringBitmap> positionsByFile = new ArrayList<>();
     List<Target> targets = new ArrayList<>();
     for (ScanEntry file : files) {
@@ -54,7 +63,10 @@ public final class DeletedPositions {
       }
     }
     for (List<Target> batch : Lists.partition(targets, SEGMENTS_PER_LOAD)) {
-      view.getStore().loadRanges(context, batch.stream().flatMap(target -> listComparedRanges(target).stream()).toList());
+      view.getStore()
+          .loadRanges(
+              context,
+              batch.stream().flatMap(target -> listComparedRanges(target).stream()).toList());
       batch.forEach(this::addPositions);
     }
     return positionsByFile;

@@ -26,14 +26,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Merge-on-read. A row is deleted if a newer entry has its key, equals it on the columns of an
  * equality delete, or has a predicate that is true for it. Each test looks only at the row itself,
  * so their order does not matter, and deleting the newest row of a key cannot expose an older one.
- * The {@link RejectedRows} and the {@link StoredVectors stored vector} of an entry are deleted too, and replace nothing. Thread-safe.
+ * The {@link RejectedRows} and the {@link StoredVectors stored vector} of an entry are deleted too,
+ * and replace nothing. Thread-safe.
  */
 public final class DeletionVectors {
   /**
@@ -60,7 +60,7 @@ public final class DeletionVectors {
   private final TableView view;
   private final @Nullable RejectedRows rejectedRows;
   private final MergedPredicates predicates = new MergedPredicates();
-private volatile @Nullable Relevance relevance;
+  private volatile @Nullable Relevance relevance;
 
   /** Counts against the cache, which may evict it during the scan. */
   private final CacheSlot<NewestKeys> newestKeysSlot;
@@ -83,12 +83,15 @@ private volatile @Nullable Relevance relevance;
    */
   RowSet findDeletedRows(ScanEntry entry, Segment segment, @Nullable CompiledFilter filter) {
     RowSet deleted = computeDeletedRows(entry, segment, filter);
-    RowExclusion exclusion = view.findExclusion(); return exclusion == null ? deleted : exclusion.addExcludedRows(entry, segment, deleted);
+    RowExclusion exclusion = view.findExclusion();
+    return exclusion == null ? deleted : exclusion.addExcludedRows(entry, segment, deleted);
   }
 
   private RowSet computeDeletedRows(
       ScanEntry entry, Segment segment, @Nullable CompiledFilter filter) {
-    if (!view.mayHaveDeletedRows()) { return findStoredRows(entry, segment); }
+    if (!view.mayHaveDeletedRows()) {
+      return findStoredRows(entry, segment);
+    }
     Memo memo = findMemo(entry, segment);
     if (memo != null && isCurrent(memo)) {
       return memo.deletedRows();
@@ -144,24 +147,24 @@ private volatile @Nullable Relevance relevance;
   }
 
   private List<ScanEntry> selectRelevant(List<ScanEntry> changes, CompiledFilter filter) {
- List<ScanEntry> relevant = new ArrayList<>(changes);
- relevant.removeIf(change -> !isRelevant(change, filter));
- return relevant;
-}
+    List<ScanEntry> relevant = new ArrayList<>(changes);
+    relevant.removeIf(change -> !isRelevant(change, filter));
+    return relevant;
+  }
 
-/** Returns false only if {@code change} deletes no row that matches {@code filter}. */
-@SuppressWarnings("ReferenceEquality")
-boolean isRelevant(ScanEntry change, CompiledFilter filter) {
+  /** Returns false only if {@code change} deletes no row that matches {@code filter}. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isRelevant(ScanEntry change, CompiledFilter filter) {
     Relevance known = relevance;
     // Comparing two long lists of values for each change would be quadratic.
-if (known == null || known.filter() != filter) {
+    if (known == null || known.filter() != filter) {
       known = new Relevance(filter, new ConcurrentHashMap<>());
       relevance = known;
     }
     return known.changes().computeIfAbsent(change, _ -> mayDeleteMatch(change, filter));
-}
+  }
 
-/** A deleted row equals the row that deletes it only in the key's columns. */
+  /** A deleted row equals the row that deletes it only in the key's columns. */
   private boolean mayDeleteMatch(ScanEntry change, CompiledFilter filter) {
     if (!change.hasFile()) {
       return filter.mayOverlap(change.getPredicate().filter());
@@ -204,7 +207,7 @@ if (known == null || known.filter() != filter) {
   }
 
   /** Returns whether bounds prove that only stored vectors delete rows of {@code split}. */
-boolean hasNoPendingChanges(Split split) {
+  boolean hasNoPendingChanges(Split split) {
     if (view.findExclusion() != null) {
       return false;
     }
@@ -264,15 +267,17 @@ boolean hasNoPendingChanges(Split split) {
   }
 
   private RowSet findStoredRows(ScanEntry entry, Segment segment) {
- return view.getStoredVectors().findRows(context, entry, segment);
-}
+    return view.getStoredVectors().findRows(context, entry, segment);
+  }
 
-/** Returns the rows that are deleted whatever follows {@code entry}, and replace nothing. */
-private RowSet findIgnoredRows(ScanEntry entry, Segment segment) {
- return rejectedRows == null ? findStoredRows(entry, segment) : rejectedRows.findRows(entry, segment);
-}
+  /** Returns the rows that are deleted whatever follows {@code entry}, and replace nothing. */
+  private RowSet findIgnoredRows(ScanEntry entry, Segment segment) {
+    return rejectedRows == null
+        ? findStoredRows(entry, segment)
+        : rejectedRows.findRows(entry, segment);
+  }
 
-private boolean isCurrent(Memo memo) {
+  private boolean isCurrent(Memo memo) {
     return memo.contentVersion() == view.getTable().getContentVersion();
   }
 
@@ -288,12 +293,15 @@ private boolean isCurrent(Memo memo) {
     return rowCount;
   }
 
-  private RowSet.Builder createBuilder(ScanEntry entry, Segment segment, @Nullable Memo memo) { return new RowSet.Builder( memo == null ? findStoredRows(entry, segment) : memo.deletedRows(), segment.getRowCount());
+  private RowSet.Builder createBuilder(ScanEntry entry, Segment segment, @Nullable Memo memo) {
+    return new RowSet.Builder(
+        memo == null ? findStoredRows(entry, segment) : memo.deletedRows(), segment.getRowCount());
   }
 
   private RowSet extendMemo(
       ScanEntry entry, Segment segment, @Nullable Memo memo, List<ScanEntry> changes) {
-    RowSet deleted = applyChanges(entry, segment, changes, null, createBuilder(entry, segment, memo));
+    RowSet deleted =
+        applyChanges(entry, segment, changes, null, createBuilder(entry, segment, memo));
     Table table = view.getTable();
     if (canAddMemos()) {
       segment
@@ -379,17 +387,23 @@ private boolean isCurrent(Memo memo) {
       @Nullable CompiledFilter filter,
       RowSet.Builder deleted) {
     List<ScanEntry> fileChanges = new ArrayList<>(changes.size());
- List<ScanEntry> predicateDeletes = new ArrayList<>();
- changes.forEach(change -> (change.hasFile() ? fileChanges : predicateDeletes).add(change));
- if (!predicateDeletes.isEmpty()) {
-  predicates.applyPredicates(context, segment, predicateDeletes, deleted);
- }
- applyFiles(entry, segment, fileChanges, filter, deleted);
- return deleted.build();
-}
+    List<ScanEntry> predicateDeletes = new ArrayList<>();
+    changes.forEach(change -> (change.hasFile() ? fileChanges : predicateDeletes).add(change));
+    if (!predicateDeletes.isEmpty()) {
+      predicates.applyPredicates(context, segment, predicateDeletes, deleted);
+    }
+    applyFiles(entry, segment, fileChanges, filter, deleted);
+    return deleted.build();
+  }
 
-private void applyFiles(ScanEntry entry, Segment segment, List<ScanEntry> changes, @Nullable CompiledFilter filter, RowSet.Builder deleted) {
-int liveRowCount = segment.getRowCount() - deleted.getRowCount(); NewestKeys newestKeys = isWorthMerging(changes, liveRowCount) ? getNewestKeys() : null;
+  private void applyFiles(
+      ScanEntry entry,
+      Segment segment,
+      List<ScanEntry> changes,
+      @Nullable CompiledFilter filter,
+      RowSet.Builder deleted) {
+    int liveRowCount = segment.getRowCount() - deleted.getRowCount();
+    NewestKeys newestKeys = isWorthMerging(changes, liveRowCount) ? getNewestKeys() : null;
     boolean hasMergedChange = false;
     for (int start = 0;
         start < changes.size() && deleted.getRowCount() < segment.getRowCount();
@@ -400,7 +414,10 @@ int liveRowCount = segment.getRowCount() - deleted.getRowCount(); NewestKeys new
           changes.subList(start, Math.min(changes.size(), start + MAX_CONCURRENT_LOADS))) {
         if (change.equals(entry)) {
           deleted.addRows(findIgnoredRows(entry, segment));
-        } else { files.add(change); footers.addAll(view.getStoredVectors().listRequiredRanges(change)); }
+        } else {
+          files.add(change);
+          footers.addAll(view.getStoredVectors().listRequiredRanges(change));
+        }
       }
       view.getStore().loadRanges(context, footers);
       List<KeySegment> keySegments = listKeySegments(segment, files, filter);
@@ -415,7 +432,9 @@ int liveRowCount = segment.getRowCount() - deleted.getRowCount(); NewestKeys new
     if (newestKeys != null && hasMergedChange) {
       newestKeys.addReplacedRows(
           segment.loadKeyIndex(context, view.getPrimaryKey()),
-          entry.getEntry().sequence(), deleted); }
+          entry.getEntry().sequence(),
+          deleted);
+    }
   }
 
   private boolean isWorthMerging(List<ScanEntry> changes, int liveRowCount) {

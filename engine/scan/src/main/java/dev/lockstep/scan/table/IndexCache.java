@@ -33,17 +33,17 @@ public final class IndexCache {
 
   private final FileStore store;
   private final SlotMap<NodeRef, IndexNode> nodes;
-private final StoredVectors storedVectors;
+  private final StoredVectors storedVectors;
 
   public IndexCache(FileStore store) {
     this.store = store;
     this.nodes = new SlotMap<>(store.getMemoryBudget());
-this.storedVectors = new StoredVectors(store.getMemoryBudget());
-}
+    this.storedVectors = new StoredVectors(store.getMemoryBudget());
+  }
 
-StoredVectors getStoredVectors() {
-return storedVectors;
-}
+  StoredVectors getStoredVectors() {
+    return storedVectors;
+  }
 
   FileStore getStore() {
     return store;

@@ -1,6 +1,5 @@
 package dev.lockstep.scan.table;
 
-import java.util.OptionalLong;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.ColumnBounds;
@@ -44,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -163,17 +163,33 @@ public final class LiveRowScan implements Scan {
     if (coverage.partials.isEmpty()) {
       return Optional.empty();
     }
-    TableView groupView = view.replaceEntries(rollup.schema(), Stream.concat(coverage.partials.stream(), coverage.groupDeletes.stream()).toList());
- TableView rowView = view;
- if (!coverage.touchedGroups.isEmpty()) {
-  groupView = groupView.withExclusion(new TouchedGroups(context, coverage.touchedGroups, /* keepsMatches= */ false));
-  rowView = view.withExclusion(new TouchedGroups(context, coverage.touchedGroups, /* keepsMatches= */ true));
- }
- Scan groups = new LiveRowScan(context, groupView,
+    TableView groupView =
+        view.replaceEntries(
+            rollup.schema(),
+            Stream.concat(coverage.partials.stream(), coverage.groupDeletes.stream()).toList());
+    TableView rowView = view;
+    if (!coverage.touchedGroups.isEmpty()) {
+      groupView =
+          groupView.withExclusion(
+              new TouchedGroups(context, coverage.touchedGroups, /* keepsMatches= */ false));
+      rowView =
+          view.withExclusion(
+              new TouchedGroups(context, coverage.touchedGroups, /* keepsMatches= */ true));
+    }
+    Scan groups =
+        new LiveRowScan(
+            context,
+            groupView,
             new ScanRequest(request.table(), rollup.columns(), rollup.filter(), null, null),
             new AtomicReference<@Nullable Filter>());
- Scan rows = new LiveRowScan(context, rowView, request, new IndexNode(List.of(), coverage.rawFiles), uncountedFilter);
-return Optional.of(
+    Scan rows =
+        new LiveRowScan(
+            context,
+            rowView,
+            request,
+            new IndexNode(List.of(), coverage.rawFiles),
+            uncountedFilter);
+    return Optional.of(
         new RollupSplit(groups, rows, coverage.partials.size(), coverage.rawFiles.size()));
   }
 
@@ -390,23 +406,29 @@ return Optional.of(
               split.hasExactRowCount()
                   && queue.getFilter().mustMatch(split)
                   && deletions.hasNoPendingChanges(split);
- OptionalLong rowCount = isProven ? countStoredLiveRows(split) : OptionalLong.empty();
- rowCount.ifPresent(provenCount::addAndGet);
- return rowCount.isPresent();
+          OptionalLong rowCount = isProven ? countStoredLiveRows(split) : OptionalLong.empty();
+          rowCount.ifPresent(provenCount::addAndGet);
+          return rowCount.isPresent();
         });
     return reader.countRows() + provenCount.get();
   }
 
   /** Returns the rows outside the stored vectors, if the metadata has their number. */
-private static OptionalLong countStoredLiveRows(Split split) {
- return switch (split) {
-  case Subtree subtree -> OptionalLong.of(subtree.getRowCount() - subtree.summary().deletions().rowCount());
-  case ScanEntry entry -> OptionalLong.of(entry.getRowCount() - entry.getFile().getDeletedRowCount());
-  case SegmentSplit(ScanEntry entry, Segment segment) -> entry.getFile().hasDeletionVector() ? OptionalLong.empty() : OptionalLong.of(segment.getRowCount());
- };
-}
+  private static OptionalLong countStoredLiveRows(Split split) {
+    return switch (split) {
+      case Subtree subtree ->
+          OptionalLong.of(subtree.getRowCount() - subtree.summary().deletions().rowCount());
+      case ScanEntry entry ->
+          OptionalLong.of(entry.getRowCount() - entry.getFile().getDeletedRowCount());
+      case SegmentSplit(ScanEntry entry, Segment segment) ->
+          entry.getFile().hasDeletionVector()
+              ? OptionalLong.empty()
+              : OptionalLong.of(segment.getRowCount());
+    };
+  }
 
-@Override public List<ParquetSplit> extractParquetSplits(
+  @Override
+  public List<ParquetSplit> extractParquetSplits(
       Supplier<Path> paths, long maxBytes, RecentCopies recentCopies) {
     RowGroupWriter writer = new RowGroupWriter(context, queue.listUsedColumns(), recentCopies);
     List<ParquetSplit> extracted = new ArrayList<>();

@@ -1,11 +1,9 @@
 package dev.lockstep.scan.table;
 
-import dev.lockstep.format.filter.RowPredicate;
-import dev.lockstep.format.filter.Filter;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.table.PartialAggregate;
 import dev.lockstep.scan.RollupRequest;
 import dev.lockstep.scan.cache.CacheSlot;
@@ -13,15 +11,18 @@ import dev.lockstep.scan.file.FileHandle;
 import dev.lockstep.scan.filter.CompiledFilter;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
 /**
  * Decides for each file of a scan whether its partial aggregates can stand for its live rows. They
  * can if no later entry may remove one of its rows, except for predicates that remove whole groups.
- * Another predicate on a grouped column costs only the groups that it may touch, whose rows are read.
+ * Another predicate on a grouped column costs only the groups that it may touch, whose rows are
+ * read.
  */
 final class RollupCoverage {
   /** Entries like those of the covered files, but with the partial aggregates as their rows. */
@@ -36,22 +37,22 @@ final class RollupCoverage {
   final List<ScanEntry> cacheableFiles = new ArrayList<>();
 
   /** By entry id, the groups for which a file among {@link #partials} is also a raw file. */
-final Map<Long, CompiledFilter> touchedGroups = new HashMap<>();
+  final Map<Long, CompiledFilter> touchedGroups = new HashMap<>();
 
-/** The same deletes overlap most files. */
-private final Map<List<ScanEntry>, Optional<CompiledFilter>> filtersByDeletes = new HashMap<>();
+  /** The same deletes overlap most files. */
+  private final Map<List<ScanEntry>, Optional<CompiledFilter>> filtersByDeletes = new HashMap<>();
 
-private final TableView view;
-private final RollupRequest rollup;
+  private final TableView view;
+  private final RollupRequest rollup;
   private final DeletionVectors deletions;
-private final CompiledFilter filter;
+  private final CompiledFilter filter;
 
   RollupCoverage(
       TableView view, DeletionVectors deletions, CompiledFilter filter, RollupRequest rollup) {
     this.view = view;
-this.rollup = rollup;
+    this.rollup = rollup;
     this.deletions = deletions;
-this.filter = filter;
+    this.filter = filter;
     view.visitEntries(
         filter::mayMatch,
         entry -> {
@@ -73,10 +74,10 @@ this.filter = filter;
       return false;
     }
     PartialAggregate partial = file.getFile().findPartial(rollup.rollupId()).orElseThrow();
-    return tryAddGroups( file, groups,
-        Collections2.filter(
-            listChanges(file),
-            change -> !partial.hasApplied(change.getEntry())));
+    return tryAddGroups(
+        file,
+        groups,
+        Collections2.filter(listChanges(file), change -> !partial.hasApplied(change.getEntry())));
   }
 
   private boolean tryAddCachedPartial(ScanEntry file) {
@@ -93,59 +94,67 @@ this.filter = filter;
     file.getHandle().touchSegments();
     return groups != null
         && groups.isPresent()
-        && tryAddGroups(file, file.replaceFile(groups.get(), file.getEntry().objectVersion()), changes);
+        && tryAddGroups(
+            file, file.replaceFile(groups.get(), file.getEntry().objectVersion()), changes);
   }
 
   /**
- * Omits the changes to rows that the statement does not read, such as another tenant's. Those to whole groups stay, because all statements share the memos of their effect.
- */
-private List<ScanEntry> listChanges(ScanEntry file) {
- List<ScanEntry> changes = deletions.listOverlappingChanges(file, file);
- changes.removeIf(change -> !removesWholeGroups(change) && !deletions.isRelevant(change, filter));
- return changes;
-}
-
-private boolean removesWholeGroups(ScanEntry change) {
- return PartialAggregate.removesWholeGroups(change.getEntry(), rollup.groupedColumnIds());
-}
-
-private boolean tryAddGroups(ScanEntry file, ScanEntry groups, Collection<ScanEntry> changes) {
- List<ScanEntry> otherChanges = new ArrayList<>(changes);
- otherChanges.removeIf(this::removesWholeGroups);
- if (!otherChanges.isEmpty()) {
-  CompiledFilter touched = filtersByDeletes.computeIfAbsent(otherChanges, this::findTouchedGroups).orElse(null);
-  if (touched == null || touched.mustMatch(file)) {
-   return false;
+   * Omits the changes to rows that the statement does not read, such as another tenant's. Those to
+   * whole groups stay, because all statements share the memos of their effect.
+   */
+  private List<ScanEntry> listChanges(ScanEntry file) {
+    List<ScanEntry> changes = deletions.listOverlappingChanges(file, file);
+    changes.removeIf(
+        change -> !removesWholeGroups(change) && !deletions.isRelevant(change, filter));
+    return changes;
   }
-  touchedGroups.put(file.getEntry().id(), touched);
-  rawFiles.add(file);
- }
- partials.add(groups);
- changes.stream().filter(this::removesWholeGroups).forEach(groupDeletes::add);
- return true;
-}
 
-/** Returns a filter on the grouped columns that every row that {@code changes} remove satisfies. */
-private Optional<CompiledFilter> findTouchedGroups(List<ScanEntry> changes) {
- List<Filter> filters = new ArrayList<>();
- for (ScanEntry change : changes) {
-  if (change.hasFile() || !change.isMergeablePredicate()) {
-   return Optional.empty();
+  private boolean removesWholeGroups(ScanEntry change) {
+    return PartialAggregate.removesWholeGroups(change.getEntry(), rollup.groupedColumnIds());
   }
-  RowPredicate predicate = change.getPredicate();
-  Filter groups = predicate.filter().restrictTo(rollup.groupedColumnIds());
-  // The encoded values of a predicate have the types from before a column was widened.
-  if (groups.isAll() || !Iterables.all(groups.getColumnIds(), id -> view.getSchema().getColumn(id).type().equals(predicate.columnTypes().get(id)))) {
-   return Optional.empty();
-  }
-  filters.add(groups);
- }
- return Optional.of(view.compileFilter(Filter.or(filters)));
-}
 
-private boolean removesOnlyWholeGroups(Collection<ScanEntry> changes) {
-    return Iterables.all(
-        changes,
-        this::removesWholeGroups);
+  private boolean tryAddGroups(ScanEntry file, ScanEntry groups, Collection<ScanEntry> changes) {
+    List<ScanEntry> otherChanges = new ArrayList<>(changes);
+    otherChanges.removeIf(this::removesWholeGroups);
+    if (!otherChanges.isEmpty()) {
+      CompiledFilter touched =
+          filtersByDeletes.computeIfAbsent(otherChanges, this::findTouchedGroups).orElse(null);
+      if (touched == null || touched.mustMatch(file)) {
+        return false;
+      }
+      touchedGroups.put(file.getEntry().id(), touched);
+      rawFiles.add(file);
+    }
+    partials.add(groups);
+    changes.stream().filter(this::removesWholeGroups).forEach(groupDeletes::add);
+    return true;
+  }
+
+  /**
+   * Returns a filter on the grouped columns that every row that {@code changes} remove satisfies.
+   */
+  private Optional<CompiledFilter> findTouchedGroups(List<ScanEntry> changes) {
+    List<Filter> filters = new ArrayList<>();
+    for (ScanEntry change : changes) {
+      if (change.hasFile() || !change.isMergeablePredicate()) {
+        return Optional.empty();
+      }
+      RowPredicate predicate = change.getPredicate();
+      Filter groups = predicate.filter().restrictTo(rollup.groupedColumnIds());
+      // The encoded values of a predicate have the types from before a column was widened.
+      if (groups.isAll()
+          || !Iterables.all(
+              groups.getColumnIds(),
+              id ->
+                  view.getSchema().getColumn(id).type().equals(predicate.columnTypes().get(id)))) {
+        return Optional.empty();
+      }
+      filters.add(groups);
+    }
+    return Optional.of(view.compileFilter(Filter.or(filters)));
+  }
+
+  private boolean removesOnlyWholeGroups(Collection<ScanEntry> changes) {
+    return Iterables.all(changes, this::removesWholeGroups);
   }
 }

@@ -94,7 +94,10 @@ public final class ScanEntry implements Split {
                 entry.id(),
                 entry.sequence(),
                 entry.position(),
-                objectVersion, new EntryContent.Rows(other.getFile()), entry.epochSecond(), entry.writeSequence()));
+                objectVersion,
+                new EntryContent.Rows(other.getFile()),
+                entry.epochSecond(),
+                entry.writeSequence()));
     replacement.handle = other;
     return replacement;
   }
@@ -111,12 +114,12 @@ public final class ScanEntry implements Split {
   }
 
   /** Returns whether the predicate is a filter that is short enough to compile again. */
-boolean isMergeablePredicate() {
- var _ = getDeleteFilter();
- return deleteFilter != null && getPredicate().hasExactFilter();
-}
+  boolean isMergeablePredicate() {
+    var _ = getDeleteFilter();
+    return deleteFilter != null && getPredicate().hasExactFilter();
+  }
 
-CompiledFilter getDeleteFilter() {
+  CompiledFilter getDeleteFilter() {
     CompiledFilter filter = deleteFilter;
     if (filter != null) {
       return filter;

@@ -15,7 +15,8 @@ import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
 
 /**
- * Reads stored deletion vectors. All versions of a table share the segments of a file, so the vector always comes from the entry, and is cached by its own location. Thread-safe.
+ * Reads stored deletion vectors. All versions of a table share the segments of a file, so the
+ * vector always comes from the entry, and is cached by its own location. Thread-safe.
  */
 final class StoredVectors {
   private final SlotMap<FileLocation, ImmutableRoaringBitmap> positionsByLocation;
@@ -50,7 +51,8 @@ final class StoredVectors {
     return rows;
   }
 
-  private ImmutableRoaringBitmap loadPositions(ScanContext context, ScanEntry entry, DeletionVector vector) {
+  private ImmutableRoaringBitmap loadPositions(
+      ScanContext context, ScanEntry entry, DeletionVector vector) {
     CacheSlot<ImmutableRoaringBitmap> slot = positionsByLocation.getSlot(vector.location());
     ImmutableRoaringBitmap positions = slot.get();
     if (positions == null) {

@@ -80,7 +80,8 @@ public final class TableView {
     return new TableView(index, table, otherSchema, new IndexNode(List.of(), entries));
   }
 
-  TableView withExclusion(RowExclusion newExclusion) { return new TableView(this, table, newExclusion);
+  TableView withExclusion(RowExclusion newExclusion) {
+    return new TableView(this, table, newExclusion);
   }
 
   @Nullable RowExclusion findExclusion() {
@@ -107,7 +108,7 @@ public final class TableView {
   /** Returns false only if no row is deleted other than by a stored vector. */
   public boolean mayHaveDeletedRows() {
     // The files that are scanned in an empty view share an entry id, and so must get no memos.
- return hasDeletes || (!primaryKey.isEmpty() && !root.isEmpty());
+    return hasDeletes || (!primaryKey.isEmpty() && !root.isEmpty());
   }
 
   FileStore getStore() {
@@ -115,15 +116,17 @@ public final class TableView {
   }
 
   /** Returns true only if scans omit every row of {@code split}. */
-boolean excludesAllRows(Split split) {
- return exclusion != null && split instanceof SegmentSplit(ScanEntry entry, Segment segment) && exclusion.excludesAllRows(entry, segment);
-}
+  boolean excludesAllRows(Split split) {
+    return exclusion != null
+        && split instanceof SegmentSplit(ScanEntry entry, Segment segment)
+        && exclusion.excludesAllRows(entry, segment);
+  }
 
-StoredVectors getStoredVectors() {
-return index.getStoredVectors();
-}
+  StoredVectors getStoredVectors() {
+    return index.getStoredVectors();
+  }
 
-IndexNode getRoot() {
+  IndexNode getRoot() {
     return root;
   }
 

@@ -9,12 +9,15 @@ import dev.lockstep.scan.filter.RowMatcher;
 import java.util.Map;
 
 /**
- * Divides a file between its partial aggregates and its rows, which stand for the groups that a pending delete may touch.
+ * Divides a file between its partial aggregates and its rows, which stand for the groups that a
+ * pending delete may touch.
  *
  * @param filtersByEntryId selects these groups, by the columns that they share with their rows
  * @param keepsMatches true for the scan of the rows, and false for that of the partial aggregates
  */
-record TouchedGroups(ScanContext context, Map<Long, CompiledFilter> filtersByEntryId, boolean keepsMatches) implements RowExclusion {
+record TouchedGroups(
+    ScanContext context, Map<Long, CompiledFilter> filtersByEntryId, boolean keepsMatches)
+    implements RowExclusion {
   @Override
   public RowSet addExcludedRows(ScanEntry entry, Segment segment, RowSet deletedRows) {
     CompiledFilter filter = filtersByEntryId.get(entry.getEntry().id());

@@ -260,11 +260,12 @@ final class RollupModelTest {
     for (int count = 1 + random.nextInt(6); count > 0; count--) {
       Snapshot snapshot = warehouse.getSnapshot(warehouse.getLatestVersion());
       compactor.compactTables(snapshot, List.of(snapshot.getTable(EVENTS)), agedVersion);
-      DatasetCompactor major = random.nextBoolean() ? warehouse.createErasingCompactor(MAX_OUTPUT_BYTES) : compactor;
-snapshot = warehouse.getSnapshot(warehouse.getLatestVersion());
+      DatasetCompactor major =
+          random.nextBoolean() ? warehouse.createErasingCompactor(MAX_OUTPUT_BYTES) : compactor;
+      snapshot = warehouse.getSnapshot(warehouse.getLatestVersion());
       // A delete that is not aged leaves its files in place, to be aggregated again.
       major.compactLargeFiles(snapshot, snapshot.getTable(EVENTS), agedVersion, () -> {});
-assertThat(major.listFailingTableIds()).isEmpty();
+      assertThat(major.listFailingTableIds()).isEmpty();
     }
   }
 

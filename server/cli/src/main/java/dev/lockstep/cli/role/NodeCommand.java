@@ -1,6 +1,5 @@
 package dev.lockstep.cli.role;
 
-import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -18,6 +17,7 @@ import dev.lockstep.commit.warehouse.VersionMarker;
 import dev.lockstep.common.TlsFiles;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.iceberg.IcebergApi;
+import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import dev.lockstep.postgres.PostgresServer;
 import dev.lockstep.postgres.SyntheticSessions;
 import dev.lockstep.server.Backends;
@@ -152,9 +152,12 @@ public final class NodeCommand implements Callable<Integer> {
       description = "Queries that take this long are logged.")
   private Duration slowQueryThreshold;
 
-@Option(names = "--compacted-file-size", converter = ByteSizeConverter.class,
- description = "The size up to which compaction merges files. Give all nodes the same. Default: 64MiB.")
-private long compactedFileBytes = DatasetCompactor.DEFAULT_MAX_OUTPUT_BYTES;
+  @Option(
+      names = "--compacted-file-size",
+      converter = ByteSizeConverter.class,
+      description =
+          "The size up to which compaction merges files. Give all nodes the same. Default: 64MiB.")
+  private long compactedFileBytes = DatasetCompactor.DEFAULT_MAX_OUTPUT_BYTES;
 
   @Option(
       names = "--disable",

@@ -1,11 +1,11 @@
 package dev.lockstep.iceberg.export;
 
-import dev.lockstep.format.table.DeletionVector;
 import static java.util.stream.Collectors.toSet;
 
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.DeletionVector;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.ImportIds;
@@ -20,12 +20,15 @@ import java.util.Set;
  *
  * @param referencedFiles whole objects in which every row is live
  * @param changedFiles whole objects that readers can use, but of which rows may be deleted
- * @param imports imported files of which no later entry removes a row. Readers get a rewrite, because they
- *     verify no checksums and decode foreign files differently.
+ * @param imports imported files of which no later entry removes a row. Readers get a rewrite,
+ *     because they verify no checksums and decode foreign files differently.
  * @param rewrites the other entries with rows, in groups that each become one file
  */
 record ExportPlan(
-    List<DataFile> referencedFiles, List<FileEntry> changedFiles, List<FileEntry> imports, List<List<FileEntry>> rewrites) {
+    List<DataFile> referencedFiles,
+    List<FileEntry> changedFiles,
+    List<FileEntry> imports,
+    List<List<FileEntry>> rewrites) {
   /** One rewrite takes at most this many input bytes, unless it has a single input. */
   static final long MAX_REWRITE_BYTES = 64 << 20;
 
@@ -34,7 +37,7 @@ record ExportPlan(
   ExportPlan {
     referencedFiles = List.copyOf(referencedFiles);
     changedFiles = List.copyOf(changedFiles);
-imports = List.copyOf(imports);
+    imports = List.copyOf(imports);
     rewrites = List.copyOf(rewrites);
   }
 
@@ -48,20 +51,21 @@ imports = List.copyOf(imports);
         entries.stream()
             .filter(entry -> !entry.isDelete() && getFile(entry).rowCount() > 0)
             .toList();
-    List<FileEntry> usableEntries = dataEntries.stream()
-                .filter(entry -> !misreadEntryIds.contains(entry.id()))
-                .filter(entry -> !MergeRule.isConditional(schema, entry))
-
-                .filter(
-                    entry ->
-                        getFile(entry).location().isImported()
-                            || isReadableInPlace(schema, getFile(entry)))
-                .toList();
-Set<Long> usableIds = usableEntries.stream().map(FileEntry::id).collect(toSet());
-BoundsTree candidates = new BoundsTree(usableEntries, schema.primaryKey());
+    List<FileEntry> usableEntries =
+        dataEntries.stream()
+            .filter(entry -> !misreadEntryIds.contains(entry.id()))
+            .filter(entry -> !MergeRule.isConditional(schema, entry))
+            .filter(
+                entry ->
+                    getFile(entry).location().isImported()
+                        || isReadableInPlace(schema, getFile(entry)))
+            .toList();
+    Set<Long> usableIds = usableEntries.stream().map(FileEntry::id).collect(toSet());
+    BoundsTree candidates = new BoundsTree(usableEntries, schema.primaryKey());
     for (FileEntry entry : entries) {
       findRemovedRows(schema, entry)
-          .ifPresent(filter -> candidates.removeOlderEntries(entry.writeSequence(), filter::mayMatch));
+          .ifPresent(
+              filter -> candidates.removeOlderEntries(entry.writeSequence(), filter::mayMatch));
     }
     Set<Long> unchangedIds =
         candidates.streamRemainingEntries().map(FileEntry::id).collect(toSet());
@@ -69,23 +73,24 @@ BoundsTree candidates = new BoundsTree(usableEntries, schema.primaryKey());
     List<FileEntry> imports = new ArrayList<>();
     List<FileEntry> inputs = new ArrayList<>();
     List<FileEntry> changedFiles = new ArrayList<>();
- for (FileEntry entry : dataEntries) {
-  DataFile file = getFile(entry);
-  boolean isUnchanged = unchangedIds.contains(entry.id());
-  if (file.location().isImported()) {
-   (isUnchanged ? imports : inputs).add(entry);
-  } else if (isUnchanged && !file.hasDeletionVector()) {
-   referencedFiles.add(file);
-  } else if (usableIds.contains(entry.id()) && file.rowCount() <= DeletionVector.MAX_FILE_ROW_COUNT) {
-   changedFiles.add(entry);
-  } else {
-   inputs.add(entry);
+    for (FileEntry entry : dataEntries) {
+      DataFile file = getFile(entry);
+      boolean isUnchanged = unchangedIds.contains(entry.id());
+      if (file.location().isImported()) {
+        (isUnchanged ? imports : inputs).add(entry);
+      } else if (isUnchanged && !file.hasDeletionVector()) {
+        referencedFiles.add(file);
+      } else if (usableIds.contains(entry.id())
+          && file.rowCount() <= DeletionVector.MAX_FILE_ROW_COUNT) {
+        changedFiles.add(entry);
+      } else {
+        inputs.add(entry);
+      }
+    }
+    return new ExportPlan(referencedFiles, changedFiles, imports, groupInputs(inputs));
   }
- }
- return new ExportPlan(referencedFiles, changedFiles, imports, groupInputs(inputs));
-}
 
-private static boolean isReadableInPlace(TableSchema schema, DataFile file) {
+  private static boolean isReadableInPlace(TableSchema schema, DataFile file) {
     return !file.location().isPacked()
         && file.listUncheckedColumnIds().isEmpty()
         && !hasConvertedColumn(schema, file)

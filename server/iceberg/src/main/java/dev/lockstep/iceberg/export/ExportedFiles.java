@@ -26,7 +26,8 @@ import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 
 /**
- * Tells which objects a reader of an export may fetch. The manifests list no packs, which datasets share. Blocking and thread-safe.
+ * Tells which objects a reader of an export may fetch. The manifests list no packs, which datasets
+ * share. Blocking and thread-safe.
  */
 public final class ExportedFiles {
   private static final long MAX_CACHED_BYTES = 64 << 20;

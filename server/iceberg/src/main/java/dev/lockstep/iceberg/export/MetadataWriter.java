@@ -1,8 +1,5 @@
 package dev.lockstep.iceberg.export;
 
-import org.apache.iceberg.SnapshotUpdate;
-import org.apache.iceberg.RowDelta;
-import org.apache.iceberg.DeleteFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.MoreExecutors;
@@ -18,8 +15,11 @@ import java.util.UUID;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.RowDelta;
+import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -43,19 +43,19 @@ final class MetadataWriter {
   String writeManifests(List<DataFile> files, List<DeleteFile> deleteFiles) {
     BufferedTableOperations operations = new BufferedTableOperations(createEmptyTable());
     BaseTable table = new BaseTable(operations, prefix.getDirectory(), _ -> {});
- if (deleteFiles.isEmpty()) {
-  AppendFiles append = table.newFastAppend();
-  files.forEach(file -> append.appendFile(convertFile(file)));
-  commitUpdate(append);
- } else {
-  // A position delete applies to the data files of its own commit.
-  RowDelta delta = table.newRowDelta();
-  files.forEach(file -> delta.addRows(convertFile(file)));
-  deleteFiles.forEach(delta::addDeletes);
-  commitUpdate(delta);
- }
+    if (deleteFiles.isEmpty()) {
+      AppendFiles append = table.newFastAppend();
+      files.forEach(file -> append.appendFile(convertFile(file)));
+      commitUpdate(append);
+    } else {
+      // A position delete applies to the data files of its own commit.
+      RowDelta delta = table.newRowDelta();
+      files.forEach(file -> delta.addRows(convertFile(file)));
+      deleteFiles.forEach(delta::addDeletes);
+      commitUpdate(delta);
+    }
 
-Futures.mapConcurrently(
+    Futures.mapConcurrently(
         operations.getFilesByName().entrySet(),
         file -> {
           store.putIfAbsent(prefix.getKey(file.getKey()), file.getValue());
@@ -66,13 +66,13 @@ Futures.mapConcurrently(
   }
 
   // Iceberg's own thread pool stops at SIGTERM, before the node has finished its requests.
-private static void commitUpdate(SnapshotUpdate<?> update) {
- update.scanManifestsWith(MoreExecutors.newDirectExecutorService());
- update.writeManifestsWith(MoreExecutors.newDirectExecutorService(), 1);
- update.commit();
-}
+  private static void commitUpdate(SnapshotUpdate<?> update) {
+    update.scanManifestsWith(MoreExecutors.newDirectExecutorService());
+    update.writeManifestsWith(MoreExecutors.newDirectExecutorService(), 1);
+    update.commit();
+  }
 
-// TableMetadata.newTableMetadata would renumber the fields, which must keep their column ids.
+  // TableMetadata.newTableMetadata would renumber the fields, which must keep their column ids.
   private TableMetadata createEmptyTable() {
     String tableIdentity = store.getLocation().toString() + prefix.tableId();
     return TableMetadata.buildFromEmpty(FORMAT_VERSION)

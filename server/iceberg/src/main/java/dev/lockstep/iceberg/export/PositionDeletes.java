@@ -37,27 +37,33 @@ import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Writes a position delete file for each data file with deleted rows, so that an export need not copy it. Blocking and thread-safe.
+ * Writes a position delete file for each data file with deleted rows, so that an export need not
+ * copy it. Blocking and thread-safe.
  */
-record PositionDeletes(ObjectStore store, QueryEngine engine, ExportPrefix prefix, Snapshot snapshot, Table table) {
+record PositionDeletes(
+    ObjectStore store, QueryEngine engine, ExportPrefix prefix, Snapshot snapshot, Table table) {
   /** They share one session, and are fetched together. */
   static final int MAX_FILES_PER_CALL = 8;
 
-  private static final Column POSITION = new Column(1, "pos", ColumnType.of(TypeKind.BIGINT), false);
+  private static final Column POSITION =
+      new Column(1, "pos", ColumnType.of(TypeKind.BIGINT), false);
 
   /** {@code deletes} is null if every row of {@code file} is live. */
   record ExportedFile(DataFile file, @Nullable DeleteFile deletes) {}
 
   /** Returns the files of those {@code entries} that have a live row. */
   List<ExportedFile> exportFiles(List<FileEntry> entries) {
-    try (InternalSession session = engine.openSession(QueryContext.of(snapshot, AccessPolicy.ALLOW_ALL))) {
+    try (InternalSession session =
+        engine.openSession(QueryContext.of(snapshot, AccessPolicy.ALLOW_ALL))) {
       List<RoaringBitmap> positionsByFile = session.findDeletedPositions(table, entries);
       List<ExportedFile> files = new ArrayList<>();
       for (int index = 0; index < entries.size(); index++) {
         DataFile file = entries.get(index).content().findFile().orElseThrow();
         RoaringBitmap positions = positionsByFile.get(index);
         if (positions.getLongCardinality() < file.rowCount()) {
-          files.add(new ExportedFile(file, positions.isEmpty() ? null : writeDeleteFile(session, file, positions)));
+          files.add(
+              new ExportedFile(
+                  file, positions.isEmpty() ? null : writeDeleteFile(session, file, positions)));
         }
       }
       return files;
@@ -66,26 +72,42 @@ record PositionDeletes(ObjectStore store, QueryEngine engine, ExportPrefix prefi
     }
   }
 
-  private DeleteFile writeDeleteFile(InternalSession session, DataFile file, RoaringBitmap positions) throws IOException {
+  private DeleteFile writeDeleteFile(
+      InternalSession session, DataFile file, RoaringBitmap positions) throws IOException {
     String dataPath = store.getLocation().toAbsoluteKey(file.location().objectKey());
     Path input = Files.write(session.createTemporaryPath(), encodePositions(positions));
     Path output = session.createTemporaryPath();
     // PyIceberg finds the two columns by name, and the encoder names them by their ids.
     session.execute(
         "COPY (SELECT %s AS file_path, %s AS pos FROM read_parquet(%s, hive_partitioning = false) ORDER BY pos) TO %s (FORMAT parquet, USE_TMP_FILE false, COMPRESSION zstd, FIELD_IDS {file_path: %d, pos: %d})"
-            .formatted(SqlLiterals.quote(dataPath), POSITION.getPhysicalName(), SqlLiterals.quote(input.toString()), SqlLiterals.quote(output.toString()),
-                MetadataColumns.DELETE_FILE_PATH.fieldId(), MetadataColumns.DELETE_FILE_POS.fieldId()));
+            .formatted(
+                SqlLiterals.quote(dataPath),
+                POSITION.getPhysicalName(),
+                SqlLiterals.quote(input.toString()),
+                SqlLiterals.quote(output.toString()),
+                MetadataColumns.DELETE_FILE_PATH.fieldId(),
+                MetadataColumns.DELETE_FILE_POS.fieldId()));
     String key = prefix.getKey(UUID.randomUUID() + "-deletes.parquet");
     store.putFileIfAbsent(key, output);
 
     // Equal bounds tell the readers that no other data file needs this one.
-    Map<Integer, ByteBuffer> bounds = Map.of(MetadataColumns.DELETE_FILE_PATH.fieldId(), ByteBuffer.wrap(dataPath.getBytes(UTF_8)));
+    Map<Integer, ByteBuffer> bounds =
+        Map.of(
+            MetadataColumns.DELETE_FILE_PATH.fieldId(), ByteBuffer.wrap(dataPath.getBytes(UTF_8)));
     return FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned())
         .ofPositionDeletes()
         .withPath(store.getLocation().toAbsoluteKey(key))
         .withFormat(FileFormat.PARQUET)
         .withFileSizeInBytes(Files.size(output))
-        .withMetrics(new Metrics(positions.getLongCardinality(), /* columnSizes= */ null, /* valueCounts= */ null, /* nullValueCounts= */ null, /* nanValueCounts= */ null, bounds, bounds))
+        .withMetrics(
+            new Metrics(
+                positions.getLongCardinality(),
+                /* columnSizes= */ null,
+                /* valueCounts= */ null,
+                /* nullValueCounts= */ null,
+                /* nanValueCounts= */ null,
+                bounds,
+                bounds))
         .build();
   }
 
@@ -93,7 +115,11 @@ record PositionDeletes(ObjectStore store, QueryEngine engine, ExportPrefix prefi
     ParquetEncoder encoder = new ParquetEncoder(List.of(POSITION));
     PeekableIntIterator iterator = positions.getIntIterator();
     while (iterator.hasNext()) {
-      int rowCount = (int) Math.min(ParquetEncoder.MAX_ROW_GROUP_ROW_COUNT, positions.getLongCardinality() - encoder.getRowCount());
+      int rowCount =
+          (int)
+              Math.min(
+                  ParquetEncoder.MAX_ROW_GROUP_ROW_COUNT,
+                  positions.getLongCardinality() - encoder.getRowCount());
       encoder.writeRowGroup(
           rowCount,
           (values, _) -> {

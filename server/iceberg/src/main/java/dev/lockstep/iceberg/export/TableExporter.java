@@ -1,11 +1,10 @@
 package dev.lockstep.iceberg.export;
 
-import com.google.common.collect.Iterables;
-import org.apache.iceberg.DeleteFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.lockstep.common.Futures;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.apache.iceberg.DeleteFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,7 +75,7 @@ public final class TableExporter {
     try {
       metadata = store.getObject(key);
     } catch (ObjectNotFoundException _) {
-      
+
       metadata = publishMetadata(key, writeFiles(prefix, snapshot, table));
     }
     return new TableExport(store.getLocation().toAbsoluteKey(key), new String(metadata, UTF_8));
@@ -99,26 +99,34 @@ public final class TableExporter {
             table.getSchema(), entries, fileChecker.findMisreadEntries(table.getSchema(), entries));
     List<DataFile> files = new ArrayList<>(plan.referencedFiles());
     List<DeleteFile> deleteFiles = new ArrayList<>();
- for (PositionDeletes.ExportedFile changed : Iterables.concat(mapInBatches(
-   Lists.partition(plan.changedFiles(), PositionDeletes.MAX_FILES_PER_CALL), Materializer.MAX_CONCURRENT_REWRITES,
-   new PositionDeletes(store, engine, prefix, snapshot, table)::exportFiles))) {
-  files.add(changed.file());
-  Optional.ofNullable(changed.deletes()).ifPresent(deleteFiles::add);
- }
- int referencedCount = files.size();
- files.addAll(copyImports(snapshot, table, plan.imports()));
+    for (PositionDeletes.ExportedFile changed :
+        Iterables.concat(
+            mapInBatches(
+                Lists.partition(plan.changedFiles(), PositionDeletes.MAX_FILES_PER_CALL),
+                Materializer.MAX_CONCURRENT_REWRITES,
+                new PositionDeletes(store, engine, prefix, snapshot, table)::exportFiles))) {
+      files.add(changed.file());
+      Optional.ofNullable(changed.deletes()).ifPresent(deleteFiles::add);
+    }
+    int referencedCount = files.size();
+    files.addAll(copyImports(snapshot, table, plan.imports()));
     mapInBatches(
             plan.rewrites(),
             Materializer.MAX_CONCURRENT_REWRITES,
             inputs -> materializer.writeLiveRows(prefix, snapshot, table, inputs))
         .forEach(file -> file.ifPresent(files::add));
     byte[] metadata =
-        new MetadataWriter(store, prefix, table.getSchema()).writeManifests(files, deleteFiles).getBytes(UTF_8);
+        new MetadataWriter(store, prefix, table.getSchema())
+            .writeManifests(files, deleteFiles)
+            .getBytes(UTF_8);
     LOG.info(
         "exported: table_id={} version={} referenced_files={} delete_files={} import_copies={} written_files={}",
         prefix.tableId(),
         prefix.version(),
-        referencedCount, deleteFiles.size(), plan.imports().size(), files.size() - referencedCount - plan.imports().size());
+        referencedCount,
+        deleteFiles.size(),
+        plan.imports().size(),
+        files.size() - referencedCount - plan.imports().size());
     return metadata;
   }
 

@@ -99,7 +99,10 @@ public final class ComponentMetrics {
         "compacted_entries",
         "File entries that compaction replaced",
         source.compactedEntryCount::sum);
-metrics.addCounter("deletion_vectors", "Deletion vectors that compaction wrote", source.deletionVectorCount::sum);
+    metrics.addCounter(
+        "deletion_vectors",
+        "Deletion vectors that compaction wrote",
+        source.deletionVectorCount::sum);
     metrics.addCounter(
         "compaction.written.bytes",
         "Bytes that compaction wrote",

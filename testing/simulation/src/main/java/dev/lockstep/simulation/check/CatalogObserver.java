@@ -1,6 +1,5 @@
 package dev.lockstep.simulation.check;
 
-import dev.lockstep.format.table.DeletionVector;
 import static java.util.stream.Collectors.toSet;
 
 import dev.lockstep.catalog.Catalog;
@@ -20,6 +19,7 @@ import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.root.VersionIndex;
+import dev.lockstep.format.table.DeletionVector;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.TableManifest;
@@ -47,7 +47,7 @@ public final class CatalogObserver {
   private final Map<FileLocation, List<Row>> rowsByFile = new HashMap<>();
   private final Set<NodeRef> entryGroups = new HashSet<>();
   private final Set<NodeRef> fileIndexes = new HashSet<>();
-private final Set<FileLocation> deletionVectors = new HashSet<>();
+  private final Set<FileLocation> deletionVectors = new HashSet<>();
   private final NodeReader reader = refs -> refs.stream().map(this::readNode).toList();
 
   private long observedTransactionCount;
@@ -89,7 +89,12 @@ private final Set<FileLocation> deletionVectors = new HashSet<>();
   /** Returns how many groups of entries and roots of file indexes have been published. */
   public Map<String, Long> countManifestNodes() {
     return Map.of(
-        "entry_groups", (long) entryGroups.size(), "file_indexes", (long) fileIndexes.size(), "deletion_vectors", (long) deletionVectors.size());
+        "entry_groups",
+        (long) entryGroups.size(),
+        "file_indexes",
+        (long) fileIndexes.size(),
+        "deletion_vectors",
+        (long) deletionVectors.size());
   }
 
   public void checkCatalog() {
@@ -178,11 +183,11 @@ private final Set<FileLocation> deletionVectors = new HashSet<>();
       for (FileEntry entry : Tables.listEntries(snapshot, tableIndex)) {
         FileLocation file = Tables.getLocation(entry);
         DeletionVector vector = entry.content().findFile().orElseThrow().deletionVector();
-objects.add(file.objectKey());
-if (vector != null) {
- objects.add(vector.location().objectKey());
- deletionVectors.add(vector.location());
-}
+        objects.add(file.objectKey());
+        if (vector != null) {
+          objects.add(vector.location().objectKey());
+          deletionVectors.add(vector.location());
+        }
         rows.addAll(rowsByFile.computeIfAbsent(file, _ -> Tables.readRows(store, List.of(entry))));
       }
       rowsByTable.add(rows);

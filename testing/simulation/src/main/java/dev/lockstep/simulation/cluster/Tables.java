@@ -1,9 +1,5 @@
 package dev.lockstep.simulation.cluster;
 
-import dev.lockstep.format.table.DeletionVector;
-import org.roaringbitmap.RoaringBitmap;
-import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -25,6 +21,7 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.DeletionVector;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
@@ -32,7 +29,10 @@ import dev.lockstep.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** The simulated tables. Their files hold lines of text in place of Parquet. */
 public final class Tables {
@@ -109,18 +109,22 @@ public final class Tables {
             computeBounds(rows)));
   }
 
-  /** Like {@link #addFile}, with a first row that only the result of {@link #markFirstRow} lacks. */
-public static EntryContent addFileWithDeletedRow(DataPack pack, List<Row> rows) {
- return addFile(pack, Stream.concat(Stream.of(rows.getLast()), rows.stream()).toList());
-}
+  /**
+   * Like {@link #addFile}, with a first row that only the result of {@link #markFirstRow} lacks.
+   */
+  public static EntryContent addFileWithDeletedRow(DataPack pack, List<Row> rows) {
+    return addFile(pack, Stream.concat(Stream.of(rows.getLast()), rows.stream()).toList());
+  }
 
-/** Gives {@code rows} a new deletion vector, which it adds to {@code pack}. */
-public static EntryContent markFirstRow(DataPack pack, EntryContent rows) {
- FileLocation location = pack.addFile(DeletionVector.encodePositions(RoaringBitmap.bitmapOf(0)));
- return rows.mapFiles(file -> file.toBuilder().setDeletionVector(new DeletionVector(location, 1, 0, 0, 0)).build());
-}
+  /** Gives {@code rows} a new deletion vector, which it adds to {@code pack}. */
+  public static EntryContent markFirstRow(DataPack pack, EntryContent rows) {
+    FileLocation location = pack.addFile(DeletionVector.encodePositions(RoaringBitmap.bitmapOf(0)));
+    return rows.mapFiles(
+        file ->
+            file.toBuilder().setDeletionVector(new DeletionVector(location, 1, 0, 0, 0)).build());
+  }
 
-public static List<FileEntry> listEntries(Snapshot snapshot, int tableIndex) {
+  public static List<FileEntry> listEntries(Snapshot snapshot, int tableIndex) {
     return snapshot.getTable(getTarget(tableIndex).name()).listEntries(Filter.all());
   }
 
@@ -132,15 +136,20 @@ public static List<FileEntry> listEntries(Snapshot snapshot, int tableIndex) {
     List<Row> rows = new ArrayList<>();
     for (FileEntry entry : entries) {
       DataFile file = entry.content().findFile().orElseThrow();
- DeletionVector vector = file.deletionVector();
- List<String> lines = new String(readFile(store, file.location()), UTF_8).lines().toList();
- IntPredicate isDeleted = vector == null ? _ -> false : DeletionVector.decodePositions(readFile(store, vector.location()))::contains;
- IntStream.range(0, lines.size()).filter(isDeleted.negate()).forEach(position -> rows.add(Row.parseLine(lines.get(position))));
-}
-return rows;
+      DeletionVector vector = file.deletionVector();
+      List<String> lines = new String(readFile(store, file.location()), UTF_8).lines().toList();
+      IntPredicate isDeleted =
+          vector == null
+              ? _ -> false
+              : DeletionVector.decodePositions(readFile(store, vector.location()))::contains;
+      IntStream.range(0, lines.size())
+          .filter(isDeleted.negate())
+          .forEach(position -> rows.add(Row.parseLine(lines.get(position))));
+    }
+    return rows;
   }
 
-private static byte[] readFile(ObjectStore store, FileLocation file) {
-return store.getRange(file.objectKey(), file.offset(), (int) file.length());
-}
+  private static byte[] readFile(ObjectStore store, FileLocation file) {
+    return store.getRange(file.objectKey(), file.offset(), (int) file.length());
+  }
 }

@@ -1,16 +1,15 @@
 package dev.lockstep.simulation.workload;
 
-import com.google.protobuf.ByteString;
-import dev.lockstep.format.table.EntryContent;
-import dev.lockstep.format.data.DataPack;
-import java.util.random.RandomGenerator;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.data.DataPack;
+import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceMetrics;
@@ -25,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
 
 /**
  * Runs the production checkpointer, collector and orphan scan on one node. Every node runs them, as
@@ -97,37 +97,55 @@ public final class Maintainer {
         return;
       }
       RandomGenerator random = node.scheduler().getRandom();
- List<FileEntry> marked = entries.stream().filter(entry -> entry.content().findFile().orElseThrow().hasDeletionVector()).toList();
- // A new vector for a kept file, which must outlive its previous vector.
- boolean keepsFiles = !marked.isEmpty() && random.nextBoolean();
- List<FileEntry> inputs = keepsFiles ? marked : entries;
- List<Row> rows = Tables.readRows(node.store(), inputs);
- try (Attempt attempt = node.getCommitter().openMaintenanceAttempt()) {
-  DataPack vectors = new DataPack(attempt.getStagingPrefix().generatePackKey(random));
-  ChangeSet changeSet = node.writeDataPack(attempt, pack -> {
-    List<EntryContent> outputs = keepsFiles
-      ? inputs.stream().map(input -> Tables.markFirstRow(vectors, input.content())).toList()
-      : addOutputs(pack, vectors, rows);
-    if (vectors.getSize() > 0) {
-     storeVectors(vectors);
+      List<FileEntry> marked =
+          entries.stream()
+              .filter(entry -> entry.content().findFile().orElseThrow().hasDeletionVector())
+              .toList();
+      // A new vector for a kept file, which must outlive its previous vector.
+      boolean keepsFiles = !marked.isEmpty() && random.nextBoolean();
+      List<FileEntry> inputs = keepsFiles ? marked : entries;
+      List<Row> rows = Tables.readRows(node.store(), inputs);
+      try (Attempt attempt = node.getCommitter().openMaintenanceAttempt()) {
+        DataPack vectors = new DataPack(attempt.getStagingPrefix().generatePackKey(random));
+        ChangeSet changeSet =
+            node.writeDataPack(
+                attempt,
+                pack -> {
+                  List<EntryContent> outputs =
+                      keepsFiles
+                          ? inputs.stream()
+                              .map(input -> Tables.markFirstRow(vectors, input.content()))
+                              .toList()
+                          : addOutputs(pack, vectors, rows);
+                  if (vectors.getSize() > 0) {
+                    storeVectors(vectors);
+                  }
+                  return ChangeSet.of(
+                      new Change.Compact(
+                          Tables.getTarget(tableIndex),
+                          lease.getSnapshot().getVersion(),
+                          Lists.transform(inputs, FileEntry::getKey),
+                          outputs));
+                });
+        context.submit(attempt, changeSet);
+      }
     }
-    return ChangeSet.of(new Change.Compact(Tables.getTarget(tableIndex), lease.getSnapshot().getVersion(), Lists.transform(inputs, FileEntry::getKey), outputs));
-  });
-  context.submit(attempt, changeSet);
- }
-}
-}
+  }
 
-private List<EntryContent> addOutputs(DataPack pack, DataPack vectors, List<Row> rows) {
- RandomGenerator random = node.scheduler().getRandom();
- // Many outputs fill groups and the file index, which the few commits of a run seldom do.
- List<List<Row>> outputs = random.nextInt(3) == 0 ? Lists.partition(rows, 1) : List.of(rows);
- return outputs.stream()
-  .map(output -> output.isEmpty() || random.nextBoolean() ? Tables.addFile(pack, output) : Tables.markFirstRow(vectors, Tables.addFileWithDeletedRow(pack, output)))
-  .toList();
-}
+  private List<EntryContent> addOutputs(DataPack pack, DataPack vectors, List<Row> rows) {
+    RandomGenerator random = node.scheduler().getRandom();
+    // Many outputs fill groups and the file index, which the few commits of a run seldom do.
+    List<List<Row>> outputs = random.nextInt(3) == 0 ? Lists.partition(rows, 1) : List.of(rows);
+    return outputs.stream()
+        .map(
+            output ->
+                output.isEmpty() || random.nextBoolean()
+                    ? Tables.addFile(pack, output)
+                    : Tables.markFirstRow(vectors, Tables.addFileWithDeletedRow(pack, output)))
+        .toList();
+  }
 
-private void storeVectors(DataPack vectors) {
- node.store().putIfAbsent(vectors.getObjectKey(), vectors.finish(ByteString.EMPTY));
-}
+  private void storeVectors(DataPack vectors) {
+    node.store().putIfAbsent(vectors.getObjectKey(), vectors.finish(ByteString.EMPTY));
+  }
 }
