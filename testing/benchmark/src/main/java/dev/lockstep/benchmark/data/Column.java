@@ -1,5 +1,7 @@
 package dev.lockstep.benchmark.data;
 
+import java.util.function.LongUnaryOperator;
+import java.util.function.LongToDoubleFunction;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.Collection;
@@ -13,12 +15,35 @@ import java.util.stream.Collectors;
  *     {@link ResultTable#NULL}
  */
 public record Column(String name, String sqlType, Row.Field field, LongFunction<Object> encoder) {
+  /** An encoder that also has the 64 bits of Arrow's form, which saves an object for each value. */
+  public record BinaryEncoder(LongUnaryOperator bitsEncoder, LongFunction<Object> bitsDecoder)
+      implements LongFunction<Object> {
+    @Override
+    public Object apply(long fieldValue) {
+      return bitsDecoder.apply(bitsEncoder.applyAsLong(fieldValue));
+    }
+  }
+
   public static Column ofBigint(String name, Row.Field field) {
-    return new Column(name, "BIGINT", field, value -> value);
+    return ofBigint(name, field, value -> value);
+  }
+
+  public static Column ofBigint(String name, Row.Field field, LongUnaryOperator encoder) {
+    return new Column(name, "BIGINT", field, new BinaryEncoder(encoder, bits -> bits));
+  }
+
+  public static Column ofDouble(String name, Row.Field field, LongToDoubleFunction encoder) {
+    return new Column(
+        name,
+        "DOUBLE",
+        field,
+        new BinaryEncoder(
+            value -> Double.doubleToRawLongBits(encoder.applyAsDouble(value)),
+            Double::longBitsToDouble));
   }
 
   public static Column ofTime(String name) {
-    return new Column(name, "TIMESTAMP", Row.Field.TIME, Timeline::toDateTime);
+    return new Column(name, "TIMESTAMP", Row.Field.TIME, new BinaryEncoder(time -> time, Timeline::toDateTime));
   }
 
   public Object getValue(Row row) {

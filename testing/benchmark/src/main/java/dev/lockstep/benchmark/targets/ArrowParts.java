@@ -1,5 +1,6 @@
 package dev.lockstep.benchmark.targets;
 
+import java.nio.ByteOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.benchmark.data.Column;
@@ -28,15 +29,29 @@ import org.apache.arrow.vector.ipc.ArrowStreamWriter;
 final class ArrowParts {
   private static final BufferAllocator ALLOCATOR = new RootAllocator();
 
+  /** Fits in the L2 cache, and fills whole bytes of a validity bitmap. */
+  private static final int BLOCK_ROW_COUNT = 1_024;
+
   private ArrowParts() {}
 
   static void writeRows(Operation operation, OutputStream output) {
+    List<Column> columns = operation.table().shape().columns();
+    List<Row> rows = operation.rows();
     List<FieldVector> vectors =
-        operation.table().shape().columns().stream()
-            .map(column -> createVector(column, operation.rows()))
-            .toList();
+        columns.stream().map(column -> createVector(column, rows.size())).toList();
     try (VectorSchemaRoot root = new VectorSchemaRoot(vectors);
         ArrowStreamWriter writer = new ArrowStreamWriter(root, null, output)) {
+      long[] bits = new long[Math.min(BLOCK_ROW_COUNT, rows.size())];
+      for (int start = 0; start < rows.size(); start += bits.length) {
+        Row[] block = new Row[Math.min(bits.length, rows.size() - start)];
+        for (int index = 0; index < block.length; index++) {
+          block[index] = rows.get(start + index);
+        }
+        for (int index = 0; index < columns.size(); index++) {
+          setValues(vectors.get(index), start, columns.get(index), block, bits);
+        }
+      }
+      root.setRowCount(rows.size());
       writer.writeBatch();
       writer.end();
     } catch (IOException e) {
@@ -44,7 +59,7 @@ final class ArrowParts {
     }
   }
 
-  private static FieldVector createVector(Column column, List<Row> rows) {
+  private static FieldVector createVector(Column column, int rowCount) {
     FieldVector vector =
         switch (column.sqlType().replace(" NOT NULL", "")) {
           case "BOOLEAN" -> new BitVector(column.name(), ALLOCATOR);
@@ -54,16 +69,33 @@ final class ArrowParts {
           case "TIMESTAMP" -> new TimeStampMicroVector(column.name(), ALLOCATOR);
           default -> new VarCharVector(column.name(), ALLOCATOR);
         };
-    vector.setInitialCapacity(rows.size());
+    vector.setInitialCapacity(rowCount);
     vector.allocateNew();
-    for (int index = 0; index < rows.size(); index++) {
-      Object value = column.getValue(rows.get(index));
+    return vector;
+  }
+
+  /** {@code bits} is a buffer of at least the length of {@code block}. */
+  private static void setValues(
+      FieldVector vector, int start, Column column, Row[] block, long[] bits) {
+    if (column.encoder() instanceof Column.BinaryEncoder encoder) {
+      for (int index = 0; index < block.length; index++) {
+        bits[index] = encoder.bitsEncoder().applyAsLong(block[index].getField(column.field()));
+      }
+      vector
+          .getDataBuffer()
+          .nioBuffer((long) start * Long.BYTES, block.length * Long.BYTES)
+          .order(ByteOrder.LITTLE_ENDIAN)
+          .asLongBuffer()
+          .put(bits, 0, block.length);
+      vector.getValidityBuffer().setOne((long) start / Byte.SIZE, Math.ceilDiv(block.length, Byte.SIZE));
+      return;
+    }
+    for (int index = 0; index < block.length; index++) {
+      Object value = column.getValue(block[index]);
       if (!(value instanceof ResultTable.Null)) {
-        setValue(vector, index, value);
+        setValue(vector, start + index, value);
       }
     }
-    vector.setValueCount(rows.size());
-    return vector;
   }
 
   private static void setValue(FieldVector vector, int index, Object value) {

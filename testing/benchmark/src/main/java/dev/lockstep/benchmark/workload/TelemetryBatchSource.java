@@ -230,12 +230,11 @@ final class TelemetryBatchSource implements BatchSource {
       double rowCount,
       long fromTime,
       long toTime,
-      RandomGenerator random) {
+      RandomGenerator seeds) {
     int count = Math.max(1, (int) rowCount);
     double jitter = 0.1 * (toTime - fromTime);
     double step = (toTime - fromTime - jitter) / count;
-    List<Row> rows = new ArrayList<>(count);
-    for (int index = 0; index < count; index++) {
+    SeededRows.RowDrawer drawer = (index, random) -> {
       long time = fromTime + (long) (index * step + random.nextDouble() * jitter);
       double fraction = random.nextDouble();
       if (fraction < WRONG_CLOCK_FRACTION) {
@@ -244,9 +243,9 @@ final class TelemetryBatchSource implements BatchSource {
       } else if (fraction < WRONG_CLOCK_FRACTION + settings.lateFraction()) {
         time -= random.nextLong(MAX_LATENESS);
       }
-      rows.add(drawEvent(drawVehicle(writer, random), time, random));
-    }
-    return new Operation.Append(table, rows);
+      return drawEvent(drawVehicle(writer, random), time, random);
+    };
+    return new Operation.Append(table, new SeededRows(count, seeds.nextLong(), drawer));
   }
 
   private Row drawEvent(int vehicle, long time, RandomGenerator random) {
@@ -266,13 +265,12 @@ final class TelemetryBatchSource implements BatchSource {
       double rowCount,
       long fromTime,
       long toTime,
-      RandomGenerator random) {
+      RandomGenerator seeds) {
     int vehicleCount = vehicles.getCountOfWriter(writer);
     int count = Math.clamp((long) rowCount, 1, vehicleCount);
-    int firstIndex = random.nextInt(vehicleCount);
+    int firstIndex = seeds.nextInt(vehicleCount);
     int amountBound = table.getKind() == TableKind.DIMENSION ? DEPOT_COUNT : MAX_AMOUNT;
-    List<Row> rows = new ArrayList<>(count);
-    for (int index = 0; index < count; index++) {
+    SeededRows.RowDrawer drawer = (index, random) -> {
       int vehicle = vehicles.getVehicleOfWriter(writer, (firstIndex + index) % vehicleCount);
       long time = random.nextLong(fromTime, toTime);
       long session =
@@ -284,16 +282,15 @@ final class TelemetryBatchSource implements BatchSource {
       if (random.nextDouble() < settings.lateFraction()) {
         time -= random.nextLong(MAX_LATENESS);
       }
-      rows.add(
-          new Row(
+      return new Row(
               vehicles.getTenant(vehicle),
               Timeline.roundDown(time, CLOCK_RESOLUTION),
               vehicle,
               1,
               random.nextInt(amountBound),
-              Vehicles.encodeSession(vehicle, (int) session, random.nextLong())));
-    }
-    return new Operation.Upsert(table, rows);
+              Vehicles.encodeSession(vehicle, (int) session, random.nextLong()));
+    };
+    return new Operation.Upsert(table, new SeededRows(count, seeds.nextLong(), drawer));
   }
 
   private int drawVehicle(int writer, RandomGenerator random) {

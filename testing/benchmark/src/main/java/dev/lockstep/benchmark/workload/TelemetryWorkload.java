@@ -56,7 +56,7 @@ public final class TelemetryWorkload implements Workload {
           "braking",
           "door");
   private static final Column VEHICLE =
-      new Column("vehicle_id", "BIGINT", MEMBER, Vehicles::hashId);
+      Column.ofBigint("vehicle_id", MEMBER, Vehicles::hashId);
 
   private final RollupsWorkload rollups = new RollupsWorkload();
 
@@ -162,9 +162,7 @@ public final class TelemetryWorkload implements Workload {
   }
 
   private static Column createCustomerColumn(int datasetIndex) {
-    return new Column(
-        "customer_id",
-        "BIGINT",
+    return Column.ofBigint("customer_id",
         TENANT,
         tenant -> datasetIndex * CUSTOMER_IDS_PER_DATASET + tenant);
   }
@@ -201,12 +199,12 @@ public final class TelemetryWorkload implements Workload {
     return switch (name) {
       case "vehicle_id" -> VEHICLE;
       case "session_id" ->
-          new Column(name, type, NOISE, bits -> Vehicles.hashId(Vehicles.decodeSessionKey(bits)));
-      case "event_id" -> new Column(name, type, NOISE, bits -> Vehicles.hashId(bits) >>> 23);
+          Column.ofBigint(name, NOISE, bits -> Vehicles.hashId(Vehicles.decodeSessionKey(bits)));
+      case "event_id" -> Column.ofBigint(name, NOISE, bits -> Vehicles.hashId(bits) >>> 23);
       case "event_type" ->
           new Column(name, type, NOISE, bits -> EVENT_TYPES.get((int) (bits >>> 61)));
-      case "latitude" -> new Column(name, type, NOISE, TelemetryWorkload::decodeLatitude);
-      case "longitude" -> new Column(name, type, NOISE, TelemetryWorkload::decodeLongitude);
+      case "latitude" -> Column.ofDouble(name, NOISE, TelemetryWorkload::decodeLatitude);
+      case "longitude" -> Column.ofDouble(name, NOISE, TelemetryWorkload::decodeLongitude);
       case "speed_kmh" ->
           new Column(
               name, type, AMOUNT, amount -> (int) (amount * SPEED_LIMIT_KMH / Cell.LARGE_AMOUNT));
@@ -215,7 +213,7 @@ public final class TelemetryWorkload implements Workload {
   }
 
   private static TableShape createPositionsShape(Column customer) {
-    Column time = new Column("event_time", "TIMESTAMP NOT NULL", TIME, Timeline::toDateTime);
+    Column time = new Column("event_time", "TIMESTAMP NOT NULL", TIME, Column.ofTime("event_time").encoder());
     return new TableShape(
         TableKind.SESSION,
         "positions",
@@ -223,8 +221,8 @@ public final class TelemetryWorkload implements Workload {
             customer,
             VEHICLE,
             time,
-            new Column("latitude", "DOUBLE", TIME, TelemetryWorkload::computeLatitude),
-            new Column("longitude", "DOUBLE", TIME, TelemetryWorkload::computeLongitude),
+            Column.ofDouble("latitude", TIME, TelemetryWorkload::computeLatitude),
+            Column.ofDouble("longitude", TIME, TelemetryWorkload::computeLongitude),
             Column.ofBigint("trip_distance_m", AMOUNT)),
         List.of(VEHICLE),
         time);
