@@ -10,7 +10,6 @@ import dev.lockstep.parquet.write.ColumnBuffer;
 import dev.lockstep.parquet.write.ParquetEncoder;
 import dev.lockstep.parquet.write.RowGroupLimits;
 import dev.lockstep.scan.vector.Batch;
-import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.scan.vector.CanonicalValues;
 import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
@@ -53,12 +52,6 @@ final class BatchEncoder {
   static boolean hasObjects(Column column) {
     return Layout.of(column.type().kind()) == Layout.OBJECTS
         || column.type().precision() > MAX_LONG_PRECISION;
-  }
-
-  void addBatches(BatchSource source) {
-    for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
-      addBatch(batch);
-    }
   }
 
   void addBatch(Batch batch) {

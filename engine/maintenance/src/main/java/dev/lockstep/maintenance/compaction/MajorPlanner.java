@@ -187,6 +187,10 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
   }
 
   private Optional<CompactionPlan> planMerge(List<FileEntry> unsealed) {
+    Optional<CompactionPlan> outliers = new OutlierFiles(table, weights, isAvailable).findPlan();
+    if (outliers.isPresent()) {
+      return outliers;
+    }
     if (table.getSchema().hasPrimaryKey()) {
       return new KeyLevels(table, weights, isAvailable)
           .findPlan(unsealed)

@@ -38,7 +38,7 @@ final class OutputRanges {
     return ordered.isEmpty() ? schema.columns().subList(0, 1) : ordered;
   }
 
-  private static boolean isTime(Column column) {
+  static boolean isTime(Column column) {
     TypeKind kind = column.type().kind();
     return kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ || kind == TypeKind.DATE;
   }

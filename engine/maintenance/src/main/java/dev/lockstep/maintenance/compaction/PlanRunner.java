@@ -199,7 +199,9 @@ record PlanRunner(
         if (merge.output() == CompactionPlan.Output.MARKED_INPUTS) {
           changes.addAll(
               new VectorWriter(plan.table(), version, session, stager, partials)
-                  .markFiles(merge.inputs(), writeOutputs(plan, merge, session, stager)));
+                  .markFiles(
+                      merge.inputs(),
+                      writeOutputs(queryContext.snapshot(), plan, merge, session, stager)));
           continue;
         }
         if (merge.output() == CompactionPlan.Output.RESOLVED_INPUT) {
@@ -207,11 +209,17 @@ record PlanRunner(
               ConditionalEntries.resolveEntry(
                   plan.table(),
                   merge.inputs().getFirst(),
-                  step -> writeOutputs(step, step.merges().getFirst(), session, stager)));
+                  step ->
+                      writeOutputs(
+                          queryContext.snapshot(),
+                          step,
+                          step.merges().getFirst(),
+                          session,
+                          stager)));
           continue;
         }
         List<EntryContent> outputs =
-            writeOutputs(plan, merge, session, stager).stream()
+            writeOutputs(queryContext.snapshot(), plan, merge, session, stager).stream()
                 .map(
                     output ->
                         ImportChecksums.addChecksums(output, context.store(), scratchDirectory))
@@ -236,8 +244,12 @@ record PlanRunner(
   }
 
   private List<EntryContent> writeOutputs(
-      CompactionPlan plan, CompactionPlan.Merge merge, InternalSession session, Stager stager) {
-    List<Column> sortColumns = sortOrders.chooseColumns(plan.table(), merge.inputs());
+      Snapshot snapshot,
+      CompactionPlan plan,
+      CompactionPlan.Merge merge,
+      InternalSession session,
+      Stager stager) {
+    List<Column> sortColumns = sortOrders.chooseColumns(snapshot, plan.table(), merge.inputs());
     return new TableRewriter(plan, merge, sortColumns, weights, memory, session, stager)
         .writeOutputs();
   }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
@@ -16,6 +17,7 @@ import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.parquet.write.RowGroupLimits;
 import dev.lockstep.query.InternalSession;
+import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.staging.Stager;
@@ -46,6 +48,9 @@ final class TableRewriter {
   private final List<Column> sortColumns;
   private final long inputRowCount;
 
+  /** The column whose outliers get files of their own, if this merge seals unkeyed rows. */
+  private final Optional<Column> outlierColumn;
+
   // These include the columns that an input lacks.
   private final long inputDecodedBytes;
   private final long inputWeight;
@@ -68,6 +73,9 @@ final class TableRewriter {
     this.schema = ImportIds.extendSchema(table.getRewriteSchema(), merge.inputs());
     this.columnIds = schema.getColumnIds();
     this.sortColumns = sortColumns;
+    this.outlierColumn =
+        RowTimes.findColumn(schema)
+            .filter(_ -> !schema.hasPrimaryKey() && merge.level() == OutlierFiles.SEALED_LEVEL);
     this.inputRowCount = FileWeights.sumRowCounts(merge.inputs());
     long missingValueCount =
         merge.inputs().stream().map(FileWeights::getFile).mapToLong(this::countMissingValues).sum();
@@ -96,9 +104,8 @@ final class TableRewriter {
     for (DataFile file : writeLiveRows()) {
       int minLevel =
           file.location().length() < weights.getSealWeight() ? Math.min(1, file.level()) : 1;
-      outputs.add(
-          new EntryContent.Rows(
-              file.withImportIds(importIds).withLevel(Math.max(minLevel, merge.level()))));
+      int level = Math.max(outlierColumn.isPresent() ? file.level() : minLevel, merge.level());
+      outputs.add(new EntryContent.Rows(file.withImportIds(importIds).withLevel(level)));
     }
     if (schema.hasPrimaryKey() && new PendingDeletes(table).mayExposeOlderRows(plan.listInputs())) {
       writeFile(selectDeadKeys(), schema.getKeyColumns())
@@ -120,11 +127,12 @@ final class TableRewriter {
       return writeInMemory();
     }
     long heapBytes =
-        BatchEncoder.estimateHeapBytes(
-            schema.columns(),
-            inputRowCount,
-            inputDecodedBytes,
-            Math.min(inputWeight, weights.getMaxOutputWeight()));
+        (outlierColumn.isPresent() ? inputRowCount * RowTimes.BYTES_PER_ROW : 0)
+            + BatchEncoder.estimateHeapBytes(
+                schema.columns(),
+                inputRowCount,
+                inputDecodedBytes,
+                Math.min(inputWeight, weights.getMaxOutputWeight()));
     // DuckDB can spill, and sorts many distinct strings faster.
     boolean sortsObjects =
         Stream.concat(sortColumns.stream(), OutputRanges.listRangeColumns(schema).stream())
@@ -176,19 +184,32 @@ final class TableRewriter {
       // A weight assumes rows of similar length, but adjacent long ones fill a few row groups.
       // The smaller outputs are sealed, or they would be merged again at once.
       return writeRanges(columns, inputDecodedBytes).stream()
-          .map(file -> file.withLevel(1))
+          .map(file -> file.withLevel(Math.max(1, file.level())))
           .toList();
     }
   }
 
   private List<DataFile> writeRanges(List<Column> columns, long weight) {
     String liveRows = RewriteInputs.bindLiveRows(session, table, columns, merge.inputs());
-    if (countRanges(weight, inputRowCount) <= 1) {
+    RowTimes times = outlierColumn.map(this::sampleTimes).orElse(null);
+    List<RowTimes.Part> parts = times == null ? List.of() : times.divideRows();
+    if (countRanges(weight, inputRowCount) <= 1 && parts.size() <= 1) {
       return writeRanges(liveRows, columns, inputRowCount, /* rangeCount= */ 1);
     }
-    long liveRowCount = countLiveRows();
-    List<DataFile> files =
-        writeRanges(liveRows, columns, liveRowCount, countRanges(weight, liveRowCount));
+    long liveRowCount = times == null ? countLiveRows() : times.getRowCount();
+    List<DataFile> files = new ArrayList<>();
+    if (times == null || parts.size() == 1) {
+      files.addAll(writeRanges(liveRows, columns, liveRowCount, countRanges(weight, liveRowCount)));
+    } else {
+      for (RowTimes.Part part : parts) {
+        String condition =
+            session.renderPredicate(RowPredicate.of(times.createFilter(part), schema));
+        String rows = "(FROM %s WHERE %s)".formatted(liveRows, condition);
+        long rowCount = (long) (liveRowCount * part.rowShare());
+        writeRanges(rows, columns, rowCount, countRanges(weight, rowCount))
+            .forEach(file -> files.add(file.withLevel(part.level())));
+      }
+    }
     long writtenRowCount = files.stream().mapToLong(DataFile::rowCount).sum();
     checkState(
         writtenRowCount == liveRowCount,
@@ -196,6 +217,16 @@ final class TableRewriter {
         writtenRowCount,
         liveRowCount);
     return files;
+  }
+
+  private RowTimes sampleTimes(Column column) {
+    RowTimes times = RowTimes.createSampled(column, inputRowCount);
+    try (BatchSource liveRows = session.openLiveRows(table, List.of(column), merge.inputs())) {
+      for (Batch batch = liveRows.readBatch(); batch != null; batch = liveRows.readBatch()) {
+        times.addTimes(batch.getVector(0), batch.rowCount());
+      }
+    }
+    return times;
   }
 
   // One pass for each range sorts only one output at a time.
@@ -217,23 +248,41 @@ final class TableRewriter {
   private List<DataFile> writeInMemory() {
     // A client's file can have a false row count, and only the decoded size has been reserved.
     long maxRowCount = inputDecodedBytes / DataFile.BYTES_PER_VALUE / schema.columns().size();
-    BatchEncoder batches =
-        new BatchEncoder(schema.columns(), Math.toIntExact(Math.min(inputRowCount, maxRowCount)));
+    int expectedRowCount = Math.toIntExact(Math.min(inputRowCount, maxRowCount));
+    BatchEncoder batches = new BatchEncoder(schema.columns(), expectedRowCount);
+    RowTimes times =
+        outlierColumn.map(column -> RowTimes.createComplete(column, expectedRowCount)).orElse(null);
     try (BatchSource liveRows = session.openLiveRows(table, schema.columns(), merge.inputs())) {
-      batches.addBatches(liveRows);
+      for (Batch batch = liveRows.readBatch(); batch != null; batch = liveRows.readBatch()) {
+        batches.addBatch(batch);
+        if (times != null) {
+          times.addTimes(
+              batch.getVector(schema.columns().indexOf(times.getColumn())), batch.rowCount());
+        }
+      }
     }
+    int rangeCount = countRanges(inputWeight, batches.getRowCount());
+    List<int[]> ranges =
+        batches.sortRows(OutputRanges.listRangeColumns(schema), rangeCount, sortColumns);
+    List<RowTimes.Part> parts = times == null ? List.of() : times.divideRows();
+    if (times == null || parts.size() == 1) {
+      return ranges.stream().map(range -> stageRows(batches, range)).toList();
+    }
+    List<DataFile> files = new ArrayList<>();
+    for (RowTimes.Part part : parts) {
+      ranges.stream()
+          .map(range -> times.selectRows(range, part))
+          .filter(rows -> rows.length > 0)
+          .forEach(rows -> files.add(stageRows(batches, rows).withLevel(part.level())));
+    }
+    return files;
+  }
 
+  private DataFile stageRows(BatchEncoder batches, int[] rows) {
     Stager target =
         merge.output() == CompactionPlan.Output.PACKED ? stager : stager.withoutPacking();
-    int rangeCount = countRanges(inputWeight, batches.getRowCount());
-    return batches.sortRows(OutputRanges.listRangeColumns(schema), rangeCount, sortColumns).stream()
-        .map(
-            range ->
-                target.stageFile(
-                    schema,
-                    range.length,
-                    encoder -> batches.writeRows(range, ROW_GROUP_ROW_COUNT, encoder)))
-        .toList();
+    return target.stageFile(
+        schema, rows.length, encoder -> batches.writeRows(rows, ROW_GROUP_ROW_COUNT, encoder));
   }
 
   /** DuckDB needs a row count. A row group that long values make too large is split afterwards. */

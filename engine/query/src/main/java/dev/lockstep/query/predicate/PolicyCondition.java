@@ -28,6 +28,20 @@ public sealed interface PolicyCondition {
     return bind(schema::findColumn, Map.of()).isPresent();
   }
 
+  /** Returns the name of the first column that the condition tests for equality with a claim. */
+  default Optional<String> findClaimColumn() {
+    return switch (this) {
+      case Junction junction ->
+          junction.operands().stream()
+              .flatMap(operand -> operand.findClaimColumn().stream())
+              .findFirst();
+      case Comparison comparison ->
+          Optional.of(comparison.columnName())
+              .filter(_ -> comparison.isClaim() && comparison.operator() == Operator.EQUAL);
+      case NullTest _ -> Optional.empty();
+    };
+  }
+
   /** AND or OR. Without operands, it is TRUE or FALSE. */
   record Junction(boolean isConjunction, List<PolicyCondition> operands)
       implements PolicyCondition {

@@ -1,11 +1,11 @@
 package dev.lockstep.benchmark.data;
 
-import java.util.function.LongUnaryOperator;
-import java.util.function.LongToDoubleFunction;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.Collection;
 import java.util.function.LongFunction;
+import java.util.function.LongToDoubleFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -43,7 +43,8 @@ public record Column(String name, String sqlType, Row.Field field, LongFunction<
   }
 
   public static Column ofTime(String name) {
-    return new Column(name, "TIMESTAMP", Row.Field.TIME, new BinaryEncoder(time -> time, Timeline::toDateTime));
+    return new Column(
+        name, "TIMESTAMP", Row.Field.TIME, new BinaryEncoder(time -> time, Timeline::toDateTime));
   }
 
   public Object getValue(Row row) {

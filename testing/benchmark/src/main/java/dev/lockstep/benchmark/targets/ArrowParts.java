@@ -1,6 +1,5 @@
 package dev.lockstep.benchmark.targets;
 
-import java.nio.ByteOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.benchmark.data.Column;
@@ -11,6 +10,7 @@ import dev.lockstep.benchmark.data.Timeline;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteOrder;
 import java.time.LocalDateTime;
 import java.util.List;
 import org.apache.arrow.memory.BufferAllocator;
@@ -87,7 +87,9 @@ final class ArrowParts {
           .order(ByteOrder.LITTLE_ENDIAN)
           .asLongBuffer()
           .put(bits, 0, block.length);
-      vector.getValidityBuffer().setOne((long) start / Byte.SIZE, Math.ceilDiv(block.length, Byte.SIZE));
+      vector
+          .getValidityBuffer()
+          .setOne((long) start / Byte.SIZE, Math.ceilDiv(block.length, Byte.SIZE));
       return;
     }
     for (int index = 0; index < block.length; index++) {

@@ -234,17 +234,18 @@ final class TelemetryBatchSource implements BatchSource {
     int count = Math.max(1, (int) rowCount);
     double jitter = 0.1 * (toTime - fromTime);
     double step = (toTime - fromTime - jitter) / count;
-    SeededRows.RowDrawer drawer = (index, random) -> {
-      long time = fromTime + (long) (index * step + random.nextDouble() * jitter);
-      double fraction = random.nextDouble();
-      if (fraction < WRONG_CLOCK_FRACTION) {
-        long error = random.nextLong(MIN_CLOCK_ERROR, MAX_CLOCK_ERROR);
-        time += random.nextBoolean() ? error : -error;
-      } else if (fraction < WRONG_CLOCK_FRACTION + settings.lateFraction()) {
-        time -= random.nextLong(MAX_LATENESS);
-      }
-      return drawEvent(drawVehicle(writer, random), time, random);
-    };
+    SeededRows.RowDrawer drawer =
+        (index, random) -> {
+          long time = fromTime + (long) (index * step + random.nextDouble() * jitter);
+          double fraction = random.nextDouble();
+          if (fraction < WRONG_CLOCK_FRACTION) {
+            long error = random.nextLong(MIN_CLOCK_ERROR, MAX_CLOCK_ERROR);
+            time += random.nextBoolean() ? error : -error;
+          } else if (fraction < WRONG_CLOCK_FRACTION + settings.lateFraction()) {
+            time -= random.nextLong(MAX_LATENESS);
+          }
+          return drawEvent(drawVehicle(writer, random), time, random);
+        };
     return new Operation.Append(table, new SeededRows(count, seeds.nextLong(), drawer));
   }
 
@@ -270,26 +271,27 @@ final class TelemetryBatchSource implements BatchSource {
     int count = Math.clamp((long) rowCount, 1, vehicleCount);
     int firstIndex = seeds.nextInt(vehicleCount);
     int amountBound = table.getKind() == TableKind.DIMENSION ? DEPOT_COUNT : MAX_AMOUNT;
-    SeededRows.RowDrawer drawer = (index, random) -> {
-      int vehicle = vehicles.getVehicleOfWriter(writer, (firstIndex + index) % vehicleCount);
-      long time = random.nextLong(fromTime, toTime);
-      long session =
-          random.nextDouble() < OLD_SESSION_FRACTION
-              ? random.nextInt(Vehicles.SESSIONS_PER_VEHICLE)
-              : Math.floorMod(
-                  (time + Vehicles.hashId(vehicle) % DAY) / Timeline.PERIOD,
-                  Vehicles.SESSIONS_PER_VEHICLE);
-      if (random.nextDouble() < settings.lateFraction()) {
-        time -= random.nextLong(MAX_LATENESS);
-      }
-      return new Row(
+    SeededRows.RowDrawer drawer =
+        (index, random) -> {
+          int vehicle = vehicles.getVehicleOfWriter(writer, (firstIndex + index) % vehicleCount);
+          long time = random.nextLong(fromTime, toTime);
+          long session =
+              random.nextDouble() < OLD_SESSION_FRACTION
+                  ? random.nextInt(Vehicles.SESSIONS_PER_VEHICLE)
+                  : Math.floorMod(
+                      (time + Vehicles.hashId(vehicle) % DAY) / Timeline.PERIOD,
+                      Vehicles.SESSIONS_PER_VEHICLE);
+          if (random.nextDouble() < settings.lateFraction()) {
+            time -= random.nextLong(MAX_LATENESS);
+          }
+          return new Row(
               vehicles.getTenant(vehicle),
               Timeline.roundDown(time, CLOCK_RESOLUTION),
               vehicle,
               1,
               random.nextInt(amountBound),
               Vehicles.encodeSession(vehicle, (int) session, random.nextLong()));
-    };
+        };
     return new Operation.Upsert(table, new SeededRows(count, seeds.nextLong(), drawer));
   }
 

@@ -14,7 +14,6 @@ import dev.lockstep.benchmark.data.TableKind;
 import dev.lockstep.benchmark.data.TableShape;
 import dev.lockstep.benchmark.data.TableSpec;
 import dev.lockstep.benchmark.data.TenantAccess;
-import dev.lockstep.benchmark.data.Timeline;
 import dev.lockstep.benchmark.data.Vehicles;
 import dev.lockstep.benchmark.model.Cell;
 import dev.lockstep.benchmark.model.DatasetModel;
@@ -55,8 +54,7 @@ public final class TelemetryWorkload implements Workload {
           "ignition",
           "braking",
           "door");
-  private static final Column VEHICLE =
-      Column.ofBigint("vehicle_id", MEMBER, Vehicles::hashId);
+  private static final Column VEHICLE = Column.ofBigint("vehicle_id", MEMBER, Vehicles::hashId);
 
   private final RollupsWorkload rollups = new RollupsWorkload();
 
@@ -162,9 +160,8 @@ public final class TelemetryWorkload implements Workload {
   }
 
   private static Column createCustomerColumn(int datasetIndex) {
-    return Column.ofBigint("customer_id",
-        TENANT,
-        tenant -> datasetIndex * CUSTOMER_IDS_PER_DATASET + tenant);
+    return Column.ofBigint(
+        "customer_id", TENANT, tenant -> datasetIndex * CUSTOMER_IDS_PER_DATASET + tenant);
   }
 
   private static TableSpec replaceShape(TableSpec table, TableShape shape) {
@@ -213,7 +210,8 @@ public final class TelemetryWorkload implements Workload {
   }
 
   private static TableShape createPositionsShape(Column customer) {
-    Column time = new Column("event_time", "TIMESTAMP NOT NULL", TIME, Column.ofTime("event_time").encoder());
+    Column time =
+        new Column("event_time", "TIMESTAMP NOT NULL", TIME, Column.ofTime("event_time").encoder());
     return new TableShape(
         TableKind.SESSION,
         "positions",
