@@ -1,11 +1,11 @@
 package dev.lockstep.query.bind;
 
-import dev.lockstep.duckdb.ErrorTranslator;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
-import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import dev.lockstep.duckdb.ErrorTranslator;
+import static java.util.stream.Collectors.joining;
 
 /**
  * Moves views to CTEs at the top of a statement, where they see no other column.
@@ -21,58 +21,36 @@ final class HoistedViews {
   /** DuckDB accepts no WITH directly before these. */
   private static final Pattern SUMMARY_KEYWORD = Pattern.compile("^[ (]*(SUMMARIZE|DESCRIBE)\\b");
 
-  private final List<String> definitions = new ArrayList<>();
+  /** A view follows those that it reads. */
+  private final Map<String, String> subqueriesByName = new LinkedHashMap<>();
 
-  private HoistedViews() {}
-
-  /** Returns whether an outer column can capture a name of the view with the text {@code sql}. */
-  static boolean needsHoisting(String sql) {
-    return QUALIFY.matcher(sql).find();
+  /** Returns what stands for the parenthesized {@code subquery} of {@code view} in its reader. */
+  String placeView(ResolvedQuery view, String subquery) {
+    if (!QUALIFY.matcher(view.parsed.sql()).find()) {
+      return subquery;
+    }
+    String name = ErrorTranslator.INTERNAL_PREFIX + "view_" + view.index;
+    subqueriesByName.put(name, subquery);
+    return "(FROM " + name + ")";
   }
 
-  /** Returns the query of {@code renderer}, preceded by the views that it hoists. */
-  static String renderQuery(Function<HoistedViews, String> renderer) {
-    HoistedViews views = new HoistedViews();
-    String query = renderer.apply(views);
-    if (views.definitions.isEmpty()) {
+  void addAll(HoistedViews other) {
+    subqueriesByName.putAll(other.subqueriesByName);
+  }
+
+  /** Returns {@code query} as a whole statement, which defines these views. */
+  String prependTo(String query) {
+    if (subqueriesByName.isEmpty()) {
       return query;
     }
-    String definitions = String.join(", ", views.definitions);
-    var keywords = WITH_KEYWORDS.matcher(query);
+    String definitions =
+        subqueriesByName.entrySet().stream()
+            .map(view -> "%s AS NOT MATERIALIZED (FROM %s)".formatted(view.getKey(), view.getValue()))
+            .collect(joining(", "));
+    Matcher keywords = WITH_KEYWORDS.matcher(query);
     return keywords.find()
         ? keywords.group() + definitions + ", " + query.substring(keywords.end())
         : (SUMMARY_KEYWORD.matcher(query).find() ? "WITH %s FROM (%s)" : "WITH %s %s")
             .formatted(definitions, query);
-  }
-
-  /** Returns {@code query} as a whole statement, which defines the views that it hoists. */
-  static BoundStatement.Renderer toStatement(BoundStatement.Renderer query) {
-    return subqueries -> renderQuery(views -> query.render(views.decorateSubqueries(subqueries)));
-  }
-
-  /** Returns the subquery that substitutes for the parenthesized {@code subquery} of a view. */
-  String hoistView(String subquery) {
-    String name = ErrorTranslator.INTERNAL_PREFIX + "view_" + definitions.size();
-    definitions.add("%s AS NOT MATERIALIZED (FROM %s)".formatted(name, subquery));
-    return "(FROM " + name + ")";
-  }
-
-  private BoundStatement.Subqueries decorateSubqueries(BoundStatement.Subqueries subqueries) {
-    return new BoundStatement.Subqueries() {
-      @Override
-      public String renderScan(BoundScan scan) {
-        return subqueries.renderScan(scan);
-      }
-
-      @Override
-      public Optional<String> renderView(BoundView view) {
-        return subqueries.renderView(view);
-      }
-
-      @Override
-      public String hoistView(String subquery) {
-        return HoistedViews.this.hoistView(subquery);
-      }
-    };
   }
 }

@@ -1,5 +1,9 @@
 package dev.lockstep.query.bind;
 
+import dev.lockstep.query.sql.template.Trait;
+import com.google.common.collect.Iterables;
+import dev.lockstep.query.rewrite.cast.HexLiterals;
+
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -46,10 +50,9 @@ public final class PlanCache {
   private static final int MIN_WEIGHT = 10_000;
   private static final int MAX_SHAPE_COUNT = 5_000;
 
-  /** Longer statements hold data, such as long lists, and rarely repeat. */
-  private static final int MAX_STATEMENT_LENGTH = 100_000;
 
-  static final int MAX_EXPANDED_LENGTH = 2 * MAX_STATEMENT_LENGTH;
+
+
 
   /** A shape is planned no more once this many sets of its inline values have failed in a row. */
   private static final int MAX_FAILURE_COUNT = 8;
@@ -80,7 +83,7 @@ public final class PlanCache {
   private static final Outcome NEEDS_INTEGERS =
       new Outcome(null, "BIGINT for an INTEGER argument", 0);
 
-  private final Compiler compiler;
+  private final StatementCaches caches;
   private final Cache<List<Object>, Shape> shapes =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_SHAPE_COUNT).build();
   private final Cache<Key, Outcome> outcomes =
@@ -92,12 +95,11 @@ public final class PlanCache {
                   MIN_WEIGHT + outcome.weight + 10 * key.values.toString().length())
           .build();
   private final SharedLoads<Key, Outcome> loads = new SharedLoads<>(outcomes);
-  private final Cache<List<Object>, List<ResultColumn>> viewColumns =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_SHAPE_COUNT).build();
+
   private final LongAdder planCount = new LongAdder();
 
-  PlanCache(Compiler compiler) {
-    this.compiler = compiler;
+  PlanCache(StatementCaches caches) {
+    this.caches = caches;
   }
 
   /** Returns how often DuckDB has been asked for a plan. */
@@ -116,15 +118,10 @@ public final class PlanCache {
       QueryContext context,
       StatementParser.Parsed parsed,
       List<String> parameters) {
-    checkSupported(parsed.sql().length() <= MAX_STATEMENT_LENGTH, "long statement");
-    ResolvedStatement statement =
-        new ResolvedStatement(
-            parsed,
-            parameters,
-            context,
-            compiler.resolveNow(context),
-            compiler.isFollowed,
-            sql -> compiler.getParser().parseForPlanning(execution, sql));
+    checkSupported(parsed.sql().length() <= AnalysisCache.MAX_STATEMENT_LENGTH, "long statement");
+StatementBinder binder = caches.createLazyBinder(execution, context);
+ResolvedStatement statement = binder.resolveShared(parsed, parameters);
+checkPlannable(statement);
     Shape shape = shapes.get(statement.shapeKey, _ -> new Shape());
     checkSupported(shape.failureCount.get() < MAX_FAILURE_COUNT, shape.lastFailure);
     while (true) {
@@ -140,11 +137,7 @@ public final class PlanCache {
                 key,
                 opened,
                 () ->
-                    storeOutcome(
-                        key,
-                        describeColumns(opened, context, parsed, parameters)
-                            .map(columns -> createPlan(opened, statement, values, columns))
-                            .orElse(NEEDS_INTEGERS)));
+                    storeOutcome(key, createOutcome(binder, statement, values)));
       }
       if (outcome.plan != null) {
         return new PlannedStatement(
@@ -160,35 +153,17 @@ public final class PlanCache {
     }
   }
 
-  /** Returns the columns of a view. It calls {@code execution} only for a new shape. */
-  public List<ResultColumn> describeView(
-      Supplier<Execution> execution, QueryContext context, TableName name) {
-    Function<String, StatementParser.Parsed> parser =
-        sql -> compiler.getParser().parseForPlanning(execution, sql);
-    Supplier<List<ResultColumn>> describer =
-        () -> compiler.createBinder(execution.get(), context).describeView(name);
-    ResolvedStatement statement;
-    try {
-      statement =
-          new ResolvedStatement(
-              parser.apply("SELECT * FROM " + name.toSql()),
-              List.of(),
-              context,
-              compiler.resolveNow(context),
-              compiler.isFollowed,
-              parser);
-    } catch (UnsupportedPlanException _) {
-      return describer.get();
-    }
-    List<Object> key = new ArrayList<>(statement.shapeKey);
-    statement.values.stream().filter(value -> value.level() != SlotLevel.ALWAYS).forEach(key::add);
-    List<ResultColumn> columns = viewColumns.getIfPresent(key);
-    if (columns == null) {
-      columns = describer.get();
-      viewColumns.put(key, columns);
-    }
-    return columns;
-  }
+private static void checkPlannable(ResolvedStatement statement) {
+checkSupported(!statement.readsCatalog(), "system table");
+checkSupported(!statement.hasMissingSource(), "missing table");
+checkSupported(statement.expansion.getLength() <= AnalysisCache.MAX_EXPANDED_LENGTH, "long statement");
+for (ResolvedQuery query : statement.queries) {
+checkSupported(!query.template.slots().isVolatile(), "volatile function or sample");
+}
+for (ResolvedStatement.VariableValue value : statement.values) {
+checkSupported(!Iterables.any(value.elements(), HexLiterals::occursIn), "hexadecimal string");
+}
+}
 
   private Outcome storeOutcome(Key key, Outcome outcome) {
     key.shape.lastFailure = outcome.reason;
@@ -197,37 +172,28 @@ public final class PlanCache {
     return outcome;
   }
 
-  /**
-   * Validates the statement as DuckDB would run it, with all its values inline. Returns empty if it
-   * needs narrower parameters.
-   */
-  private Optional<List<ResultColumn>> describeColumns(
-      Execution execution,
-      QueryContext context,
-      StatementParser.Parsed parsed,
-      List<String> parameters) {
-    execution.setShape(StatementParser.createShape(parsed.sql()));
-    StatementBinder binder = compiler.createBinder(execution, context);
-    try {
-      String sql = binder.bind(parsed, parameters).renderer().render(BoundScan::renderEmpty);
-      checkSupported(!binder.hasShadowedKeywords(), "column named like a session keyword");
-      checkSupported(!binder.hasRewrittenCounts(), "correlated count beside a subquery");
-      checkSupported(!binder.hasAmbiguousCorrelation(), "subquery of an outer interval");
-      checkSupported(!binder.hasRewrittenRows(), "whole row of a renamed table");
-      checkSupported(!binder.castsJsonNumbers(), "JSON value compared without a cast");
-      checkSupported(
-          !binder.hasWidenedDecimals(),
-          "wide decimals of different scales, or a string with more decimals, without a cast");
-      checkSupported(sql.length() <= MAX_EXPANDED_LENGTH, "long statement");
-      return binder.hasNarrowedParameters()
-          ? Optional.empty()
-          : Optional.of(execution.describeColumns(sql));
-    } catch (LockstepException e) {
-      // The message may show generated aliases, so the fallback reports the error.
-      checkSupported(e.getCode() != ErrorCode.INVALID_SQL, "invalid statement");
-      throw e;
-    }
-  }
+/** Validates the statement as DuckDB would run it, with all its values inline, and plans it. */
+private Outcome createOutcome(StatementBinder binder, ResolvedStatement statement, SlotValues values) {
+Execution execution = binder.getExecution();
+execution.setShape(StatementParser.createShape(statement.getRoot().parsed.sql()));
+OpenValues openValues = new OpenValues(statement.values);
+List<ResultColumn> columns;
+try {
+AnalyzedStatement analysis = binder.analyze(statement, openValues);
+if (analysis.fallbackReason() != null) {
+return new Outcome(null, analysis.fallbackReason(), 0);
+}
+if (!analysis.respelledValues().isEmpty()) {
+return NEEDS_INTEGERS;
+}
+columns = analysis.describeColumns(() -> execution, statement, openValues);
+} catch (LockstepException e) {
+// The message may show generated aliases, so the fallback reports the error.
+checkSupported(e.getCode() != ErrorCode.INVALID_SQL, "invalid statement");
+throw e;
+}
+return createPlan(execution, statement, values, columns);
+}
 
   private Outcome createPlan(
       Execution execution,
@@ -245,9 +211,8 @@ public final class PlanCache {
     List<Integer> valueIndexes = new ArrayList<>();
     Map<Integer, String> typedSlots = new HashMap<>();
     String sql =
-        statement.render(
-            index -> values.renderValue(index, valueIndexes, typedSlots),
-            index -> scans.get(index).render(stubs.get(index).name()));
+        MarkedSql.render(statement.render(index -> values.renderValue(index, valueIndexes, typedSlots)), index -> scans.get(index).render(stubs.get(index).name()));
+checkSupported(sql.length() <= AnalysisCache.MAX_EXPANDED_LENGTH, "long statement");
     List<String> setup = new ArrayList<>(Lists.transform(stubs, PlanCache::renderDefinition));
     String json = null;
     try {
@@ -256,7 +221,7 @@ public final class PlanCache {
       // A function's lone alias names its column. A macro's does not, so names would bind
       // elsewhere.
       if (root.isEmpty()
-          && !statement.hasAliasedSeries()
+          && !statement.findTraits().contains(Trait.ALIASED_SERIES)
           && sql.matches("(?is).*(range|generate_series)\"?\\(.*")
           && !sql.matches("(?is).*typeof.*")) {
         setup.addAll(

@@ -1,157 +1,218 @@
 package dev.lockstep.query.bind;
 
-import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Iterables;
-import dev.lockstep.common.LockstepException;
-import dev.lockstep.format.filter.Filter;
-import dev.lockstep.format.schema.TableName;
-import dev.lockstep.format.schema.ViewSignature;
-import dev.lockstep.query.QueryContext;
-import dev.lockstep.query.rewrite.cast.HexLiterals;
-import dev.lockstep.query.sql.name.Scan;
-import dev.lockstep.query.sql.template.Arguments;
-import dev.lockstep.query.sql.template.SlotAnalysis;
-import dev.lockstep.query.sql.template.SlotLevel;
-import dev.lockstep.query.sql.template.StatementParser;
 import dev.lockstep.query.sql.template.Template;
-import dev.lockstep.query.sql.template.Variable;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashMap;
+import dev.lockstep.query.sql.name.Scan;
+import dev.lockstep.query.sql.template.StatementParser;
+import java.util.function.IntFunction;
 import java.util.List;
+import dev.lockstep.common.LockstepException;
+import com.google.common.collect.Streams;
+import java.util.Set;
+import dev.lockstep.query.sql.template.Arguments;
+import java.util.Deque;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.IntFunction;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import dev.lockstep.format.schema.ViewSignature;
+import dev.lockstep.query.sql.template.SlotLevel;
+import dev.lockstep.query.sql.template.Trait;
+import dev.lockstep.query.sql.template.SlotAnalysis;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.query.bind.ResolvedQuery.Source;
+import java.time.Instant;
+import dev.lockstep.format.schema.TableName;
+import java.util.EnumSet;
+import java.util.ArrayList;
+import dev.lockstep.format.schema.Column;
 import org.jspecify.annotations.Nullable;
+import com.google.common.collect.Iterables;
+import dev.lockstep.query.sql.template.Variable;
+import dev.lockstep.query.QueryContext;
+import java.util.function.Predicate;
+import dev.lockstep.format.filter.Filter;
+import static java.util.Objects.requireNonNull;
 
-/** A statement whose tables and views have been authorized and looked up, without DuckDB. */
+/**
+ * A statement whose tables and views have been authorized and looked up. This is the only walk over
+ * its names, and each execution repeats it, so nothing that is cached depends on rights or policies.
+ */
 final class ResolvedStatement {
-  /** The statement or one of its views. {@code views} has null for each scan of a table. */
-  private record Query(
-      Template template,
-      boolean isHoisted,
-      Arguments arguments,
-      int firstValueIndex,
-      List<@Nullable Query> views,
-      List<Integer> tableIndexes) {}
+  /**
+   * How names are looked up.
+   *
+   * @param isFollowed whether the node already has the metadata of a table
+   * @param isExposed whether an unqualified name is one of the {@link ExposedRelations}
+   * @param openViews the views whose analysis has led to this statement
+   */
+  record Scope(
+      QueryContext context,
+      RelationResolver resolver,
+      Instant now,
+      Predicate<TableName> isFollowed,
+      Predicate<String> isExposed,
+      Deque<TableName> openViews) {}
 
   /** The value of a variable, as SQL. Only one in an IN list has several, all of one type. */
-  record VariableValue(List<String> elements, SlotLevel level) {}
+  record VariableValue(List<String> elements, SlotAnalysis.Use use) {
+SlotLevel getSlotLevel() {
+String sql = elements.getFirst();
+return use.level() == SlotLevel.TYPED_VALUE && (sql.startsWith("CAST(") || sql.startsWith("unhex(")) ? SlotLevel.EXPRESSION : use.level();
+}
+}
 
-  /** The templates and table columns in order: everything but the values that decides the plan. */
+  /** The templates, table columns and signatures: all that decides the meaning, but the values. */
   final List<Object> shapeKey = new ArrayList<>();
 
   final List<VariableValue> values = new ArrayList<>();
   final List<AuthorizedTable> tables = new ArrayList<>();
-  private final List<Scan> tableScans = new ArrayList<>();
-  private final QueryContext context;
-  private final RelationResolver resolver;
-  private final Instant now;
-  private final Predicate<TableName> isFollowed;
-  private final Function<String, StatementParser.Parsed> parser;
-  private final Query root;
-  private int relationCount;
-  private long viewLength;
-  private boolean hasAliasedSeries;
+
+  /** The statement, and then each reference to a view. */
+  final List<ResolvedQuery> queries = new ArrayList<>();
+
+  /** The tables and views, with repetitions. */
+  final List<TableName> names = new ArrayList<>();
+
+  final ViewExpansion expansion = new ViewExpansion();
+
+  private final Scope scope;
+  private final Function<String, StatementParser.Parsed> viewParser;
+  private boolean readsCatalog;
+  private boolean hasMissingSource;
 
   ResolvedStatement(
       StatementParser.Parsed parsed,
       List<String> parameters,
-      QueryContext context,
-      Instant now,
-      Predicate<TableName> isFollowed,
-      Function<String, StatementParser.Parsed> parser) {
-    this.context = context;
-    this.resolver = new RelationResolver(context);
-    this.now = now;
-    this.isFollowed = isFollowed;
-    this.parser = parser;
-    this.root =
-        resolveQuery(parsed, parameters, context.defaultDataset(), 0, /* isInUnusedCte= */ false);
+      Scope scope,
+      Function<String, StatementParser.Parsed> viewParser) {
+    this.scope = scope;
+    this.viewParser = viewParser;
+    var _ = resolveQuery(parsed, parameters, scope.context.defaultDataset());
   }
 
-  private Query resolveQuery(
-      StatementParser.Parsed parsed,
-      List<String> parameters,
-      @Nullable String defaultDataset,
-      int depth,
-      boolean isInUnusedCte) {
+  ResolvedQuery getRoot() {
+    return queries.getFirst();
+  }
+
+  /** Returns whether it reads a system table or an exposed relation, which the shape omits. */
+  boolean readsCatalog() {
+    return readsCatalog;
+  }
+
+  boolean hasMissingSource() {
+    return hasMissingSource;
+  }
+
+  Set<Trait> findTraits() {
+    Set<Trait> traits = EnumSet.noneOf(Trait.class);
+    queries.forEach(query -> traits.addAll(query.template.traits()));
+    if (readsCatalog) {
+      traits.add(Trait.NONDETERMINISTIC);
+    }
+    return traits;
+  }
+
+  private ResolvedQuery resolveQuery(
+      StatementParser.Parsed parsed, List<String> parameters, @Nullable String defaultDataset) {
     Template template = parsed.template();
-    checkSupported(!template.slots().isVolatile(), "volatile function or sample");
     Arguments arguments =
         new Arguments(
-            parsed.literals(), parameters, now, defaultDataset, context.snapshot()::getBaseVersion);
+            parsed.literals(),
+            parameters,
+            scope.now,
+            defaultDataset,
+            scope.context.snapshot()::getBaseVersion);
     arguments.checkParameterCount(template.parameterCount());
-    Query query =
-        new Query(
-            template,
-            depth > 0 && HoistedViews.needsHoisting(parsed.sql()),
-            arguments,
-            values.size(),
-            new ArrayList<>(),
-            new ArrayList<>());
+    ResolvedQuery query = new ResolvedQuery(queries.size(), parsed, arguments, values.size());
+    queries.add(query);
     shapeKey.add(template.slots());
-    hasAliasedSeries |= template.hasAliasedSeries();
     for (SlotAnalysis.Use use : template.slots().getUses()) {
       List<String> elements = List.of(use.variable().render(arguments));
       if (use.variable().source() == Variable.Source.LITERAL) {
         elements = parsed.elementsByIndex().getOrDefault(use.variable().index(), elements);
       }
-      checkSupported(!Iterables.any(elements, HexLiterals::occursIn), "hexadecimal string");
-      values.add(new VariableValue(elements, use.level()));
+      values.add(new VariableValue(elements, use));
     }
     if (template.scans().size() > 1
-        && !Iterables.all(resolver.listReadableNames(template, defaultDataset), isFollowed::test)) {
-      resolver.prefetchTables(template, defaultDataset);
+        && !Iterables.all(
+            scope.resolver.listReadableNames(template, defaultDataset), scope.isFollowed::test)) {
+      scope.resolver.prefetchTables(template, defaultDataset);
     }
     for (Scan scan : template.scans()) {
-      boolean isUnused = isInUnusedCte || scan.isUnused();
-      checkSupported(
-          ++relationCount <= Findings.MAX_RELATION_COUNT && depth < Findings.MAX_VIEW_DEPTH,
-          "too many tables or views");
-      checkSupported(
-          !isUnused || scan.dataset() != null || defaultDataset != null, "missing table");
-      TableName name = RelationResolver.qualifyName(scan, defaultDataset);
-      checkSupported(!scan.describe() && !InformationSchema.contains(name), "system table");
-      query.tableIndexes.add(tables.size());
-      switch (resolver.findRelation(name).orElse(null)) {
-        case AuthorizedTable source -> {
-          tables.add(source);
-          tableScans.add(scan);
-          shapeKey.add(source.table().getSchema().columns());
-          query.views.add(null);
-        }
-        case AuthorizedRelation.View(String sql, var signature) -> {
-          viewLength += sql.length();
-          checkSupported(viewLength <= PlanCache.MAX_EXPANDED_LENGTH, "long statement");
-          StatementParser.Parsed view = parser.apply(sql);
-          if (signature != null) {
-            addSignature(signature, view.template(), name.dataset());
-          }
-          try {
-            query.views.add(resolveQuery(view, List.of(), name.dataset(), depth + 1, isUnused));
-          } catch (LockstepException e) {
-            throw resolver.translateViewError(name, e);
-          }
-        }
-        case null -> {
-          checkSupported(!isUnused, "missing table");
-          throw resolver.createNotFoundError(name);
-        }
-      }
+      expansion.addRelations(1);
+      query.sources.add(
+          scan.isUnused() ? resolveUnusedScan(query, scan) : resolveScan(query, scan));
     }
     return query;
   }
 
-  /** The binder checks a signature once for each shape, which has no table names. */
+  private Source resolveUnusedScan(ResolvedQuery query, Scan scan) {
+    List<List<?>> lists = List.of(shapeKey, values, tables, queries);
+    List<Integer> sizes = lists.stream().map(List::size).toList();
+    try {
+      return resolveScan(query, scan);
+    } catch (LockstepException e) {
+      if (!isInvalidSource(e)) {
+        throw e;
+      }
+      Streams.forEachPair(
+          lists.stream(), sizes.stream(), (list, size) -> list.subList(size, list.size()).clear());
+      hasMissingSource = true;
+      Source missing = new Source.Missing();
+      shapeKey.add(missing);
+      return missing;
+    }
+  }
+
+  /** Returns whether {@code error} means that a table or view is absent or does not bind. */
+  static boolean isInvalidSource(LockstepException error) {
+    return error.getCode() == ErrorCode.INVALID_SQL || error.getCode() == ErrorCode.TABLE_NOT_FOUND;
+  }
+
+  private Source resolveScan(ResolvedQuery query, Scan scan) {
+    if (scan.dataset() == null && query.index == 0 && scope.isExposed.test(scan.name())) {
+      readsCatalog = true;
+      return new Source.Exposed();
+    }
+    TableName name = RelationResolver.qualifyName(scan, query.arguments.defaultDataset());
+    if (scan.describe() || InformationSchema.contains(name)) {
+      readsCatalog = true;
+      return new Source.Catalog(name);
+    }
+    names.add(name);
+    return switch (scope.resolver.getRelation(name)) {
+      case AuthorizedTable table -> {
+        tables.add(table);
+        shapeKey.add(table.table().getSchema().columns());
+        yield new Source.BaseTable(tables.size() - 1);
+      }
+      case AuthorizedRelation.View view -> resolveView(name, view);
+    };
+  }
+
+  private Source resolveView(TableName name, AuthorizedRelation.View view) {
+    ViewExpansion.checkNesting(scope.openViews, name);
+    expansion.addCharacters(view.sql().length());
+    scope.openViews.push(name);
+    try {
+      int previousCount = expansion.getRelationCount();
+      ResolvedQuery query = resolveQuery(viewParser.apply(view.sql()), List.of(), name.dataset());
+      if (view.signature() != null) {
+        addSignature(view.signature(), query.template, name.dataset());
+      }
+      return new Source.View(
+          name, view.signature(), query, 1 + expansion.getRelationCount() - previousCount);
+    } catch (LockstepException e) {
+      throw scope.resolver.translateViewError(name, e);
+    } finally {
+      scope.openViews.pop();
+    }
+  }
+
+  /** A signature is checked once for each shape, which has no table names. */
   private void addSignature(ViewSignature signature, Template view, String dataset) {
-    shapeKey.add(signature.hasFixedTypes());
+    List<Object> key = new ArrayList<>();
+    key.add(signature.hasFixedTypes());
     for (Scan scan : view.scans()) {
-      shapeKey.add(
+      key.add(
           signature
               .findSource(RelationResolver.qualifyName(scan, dataset))
               .map(
@@ -159,57 +220,58 @@ final class ResolvedStatement {
                       List.of(
                           source.usage(),
                           source.columns(),
-                          ViewColumns.countKeptColumns(source, resolver))));
+                          ViewColumns.countKeptColumns(source, scope.resolver))));
     }
+    shapeKey.add(key);
   }
 
-  /** Returns whether the statement or a view has {@link Template#hasAliasedSeries}. */
-  boolean hasAliasedSeries() {
-    return hasAliasedSeries;
-  }
+  /** Returns the first element of each of {@link #values}, as the analysis has respelled it. */
+List<String> listCurrentValues() {
+return queries.stream().flatMap(query -> query.parsed.template().slots().getUses().stream().map(use -> use.variable().render(query.arguments))).toList();
+}
 
-  /** Returns the columns that the statement may read from each of {@link #tables}. */
+/** Returns the columns that the statement may read from each of {@link #tables}. */
   List<BoundScan> listScans() {
-    return IntStream.range(0, tables.size())
-        .mapToObj(
-            i ->
-                new BoundScan(
-                    tables.get(i),
-                    tableScans.get(i).selectColumns(tables.get(i).table().getSchema()),
-                    Filter.all()))
-        .toList();
+    BoundScan[] scans = new BoundScan[tables.size()];
+    for (ResolvedQuery query : queries) {
+      for (int index = 0; index < query.sources.size(); index++) {
+        if (query.sources.get(index) instanceof Source.BaseTable(int tableIndex)) {
+          AuthorizedTable table = tables.get(tableIndex);
+          List<Column> columns =
+              query.template.scans().get(index).selectColumns(table.table().getSchema());
+          scans[tableIndex] = new BoundScan(table, columns, Filter.all());
+        }
+      }
+    }
+    return List.of(scans);
   }
 
-  /** Returns SQL, given the text for each index of {@link #values} and of {@link #tables}. */
-  String render(IntFunction<String> valueTexts, IntFunction<String> subqueries) {
-    return HoistedViews.renderQuery(hoisted -> renderQuery(root, valueTexts, subqueries, hoisted));
+  /**
+   * Returns the templates as one {@link MarkedSql}, without any later rewrite.
+   *
+   * @param valueTexts returns the SQL for each index of {@link #values}
+   */
+  String render(IntFunction<String> valueTexts) {
+    HoistedViews hoisted = new HoistedViews();
+    return hoisted.prependTo(renderQuery(getRoot(), valueTexts, hoisted));
   }
 
   private static String renderQuery(
-      Query query,
-      IntFunction<String> valueTexts,
-      IntFunction<String> subqueries,
-      HoistedViews hoisted) {
-    Map<Variable, Integer> valueIndexes = new HashMap<>();
-    query
-        .template
-        .slots()
-        .getUses()
-        .forEach(
-            use -> valueIndexes.put(use.variable(), query.firstValueIndex + valueIndexes.size()));
+      ResolvedQuery query, IntFunction<String> valueTexts, HoistedViews hoisted) {
+    Map<Variable, Integer> valueIndexes = query.indexVariables();
     return query
         .template
         .body()
         .render(
             query.arguments,
-            scanIndex -> {
-              Query view = query.views.get(scanIndex);
-              if (view == null) {
-                return subqueries.apply(query.tableIndexes.get(scanIndex));
-              }
-              String text = "(" + renderQuery(view, valueTexts, subqueries, hoisted) + ")";
-              return view.isHoisted ? hoisted.hoistView(text) : text;
-            },
+            scanIndex ->
+                switch (query.sources.get(scanIndex)) {
+                  case Source.BaseTable(int index) -> MarkedSql.markTable(index);
+                  case Source.View view ->
+                      hoisted.placeView(
+                          view.query(), "(" + renderQuery(view.query(), valueTexts, hoisted) + ")");
+                  case Source.Catalog _, Source.Exposed _, Source.Missing _ -> MarkedSql.NO_RELATION;
+                },
             variable -> valueTexts.apply(requireNonNull(valueIndexes.get(variable))));
   }
 }

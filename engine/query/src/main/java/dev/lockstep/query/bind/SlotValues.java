@@ -25,9 +25,7 @@ final class SlotValues {
       String sql = value.elements().getFirst();
       boolean isTyped = sql.startsWith("CAST(") || sql.startsWith("unhex(");
       boolean isString = sql.startsWith("'");
-      SlotLevel level =
-          isTyped && value.level() == SlotLevel.TYPED_VALUE ? SlotLevel.EXPRESSION : value.level();
-      if (level.compareTo(minLevel) >= 0
+      if (value.getSlotLevel().compareTo(minLevel) >= 0
           && (isTyped || isString || Character.isDigit(sql.charAt(0)))) {
         Constant constant = Literals.parse(sql);
         constants.add(

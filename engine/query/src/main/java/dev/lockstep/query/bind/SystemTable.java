@@ -1,5 +1,7 @@
 package dev.lockstep.query.bind;
 
+import dev.lockstep.sql.ResultColumn;
+
 import com.google.common.collect.Iterables;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -51,7 +53,11 @@ record SystemTable(
     return columns.stream().filter(column -> column.name().equals(name)).findFirst();
   }
 
-  String render(Execution execution) {
+  List<ResultColumn> listResultColumns() {
+return columns.stream().map(column -> new ResultColumn(column.name(), column.type().toString())).toList();
+}
+
+String render(Execution execution) {
     return execution.registerRowSource(
         RowSource.ofRows(columns, rows.size(), Iterables.concat(rows, deferredRows)));
   }

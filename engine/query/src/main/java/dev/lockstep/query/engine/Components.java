@@ -5,7 +5,7 @@ import dev.lockstep.duckdb.Database;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryContext;
-import dev.lockstep.query.bind.Compiler;
+import dev.lockstep.query.bind.StatementCaches;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.service.ScanService;
 import dev.lockstep.storage.ObjectStore;
@@ -19,7 +19,7 @@ record Components(
     QueryConfig config,
     MonotonicClock clock,
     Database database,
-    Compiler compiler,
+    StatementCaches caches,
     ScanService scanner,
     TemporaryFiles temporaryFiles,
     ExecutorResources executorResources) {
@@ -43,7 +43,7 @@ record Components(
         config,
         clock,
         database,
-        new Compiler(wallClock, config.pruningEnabled(), scanner::isFollowed),
+        new StatementCaches(wallClock, config.pruningEnabled(), scanner::isFollowed),
         scanner,
         new TemporaryFiles(directory.resolve("temporary"), config.diskCacheBytes()),
         new ExecutorResources(config));

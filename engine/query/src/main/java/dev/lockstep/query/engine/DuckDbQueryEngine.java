@@ -1,5 +1,7 @@
 package dev.lockstep.query.engine;
 
+import dev.lockstep.query.sql.template.Trait;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
@@ -209,7 +211,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
       return ResultColumn.listColumns(table.get().table().getSchema());
     }
     try (LazyExecution execution = new LazyExecution(components, context)) {
-      return components.compiler().getPlans().describeView(execution, context, name);
+      return components.caches().createLazyBinder(execution, context).describeView(name);
     }
   }
 
@@ -229,7 +231,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
     }
     try (Execution execution = components.openExecution(context)) {
       Optional<Explain> explain = Explain.parse(sql);
-      StatementBinder binder = components.compiler().createBinder(execution, context);
+      StatementBinder binder = components.caches().createBinder(execution, context);
       StatementDescription description =
           new StatementDescriber(execution, binder, explain.map(Explain::statement).orElse(sql))
               .describe();
@@ -251,7 +253,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
             statement.listTableScans().stream()
                 .map(
                     scan ->
-                        statement.deterministic()
+                        !statement.hasTrait(Trait.NONDETERMINISTIC)
                             ? scan
                             : new TableScan(scan.name(), scan.table(), Filter.all()))
                 .toList());
@@ -259,13 +261,13 @@ public final class DuckDbQueryEngine implements QueryEngine {
 
   @Override
   public boolean readsNow(QueryContext context, String sql) {
-    return inspectQuery(context, sql, List.of(), BoundStatement::readsNow);
+    return inspectQuery(context, sql, List.of(), statement -> statement.hasTrait(Trait.READS_NOW));
   }
 
   @Override
   public DefinedRollup defineRollup(QueryContext context, String sql) {
     try (Execution execution = components.openExecution(context)) {
-      return RollupPlanner.defineRollup(components.compiler(), execution, context, sql);
+      return RollupPlanner.defineRollup(components.caches(), execution, context, sql);
     }
   }
 
@@ -274,7 +276,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
       QueryContext context, TableName name, String sql, boolean hasFixedTypes) {
     try (Execution execution = components.openExecution(context)) {
       return components
-          .compiler()
+          .caches()
           .createBinder(execution, context)
           .createSignature(name, sql, hasFixedTypes);
     }
@@ -286,7 +288,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
       List<? extends @Nullable Object> parameters,
       Function<BoundStatement, T> inspection) {
     try (Execution execution = components.openExecution(context)) {
-      StatementBinder binder = components.compiler().createBinder(execution, context);
+      StatementBinder binder = components.caches().createBinder(execution, context);
       return inspection.apply(
           binder.bind(
               binder.parse(Explain.parse(sql).map(Explain::statement).orElse(sql)),
@@ -299,14 +301,14 @@ public final class DuckDbQueryEngine implements QueryEngine {
       TableName table, TableSchema schema, String condition, @Nullable Instant now) {
     try (Execution execution =
         components.database().openExecution(components.config().defaultTimeout())) {
-      ConstantFolder folder = components.compiler().createFolder(execution, now);
+      ConstantFolder folder = components.caches().createFolder(execution, now);
       return new PredicateCompiler(table, schema, folder).compile(condition);
     }
   }
 
   @Override
   public Instant readClock() {
-    return components.compiler().readClock();
+    return components.caches().readClock();
   }
 
   @Override
@@ -376,7 +378,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
         statementCount.sum(),
         components.executorResources().statementCount.sum(),
         components.executorResources().fallbackCount.sum(),
-        components.compiler().getPlans().getPlanCount(),
+        components.caches().getPlans().getPlanCount(),
         components.database().getRequestCount(),
         totals.get(ScanCounters.Counter.SCANS),
         totals.get(ScanCounters.Counter.COLD_SCANS),

@@ -65,7 +65,7 @@ final class JavaRun {
     this.resources = resources;
     this.execution = execution;
     // The fallback's scan filters come from the plan, so both need the same now().
-    this.context = context.toBuilder().setNow(components.compiler().resolveNow(context)).build();
+    this.context = context.toBuilder().setNow(components.caches().resolveNow(context)).build();
     this.runContext = new JavaRunContext(components, resources, execution, context);
     this.sql = sql;
     this.parameters = parameters;
@@ -223,10 +223,10 @@ final class JavaRun {
     long startNanos = System.nanoTime();
     context.cancellation().checkActive();
     StatementParser.Parsed parsed =
-        components.compiler().getParser().parseForPlanning(execution, sql);
+        components.caches().getParser().parseForPlanning(execution, sql);
     parseNanos = System.nanoTime() - startNanos;
     PlannedStatement statement =
-        components.compiler().getPlans().planStatement(execution, context, parsed, parameters);
+        components.caches().getPlans().planStatement(execution, context, parsed, parameters);
     planned = statement;
     if (statement.plan().unsupportedReason() != null) {
       throw new UnsupportedPlanException(statement.plan().unsupportedReason());

@@ -1,5 +1,7 @@
 package dev.lockstep.query.engine;
 
+import dev.lockstep.query.sql.template.Trait;
+
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
 import dev.lockstep.common.ErrorCode;
@@ -13,7 +15,7 @@ import dev.lockstep.query.DefinedRollup;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.bind.BoundScan;
 import dev.lockstep.query.bind.BoundStatement;
-import dev.lockstep.query.bind.Compiler;
+import dev.lockstep.query.bind.StatementCaches;
 import dev.lockstep.query.bind.PlannedStatement;
 import dev.lockstep.query.bind.StatementBinder;
 import java.time.DateTimeException;
@@ -24,24 +26,24 @@ final class RollupPlanner {
   private RollupPlanner() {}
 
   static DefinedRollup defineRollup(
-      Compiler compiler, Execution execution, QueryContext context, String sql) {
-    StatementBinder binder = compiler.createBinder(execution, context);
+      StatementCaches caches, Execution execution, QueryContext context, String sql) {
+    StatementBinder binder = caches.createBinder(execution, context);
     BoundStatement bound = binder.bind(binder.parse(sql), List.of());
     // The planner would only say that the query is invalid.
-    var _ = execution.describeColumns(bound.renderer().render(BoundScan::renderEmpty));
+    var _ = bound.describeColumns();
     try {
-      checkSupported(!bound.readsNow(), "dependence on the current time");
-      checkSupported(!bound.hasVolatileValue(), "volatile function");
+      checkSupported(!bound.hasTrait(Trait.READS_NOW), "dependence on the current time");
+      checkSupported(!bound.hasTrait(Trait.VOLATILE_VALUE), "volatile function");
       checkSupported(
           bound.scans().size() == 1, "query of %d tables".formatted(bound.scans().size()));
       checkSupported(bound.relationNames().size() == 1, "query of another view");
       PlannedStatement planned =
-          compiler
+          caches
               .getPlans()
               .planStatement(
                   () -> execution,
                   context,
-                  compiler.getParser().parseForPlanning(() -> execution, sql),
+                  caches.getParser().parseForPlanning(() -> execution, sql),
                   List.of());
 
       return new DefinedRollup(

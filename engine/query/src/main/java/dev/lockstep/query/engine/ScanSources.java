@@ -1,5 +1,7 @@
 package dev.lockstep.query.engine;
 
+import dev.lockstep.query.sql.template.Trait;
+
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -121,7 +123,7 @@ final class ScanSources {
                           statement, bound.restrictTo(filters.getOrDefault(bound, Filter.all())));
                   // DuckDB's cast to VARIANT turns malformed JSON into NULL.
                   return bound.render(
-                      statement.usesVariant()
+                      statement.hasTrait(Trait.USES_VARIANT)
                           ? StoredValues.renderJsonValidation(source, bound.columns())
                           : source);
                 }));

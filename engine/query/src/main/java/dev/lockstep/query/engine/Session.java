@@ -1,5 +1,7 @@
 package dev.lockstep.query.engine;
 
+import dev.lockstep.query.sql.template.Trait;
+
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.common.LoadQueue;
@@ -62,7 +64,7 @@ final class Session implements InternalSession {
     this.components = components;
     this.execution = components.openExecution(context);
     execution.setWorkload(workload);
-    this.binder = components.compiler().createBinder(execution, context);
+    this.binder = components.caches().createBinder(execution, context);
     this.accessPolicy = context.accessPolicy();
     this.sources = new ScanSources(components, execution, context);
   }
@@ -125,10 +127,10 @@ final class Session implements InternalSession {
     execution.limitHeap();
     BoundStatement statement = binder.bind(binder.parse(sql), SqlLiterals.renderAll(parameters));
     scans.addAll(statement.listTableScans());
-    deterministic &= statement.deterministic();
-    hasVolatileValue |= statement.hasVolatileValue();
-    mayReadUnwrittenNames |= statement.mayReadUnwrittenNames();
-    readsNow |= statement.readsNow();
+    deterministic &= !statement.hasTrait(Trait.NONDETERMINISTIC);
+    hasVolatileValue |= statement.hasTrait(Trait.VOLATILE_VALUE);
+    mayReadUnwrittenNames |= statement.hasTrait(Trait.UNWRITTEN_NAMES);
+    readsNow |= statement.hasTrait(Trait.READS_NOW);
     statement.configureConnection(execution);
     return "(" + sources.renderStatement(statement, List.of()) + ")";
   }
@@ -136,7 +138,7 @@ final class Session implements InternalSession {
   @Override
   public boolean hasRandomValue(String sql) {
     execution.limitHeap();
-    return binder.bind(binder.parse(sql), List.of()).hasRandomValue();
+    return binder.bind(binder.parse(sql), List.of()).hasTrait(Trait.RANDOM_VALUE);
   }
 
   @Override

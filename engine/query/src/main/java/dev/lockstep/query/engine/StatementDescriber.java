@@ -40,27 +40,23 @@ final class StatementDescriber {
         binder.bind(parsed, types.stream().map(type -> SqlLiterals.cast("NULL", type)).toList());
     List<ResultColumn> columns;
     try {
-      columns = describeColumns(statement);
+      columns = statement.describeColumns();
     } catch (LockstepException e) {
       if (e.getCode() != ErrorCode.INVALID_SQL || inferred.stream().allMatch(Optional::isPresent)) {
         throw e;
       }
       // Like a string parameter, an untyped NULL takes the type that its context needs.
       columns =
-          describeColumns(
-              binder.bind(
+          binder.bind(
                   parsed,
                   inferred.stream()
                       .map(type -> type.map(name -> SqlLiterals.cast("NULL", name)).orElse("NULL"))
-                      .toList()));
-    }
-    return new StatementDescription(columns, types, statement.relationNames());
+                      .toList()).describeColumns();
+}
+return new StatementDescription(columns, types, statement.relationNames());
   }
 
-  private List<ResultColumn> describeColumns(BoundStatement statement) {
-    String sql = statement.renderer().render(BoundScan::renderEmpty);
-    return execution.describeColumns(sql);
-  }
+
 
   private List<Optional<String>> inferParameterTypes() {
     int count = parsed.template().parameterCount();

@@ -1,5 +1,7 @@
 package dev.lockstep.query.engine;
 
+import dev.lockstep.query.sql.template.Trait;
+
 import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowBatch;
@@ -48,7 +50,7 @@ final class StatementRun {
     this.execution = execution;
     this.context = context;
     long startNanos = components.clock().getNanos();
-    StatementBinder binder = components.compiler().createBinder(execution, context);
+    StatementBinder binder = components.caches().createBinder(execution, context);
     StatementParser.Parsed parsed = binder.parse(sql);
     parseTime = components.clock().getElapsedSince(startNanos);
     statement = binder.bind(parsed, parameters);
@@ -83,7 +85,7 @@ final class StatementRun {
     if (sources.isLarge()) {
       execution.switchToParallel();
     }
-    if (!statement.hasVolatileValue() && sources.repeatsOrder(statement)) {
+    if (!statement.hasTrait(Trait.VOLATILE_VALUE) && sources.repeatsOrder(statement)) {
       execution.markRepeatable();
     }
     statement.configureConnection(execution);
@@ -115,7 +117,6 @@ final class StatementRun {
 
   /** Has DuckDB check names and types, over empty tables. */
   void validate() {
-    String sql = statement.renderer().render(BoundScan::renderEmpty);
-    execution.describeColumns(sql);
+    var _ = statement.describeColumns();
   }
 }

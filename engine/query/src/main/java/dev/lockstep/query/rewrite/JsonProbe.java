@@ -1,5 +1,7 @@
 package dev.lockstep.query.rewrite;
 
+import dev.lockstep.query.rewrite.cast.WideDecimals;
+
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.CharMatcher;
@@ -128,7 +130,7 @@ final class JsonProbe {
 
   /**
    * A type depends on the digits on each side of a point, and on a scale as in {@code round(x, 2)}.
-   * Trailing zeros decide whether {@link DecimalScales} finds a constant rounded, as the decimals
+   * Trailing zeros decide whether {@link WideDecimals} finds a constant rounded, as the decimals
    * of a string do.
    */
   private static String getShape(Token token, boolean hasArguments) {

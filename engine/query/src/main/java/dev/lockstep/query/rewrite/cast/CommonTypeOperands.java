@@ -7,7 +7,7 @@ import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.query.rewrite.SetOperationKeys;
-import dev.lockstep.query.rewrite.ValueRewriter;
+import dev.lockstep.query.rewrite.ColumnNames;
 import dev.lockstep.query.sql.syntax.Ast;
 import dev.lockstep.query.sql.syntax.ColumnUsage;
 import java.util.ArrayList;
@@ -72,7 +72,7 @@ public final class CommonTypeOperands {
     this.rule = rule;
     this.query = Ast.parse(execution, sql);
     Ast.listNodes(query).forEach(SetOperationKeys::replaceWithOrdinals);
-    this.nameRestorer = ValueRewriter.recordColumnNames(execution, query);
+    this.nameRestorer = ColumnNames.recordNames(execution, query);
     if (rule == Rule.EQUALITY) {
       Ast.listNodes(query).forEach(ConvertedOperands::expandMethodCall);
     }

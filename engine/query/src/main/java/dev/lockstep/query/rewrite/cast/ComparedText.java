@@ -1,5 +1,11 @@
 package dev.lockstep.query.rewrite.cast;
 
+import dev.lockstep.query.rewrite.Rewrite;
+import dev.lockstep.query.rewrite.RewriteContext;
+import java.util.Map;
+import dev.lockstep.query.rewrite.cast.CommonTypeOperands.Rule;
+import dev.lockstep.query.rewrite.StatementDraft;
+
 import static java.util.stream.Collectors.toCollection;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,39 +25,48 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Finds text that is compared with an integer or a DECIMAL. DuckDB casts it to the number's type,
+ * Widens the comparison of text with an integer or a DECIMAL. DuckDB casts the text to the number's type,
  * so that a column with {@code '1.5'} equals 2.
  */
-public final class ComparedText {
+public final class ComparedText implements Rewrite {
   /** Hold any BIGINT, and leave 18 decimals. */
   private static final int MIN_INTEGER_DIGIT_COUNT = 20;
 
   /** Leave 8 decimals beside a wider type, such as that of a sum. */
   private static final int MAX_INTEGER_DIGIT_COUNT = 30;
 
-  /** DuckDB refuses the other comparisons of text with a number. */
-  private static final Pattern EQUALITY =
-      Pattern.compile("(?i)[=!]?=|<>|IN|DISTINCT|USING|NATURAL|\"?nullif\"?");
 
-  private static final Pattern TEXT_TYPE = Pattern.compile("(?i)\"?(.*CHAR|TEXT|STRING)\"?");
 
-  private ComparedText() {}
 
-  public static boolean mayOccurIn(List<Token> tokens) {
-    return tokens.stream().anyMatch(token -> EQUALITY.matcher(token.text()).matches())
-        && tokens.stream()
-            .anyMatch(
-                token ->
-                    token.kind() == Token.Kind.STRING || TEXT_TYPE.matcher(token.text()).matches());
+
+  @Override
+  public void rewriteStatement(StatementDraft statement) {
+JsonNode plans = statement.getPlans();
+List<JsonNode> targets = listTargetTypes(plans);
+if (targets.isEmpty()) {
+return;
+}
+RewriteContext context = statement.getContext();
+// The Java executor leaves text with a fraction to DuckDB only if it needs an integer.
+if (targets.stream().anyMatch(WideDecimals::isDecimal)) {
+context.requireDuckDb("text compared with a DECIMAL without a cast");
+}
+String sql = OperandCaster.castOperands(statement, Rule.EQUALITY, ComparedText::chooseType).orElseThrow(ComparedText::createError);
+Set<String> keyNames = listKeyNames(plans);
+statement.setSql(keyNames.isEmpty() ? sql : TextJoinKeys.guardKeys(context.getExecution(), sql, keyNames, probe -> findTextKey(context.readPlans(probe))));
   }
 
+
+
+
+
   /** Returns the numeric types to which {@code plans} implicitly cast text other than a string. */
-  public static List<JsonNode> listTargetTypes(JsonNode plans) {
+  private static List<JsonNode> listTargetTypes(JsonNode plans) {
     return streamCasts(plans).map(SerializedPlans::getType).toList();
   }
 
   /** Returns the normalized names of the text columns that a join compares with a number. */
-  public static Set<String> listKeyNames(JsonNode plans) {
+  private static Set<String> listKeyNames(JsonNode plans) {
     return SerializedPlans.listNodes(plans).stream()
         .flatMap(join -> streamCasts(join.path("conditions")))
         .map(cast -> Identifiers.normalize(cast.at("/children/0/alias").asText()))
@@ -66,8 +81,10 @@ public final class ComparedText {
         .filter(cast -> SerializedPlans.isExactNumber(SerializedPlans.getType(cast)));
   }
 
-  /** {@code types} are those of a join key on its left and its right side. */
-  public static Optional<TextKey> findTextKey(List<JsonNode> types) {
+  /** {@code plans} are those of a probe, which marks a join key on its left and its right side. */
+  private static Optional<TextKey> findTextKey(JsonNode plans) {
+Map<String, List<Column>> probed = OperandCaster.findOperands(plans, Rule.EQUALITY);
+List<JsonNode> types = TextJoinKeys.MARKERS.stream().flatMap(marker -> probed.getOrDefault(marker, List.of()).stream().limit(1)).map(Column::type).toList();
     String exactType = chooseType(types);
     if (types.size() != 2 || exactType.isEmpty()) {
       return Optional.empty();
@@ -78,7 +95,7 @@ public final class ComparedText {
   }
 
   /** Returns the type in which operands of {@code types} are compared, or "" for DuckDB's own. */
-  public static String chooseType(List<JsonNode> types) {
+  private static String chooseType(List<JsonNode> types) {
     List<JsonNode> numbers = types.stream().filter(SerializedPlans::isExactNumber).toList();
     if (numbers.isEmpty()
         || types.stream().noneMatch(ComparedText::isText)
@@ -98,11 +115,11 @@ public final class ComparedText {
   }
 
   /** Returns whether one operand, as {@code COLUMNS(*)}, stands for both text and another type. */
-  public static boolean mixesTypes(List<Column> columns) {
+  static boolean mixesTypes(List<Column> columns) {
     return columns.stream().map(column -> isText(column.type())).distinct().count() > 1;
   }
 
-  public static LockstepException createError() {
+  private static LockstepException createError() {
     return new LockstepException(
         ErrorCode.INVALID_SQL,
         "the statement could round text that it compares with a number; cast the text to a DECIMAL or an integer, or the number to text");

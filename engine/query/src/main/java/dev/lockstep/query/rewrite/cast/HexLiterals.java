@@ -1,5 +1,9 @@
 package dev.lockstep.query.rewrite.cast;
 
+import dev.lockstep.query.rewrite.QueryDraft;
+import dev.lockstep.query.rewrite.Rewrite;
+import dev.lockstep.query.rewrite.RewriteContext;
+
 import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
@@ -21,14 +25,29 @@ import java.util.stream.IntStream;
  * Makes a string such as {@code '\xdeadbeef'} mean four bytes where it is used as a BLOB, as it
  * does in files and on the PostgreSQL port. DuckDB would decode only its first two digits.
  */
-public final class HexLiterals {
+public final class HexLiterals implements Rewrite {
   /** The regular expression for the text of more than one byte. */
   private static final String HEX_TEXT = "\\\\x[0-9a-fA-F]{4,}";
 
   private static final String PREFIX = "'\\x";
   private static final Pattern LITERAL = Pattern.compile("'" + HEX_TEXT + "'");
 
-  private HexLiterals() {}
+  @Override
+public String classifyValue(String sql, Token literal) {
+return occursIn(sql) ? sql : "";
+}
+
+@Override
+  public void rewriteQuery(QueryDraft query) {
+Arguments escaped = escapeBlobs(query.getArguments(), query::renderWith, query.getContext()::inferParameterTypes);
+if (!escaped.equals(query.getArguments())) {
+// The filters of each execution need the new values too.
+query.getContext().limitReuse(RewriteContext.Reuse.NONE);
+query.setArguments(escaped);
+}
+  }
+
+
 
   public static boolean occursIn(String sql) {
     return sql.contains(PREFIX) && LITERAL.matcher(sql).find();
@@ -50,7 +69,7 @@ public final class HexLiterals {
    * @param renderer returns the statement for its arguments
    * @param typeInferrer returns the types of the placeholders $1, $2, ... of a statement
    */
-  public static Arguments escapeBlobs(
+  private static Arguments escapeBlobs(
       Arguments arguments,
       Function<Arguments, String> renderer,
       Function<String, List<String>> typeInferrer) {

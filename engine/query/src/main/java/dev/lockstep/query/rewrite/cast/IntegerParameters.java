@@ -1,5 +1,10 @@
 package dev.lockstep.query.rewrite.cast;
 
+import dev.lockstep.query.sql.template.Arguments;
+import dev.lockstep.query.rewrite.Rewrite;
+import dev.lockstep.sql.lexer.Token;
+import dev.lockstep.query.rewrite.StatementDraft;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.common.ErrorCode;
@@ -18,16 +23,12 @@ import java.util.regex.Pattern;
  * A request's integers are BIGINTs, but {@code round(x, n)} and {@code date - n} take only an
  * INTEGER. A statement that finds no function for them gets INTEGERs instead.
  */
-public final class IntegerParameters {
+public final class IntegerParameters implements Rewrite {
   private static final Pattern SMALL_BIGINT = Pattern.compile("CAST\\((-?\\d{1,9}) AS BIGINT\\)");
-  private static final Pattern LITERAL = Pattern.compile("'[^']*'|\\b\\d+\\b");
-  private static final long MAX_CACHED_CHARACTERS = 4 << 20;
 
-  private final Cache<String, Boolean> failuresByShape =
-      Caffeine.newBuilder()
-          .maximumWeight(MAX_CACHED_CHARACTERS)
-          .weigher((String shape, Boolean _) -> shape.length())
-          .build();
+
+
+
 
   /** Returns {@code parameters} with an INTEGER for each small BIGINT that is not just compared. */
   public static List<String> narrowAll(Template template, List<String> parameters) {
@@ -44,22 +45,26 @@ public final class IntegerParameters {
     return narrowed;
   }
 
-  /** Returns whether {@code sql} calls a function that has no overload for a BIGINT. */
-  public boolean lacksOverload(Execution execution, String sql) {
-    String shape = LITERAL.matcher(sql).replaceAll("?");
-    Boolean fails = failuresByShape.getIfPresent(shape);
-    if (fails == null) {
-      try {
-        var _ = execution.describeColumns(sql);
-        fails = false;
-      } catch (LockstepException e) {
-        if (e.getCode() != ErrorCode.INVALID_SQL && e.getCode() != ErrorCode.TABLE_NOT_FOUND) {
-          throw e;
-        }
-        fails = e.getMessage().matches("(?s).*No function matches[^\n]*BIGINT.*");
-      }
-      failuresByShape.put(shape, fails);
-    }
-    return fails;
+  @Override
+public String classifyValue(String sql, Token literal) {
+return SMALL_BIGINT.matcher(sql).matches() ? "small" : "";
+}
+
+@Override
+  public void rewriteStatement(StatementDraft statement) {
+if (!lacksOverload(statement)) {
+return;
+}
+statement.bindAgain(query -> {
+Arguments arguments = query.getArguments();
+query.setArguments(arguments.withParameters(narrowAll(query.getTemplate(), arguments.parameters())));
+});
   }
+
+
+
+/** Returns whether the statement calls a function that has no overload for a BIGINT. */
+private static boolean lacksOverload(StatementDraft statement) {
+return SMALL_BIGINT.matcher(statement.getSql()).find() && statement.getPlans().isEmpty() && statement.getContext().findError(statement.getSql()).filter(error -> String.valueOf(error.getMessage()).matches("(?s).*No function matches[^\n]*BIGINT.*")).isPresent();
+}
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.query.rewrite.cast;
 
+import dev.lockstep.query.rewrite.RewriteContext;
+
 import static dev.lockstep.query.rewrite.SerializedPlans.getName;
 import static dev.lockstep.query.rewrite.SerializedPlans.getType;
 import static dev.lockstep.query.rewrite.SerializedPlans.listElementTypes;
@@ -76,26 +78,25 @@ public final class JsonComparisons extends ColumnTracer {
     this.hasSummary = hasSummary;
   }
 
-  /** {@code sql} must read no table, not even a temporary one. */
-  public static void checkStatement(Execution execution, String sql) {
-    List<Token> tokens = JSON_SYNTAX.matcher(sql).find() ? Lexer.tokenize(sql) : List.of();
-    if (!hasJsonSyntax(tokens) || SerializedPlans.hasParameter(tokens)) {
-      return;
-    }
-    JsonNode plans = SerializedPlans.readPlans(execution, tokens);
+/** Refuses {@code sql}, which has {@code plans}, if it could compare JSON wrongly. */
+static void checkStatement(RewriteContext context, String sql, JsonNode plans) {
+    String withStubs = context.renderStubs(sql);
+    List<Token> tokens = JSON_SYNTAX.matcher(withStubs).find() ? Lexer.tokenize(withStubs) : List.of();
     if ((plans.isEmpty() || !RecursionKeys.removeKeys(tokens).functionNames().isEmpty())
-        && isValid(execution, sql)) {
+        && hasJsonSyntax(tokens) && !SerializedPlans.hasParameter(tokens)
+        && context.findError(sql).isEmpty()) {
       throw new LockstepException(
           ErrorCode.INVALID_SQL, "the statement uses syntax that is not supported beside JSON");
     }
+    if (SerializedPlans.listNodes(plans).stream().anyMatch(node -> isJson(node) || TEXT_EXTRACTIONS.contains(getName(node)))) {
     new JsonComparisons(tokens.stream().anyMatch(token -> token.matches("SUMMARIZE")))
         .checkPlans(plans);
-  }
+    }
+}
 
-  /** Execution reports errors. */
-  private static boolean isValid(Execution execution, String sql) {
+static boolean isAccepted(RewriteContext context, String sql, JsonNode plans) {
     try {
-      var _ = execution.describeColumns(sql);
+      checkStatement(context, sql, plans);
       return true;
     } catch (LockstepException e) {
       if (e.getCode() != ErrorCode.INVALID_SQL) {
@@ -103,9 +104,9 @@ public final class JsonComparisons extends ColumnTracer {
       }
       return false;
     }
-  }
+}
 
-  private static boolean hasJsonSyntax(List<Token> tokens) {
+  public static boolean hasJsonSyntax(List<Token> tokens) {
     String withoutStrings =
         tokens.stream()
             .filter(token -> token.kind() != Token.Kind.STRING)

@@ -1,5 +1,12 @@
 package dev.lockstep.query.rewrite.cast;
 
+import dev.lockstep.query.rewrite.SerializedPlans;
+import dev.lockstep.query.rewrite.Rewrite;
+import dev.lockstep.query.rewrite.RewriteContext;
+import dev.lockstep.sql.lexer.Token;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.query.rewrite.StatementDraft;
+
 import dev.lockstep.query.sql.template.Arguments;
 import dev.lockstep.query.sql.template.Template;
 import java.util.ArrayList;
@@ -10,9 +17,9 @@ import java.util.regex.Pattern;
 
 /**
  * Casts a number that is compared with a JSON value to DOUBLE. DuckDB converts the JSON value to
- * the number's type, which would otherwise make 50.4 equal 50.
+ * the number's type, which would otherwise make 50.4 equal 50. It refuses what {@link JsonComparisons} still finds.
  */
-public final class JsonNumbers {
+public final class JsonNumbers implements Rewrite {
   /** DOUBLE distinguishes a number of this many digits from its neighbors and from all integers. */
   private static final int MAX_DIGIT_COUNT = 15;
 
@@ -26,7 +33,34 @@ public final class JsonNumbers {
               + DIGITS
               + "'? AS (SMALLINT|INTEGER|BIGINT|DECIMAL\\([\\d,]+\\))\\)");
 
-  private JsonNumbers() {}
+  @Override
+public String classifyValue(String sql, Token literal) {
+return isShortNumber(sql) ? "short" : "";
+}
+
+@Override
+  public void rewriteStatement(StatementDraft statement) {
+RewriteContext context = statement.getContext();
+if (JsonComparisons.isAccepted(context, statement.getSql(), statement.getPlans())) {
+return;
+}
+statement.bindAgain(query -> query.setArguments(castComparedNumbers(query.getTemplate(), query.getArguments(), query::renderWith, context::inferParameterTypes, sql -> isAccepted(context, sql))));
+JsonComparisons.checkStatement(context, statement.getSql(), statement.getPlans());
+context.requireDuckDb("JSON value compared without a cast");
+  }
+
+/** Returns whether the value {@code sql} can be compared with JSON. */
+public static boolean isShortNumber(String sql) {
+return SHORT_NUMBER.matcher(sql).matches();
+}
+
+public static String castToDouble(String sql) {
+return "CAST(" + sql + " AS DOUBLE)";
+}
+
+private static boolean isAccepted(RewriteContext context, String sql) {
+return SerializedPlans.hasParameter(Lexer.tokenize(sql)) || JsonComparisons.isAccepted(context, sql, context.readPlans(sql));
+}
 
   /**
    * Returns {@code arguments} with those casts.
@@ -35,7 +69,7 @@ public final class JsonNumbers {
    * @param typeInferrer returns the types of the placeholders $1, $2, ... of a statement
    * @param isAccepted returns whether a statement rounds no JSON value
    */
-  public static Arguments castComparedNumbers(
+  private static Arguments castComparedNumbers(
       Template template,
       Arguments arguments,
       Function<Arguments, String> renderer,
@@ -45,7 +79,7 @@ public final class JsonNumbers {
     int[] indexes =
         template.slots().listComparedVariables().stream()
             .mapToInt(arguments::getValueIndex)
-            .filter(index -> SHORT_NUMBER.matcher(values.get(index)).matches())
+            .filter(index -> isShortNumber(values.get(index)))
             .toArray();
     if (indexes.length == 0) {
       return arguments;
@@ -57,7 +91,7 @@ public final class JsonNumbers {
     List<Integer> textIndexes = new ArrayList<>();
     for (int i = 0; i < Math.min(indexes.length, types.size()); i++) {
       if (List.of("JSON", "VARCHAR").contains(types.get(i))) {
-        values.set(indexes[i], "CAST(" + values.get(indexes[i]) + " AS DOUBLE)");
+        values.set(indexes[i], castToDouble(values.get(indexes[i])));
       }
       if (types.get(i).equals("VARCHAR")) {
         textIndexes.add(indexes[i]);

@@ -1,5 +1,9 @@
 package dev.lockstep.query.rewrite.cast;
 
+import dev.lockstep.query.rewrite.QueryDraft;
+import dev.lockstep.query.rewrite.Rewrite;
+import dev.lockstep.sql.lexer.Token;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Doubles;
@@ -19,20 +23,32 @@ import java.util.stream.Stream;
  * DECIMAL of 38 digits, which a large number overflows. Such a number is far from the constant, so
  * its DOUBLE gives the same result.
  */
-public final class LongDecimals {
+public final class LongDecimals implements Rewrite {
   /** With fewer fractional digits, every BIGINT fits. */
   private static final Pattern LONG_FRACTION = Pattern.compile("\\.\\d{20}");
 
   private static final Set<String> EXACT_TYPES = Set.of("BIGINT", "DECIMAL", "INTEGER", "SMALLINT");
 
-  private LongDecimals() {}
+  @Override
+public String classifyValue(String sql, Token literal) {
+return occursIn(sql) ? sql : "";
+}
 
-  public static boolean occursIn(String sql) {
+@Override
+  public void rewriteQuery(QueryDraft query) {
+if (query.getArguments().listValues().stream().anyMatch(LongDecimals::occursIn)) {
+query.rewriteTree(LongDecimals::rewriteTree);
+}
+  }
+
+
+
+  private static boolean occursIn(String sql) {
     return LONG_FRACTION.matcher(sql).find();
   }
 
-  /** {@code query} must have its values inline. */
-  public static void rewriteQuery(JsonNode query) {
+  
+  private static void rewriteTree(JsonNode query) {
     Ast.listNodes(query).forEach(LongDecimals::splitBetween);
     for (ObjectNode node : Ast.listNodes(query)) {
       String type = Ast.getText(node, "type");

@@ -1,5 +1,10 @@
 package dev.lockstep.query.rewrite.cast;
 
+import dev.lockstep.query.rewrite.Rewrite;
+import dev.lockstep.query.rewrite.RewriteContext;
+import dev.lockstep.query.rewrite.cast.CommonTypeOperands.Rule;
+import dev.lockstep.query.rewrite.StatementDraft;
+
 import static dev.lockstep.query.rewrite.SerializedPlans.countIntegerDigits;
 import static dev.lockstep.query.rewrite.SerializedPlans.getScale;
 import static dev.lockstep.query.rewrite.SerializedPlans.getType;
@@ -21,10 +26,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Finds the casts that lose data where DuckDB gives a value the type of the one before it: in the
+ * Widens the casts that lose data where DuckDB gives a value the type of the one before it: in the
  * default of lag and lead, and in the last operand of a union in a WITH RECURSIVE list.
  */
-public final class NarrowingCasts {
+public final class NarrowingCasts implements Rewrite {
   private static final Pattern SYNTAX = Pattern.compile("(?i)RECURSIVE|\"?(lag|lead)\"?");
 
   /** The decimals that a value needs, as an additional field of its type. */
@@ -43,19 +48,32 @@ public final class NarrowingCasts {
   private static final Pattern MIDNIGHT =
       Pattern.compile("\\d{4}-\\d\\d?-\\d\\d?([ T]00:00(:00(\\.0+)?)?)?");
 
-  private NarrowingCasts() {}
+  @Override
+  public void rewriteStatement(StatementDraft statement) {
+JsonNode plans = statement.getPlans();
+if (!(dependsOnValues(plans) || occursIn(plans)) || statement.listTokens().stream().noneMatch(NarrowingCasts::isSyntax)) {
+return;
+}
+statement.getContext().limitReuse(RewriteContext.Reuse.EQUAL_VALUES);
+statement.getContext().requireDuckDb("default of lag or lead that may need a wider type");
+if (occursIn(plans)) {
+statement.setSql(OperandCaster.castOperands(statement, Rule.FIRST, NarrowingCasts::chooseType).orElseThrow(NarrowingCasts::createError));
+}
+  }
 
-  public static boolean isSyntax(Token token) {
+
+
+  private static boolean isSyntax(Token token) {
     return SYNTAX.matcher(token.text()).matches();
   }
 
-  public static boolean occursIn(JsonNode plans) {
+  private static boolean occursIn(JsonNode plans) {
     return streamCasts(plans)
         .anyMatch(cast -> losesData(getValueType(cast.at("/children/0")), getType(cast)));
   }
 
   /** Returns whether other values in the typed slots of a cached plan could lose data. */
-  public static boolean dependsOnValues(JsonNode plans) {
+  private static boolean dependsOnValues(JsonNode plans) {
     return streamCasts(plans)
         .anyMatch(cast -> losesData(cast.at("/children/0/return_type"), getType(cast)));
   }
@@ -65,7 +83,7 @@ public final class NarrowingCasts {
   }
 
   /** Returns the type of {@code expression}. That of a constant such as 0.0 has its decimals. */
-  public static JsonNode getValueType(JsonNode expression) {
+  static JsonNode getValueType(JsonNode expression) {
     JsonNode type = getType(expression);
     if (isMidnight(expression)) {
       return type.<ObjectNode>deepCopy().put(VALUE_SCALE, TIME_SCALES.get("DATE"));
@@ -125,7 +143,7 @@ public final class NarrowingCasts {
   }
 
   /** Returns a type that holds both {@code types}, or "" if the first one does. */
-  public static String chooseType(List<JsonNode> types) {
+  private static String chooseType(List<JsonNode> types) {
     if (types.size() != 2 || !losesData(types.getLast(), types.getFirst())) {
       return "";
     }
@@ -146,7 +164,7 @@ public final class NarrowingCasts {
     throw createError();
   }
 
-  public static LockstepException createError() {
+  private static LockstepException createError() {
     return new LockstepException(
         ErrorCode.INVALID_SQL,
         "the statement would round the default of lag or lead, or the last operand of a UNION in a WITH RECURSIVE list, to the type of the first operand; cast both to one type");

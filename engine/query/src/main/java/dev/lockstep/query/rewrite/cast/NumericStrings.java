@@ -6,7 +6,7 @@ import com.google.common.collect.Sets;
 import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.ColumnType;
-import dev.lockstep.query.rewrite.ValueRewriter;
+import dev.lockstep.query.rewrite.ColumnNames;
 import dev.lockstep.query.sql.filter.Constant;
 import dev.lockstep.query.sql.syntax.Ast;
 import dev.lockstep.query.sql.syntax.Literal;
@@ -123,7 +123,7 @@ public final class NumericStrings {
     for (ObjectNode literal : literals) {
       literal.put("text", Ast.getText(literal, "text").substring(MARKER_PREFIX.length()));
     }
-    Runnable nameRestorer = ValueRewriter.recordColumnNames(execution, query);
+    Runnable nameRestorer = ColumnNames.recordNames(execution, query);
     for (ObjectNode literal : literals) {
       BigDecimal number = parseFraction(Ast.getText(literal, "text")).orElseThrow();
       literal.put("kind", "NUMERIC").put("text", number.toPlainString());

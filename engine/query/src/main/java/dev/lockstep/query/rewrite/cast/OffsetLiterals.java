@@ -1,5 +1,8 @@
 package dev.lockstep.query.rewrite.cast;
 
+import dev.lockstep.query.rewrite.QueryDraft;
+import dev.lockstep.query.rewrite.Rewrite;
+
 import com.google.common.collect.Iterables;
 import dev.lockstep.query.sql.syntax.Ast;
 import dev.lockstep.query.sql.template.Arguments;
@@ -17,7 +20,7 @@ import java.util.stream.Stream;
  * or DATE. DuckDB would ignore the offset, although a load converts the same text to UTC. It also
  * ignores the name of a zone.
  */
-public final class OffsetLiterals {
+public final class OffsetLiterals implements Rewrite {
   private static final String OFFSET = " *[-+][0:]*[1-9][\\d:]*";
   private static final String ZONE_NAME = " (?!(?i:Z|(Etc/)?(UTC|GMT)) *')[A-Za-z][-+:/\\w]*";
   private static final Pattern LITERAL =
@@ -31,7 +34,7 @@ public final class OffsetLiterals {
   /** Each takes a binding of the statement. Only a list of values without a type has more. */
   private static final int MAX_SINGLE_PROBE_COUNT = 32;
 
-  private OffsetLiterals() {}
+
 
   /** Returns whether {@code tokens} have such a string that is not cast. */
   public static boolean hasUncastLiteral(List<Token> tokens) {
@@ -42,15 +45,19 @@ public final class OffsetLiterals {
     return sql.startsWith("'") && LITERAL.matcher(sql).matches();
   }
 
-  /** Has the parameters of {@link HexLiterals#escapeBlobs}. */
-  public static void checkUses(
-      Arguments arguments,
-      Function<Arguments, String> renderer,
-      Function<String, List<String>> typeInferrer) {
-    if (arguments.listValues().stream().noneMatch(OffsetLiterals::isOffsetLiteral)) {
+  
+  @Override
+public String classifyValue(String sql, Token literal) {
+return isOffsetLiteral(sql) ? "offset" : "";
+}
+
+@Override
+  public void rewriteQuery(QueryDraft query) {
+if (query.getArguments().listValues().stream().noneMatch(OffsetLiterals::isOffsetLiteral)) {
       return;
     }
-    String sql = renderer.apply(arguments);
+    Function<String, List<String>> typeInferrer = query.getContext()::inferParameterTypes;
+String sql = query.render();
     List<Token> uses = listUncastTokens(Lexer.tokenize(sql));
     List<String> types =
         uses.isEmpty() ? List.of() : typeInferrer.apply(insertPlaceholders(sql, uses));

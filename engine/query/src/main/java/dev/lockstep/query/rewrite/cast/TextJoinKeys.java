@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.Identifiers;
-import dev.lockstep.query.rewrite.ValueRewriter;
+import dev.lockstep.query.rewrite.ColumnNames;
 import dev.lockstep.query.sql.syntax.Ast;
 import dev.lockstep.sql.SqlLiterals;
 import java.util.List;
@@ -57,7 +57,7 @@ public final class TextJoinKeys {
       Set<String> names,
       Function<String, Optional<TextKey>> inspector) {
     TextJoinKeys keys = new TextJoinKeys(execution, sql, inspector);
-    Runnable nameRestorer = ValueRewriter.recordColumnNames(execution, keys.query);
+    Runnable nameRestorer = ColumnNames.recordNames(execution, keys.query);
     for (ObjectNode join : Ast.listNodes(keys.query)) {
       names.stream()
           .filter(name -> mayHaveKey(join, name))

@@ -1,5 +1,7 @@
 package dev.lockstep.query.rewrite.defect;
 
+import dev.lockstep.query.rewrite.Rewrite;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.query.sql.syntax.Ast;
@@ -11,10 +13,15 @@ import java.util.List;
  * Moves the aliases in a GROUP BY before its positions. In {@code GROUP BY 1, x}, DuckDB replaces
  * the second key of one item with the constant 42, which then becomes the value of the alias.
  */
-public final class AliasKeys {
-  private AliasKeys() {}
+public final class AliasKeys implements Rewrite {
+  @Override
+  public void rewriteClauses(ObjectNode query) {
+Ast.listNodes(query).forEach(AliasKeys::reorderKeys);
+  }
 
-  public static void reorderKeys(ObjectNode select) {
+
+
+  private static void reorderKeys(ObjectNode select) {
     List<JsonNode> keys = new ArrayList<>(select.path("group_expressions").valueStream().toList());
     // A single grouping set has all keys, so its indexes stay valid.
     if (select.path("group_sets").size() == 1

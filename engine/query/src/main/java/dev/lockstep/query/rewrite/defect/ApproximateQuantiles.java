@@ -1,5 +1,8 @@
 package dev.lockstep.query.rewrite.defect;
 
+import dev.lockstep.query.rewrite.Rewrite;
+import java.util.function.Predicate;
+
 import static java.util.Comparator.comparing;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,19 +22,23 @@ import java.util.List;
  *       list_aggregate(min_by(x, random(), n), 'reservoir_quantile', q, n)}.
  * </ul>
  */
-public final class ApproximateQuantiles {
+public final class ApproximateQuantiles implements Rewrite {
   private static final String DIGEST_FUNCTION = "approx_quantile";
   private static final String RESERVOIR_FUNCTION = "reservoir_quantile";
   private static final String DEFAULT_SAMPLE_SIZE = "8192";
 
-  private ApproximateQuantiles() {}
+  @Override
+public Predicate<JsonNode> matchChangedNodes(JsonNode query) {
+return ApproximateQuantiles::appliesTo;
+}
 
-  public static boolean appliesTo(JsonNode node) {
+private static boolean appliesTo(JsonNode node) {
     String name = Ast.getFunctionName(node);
     return name.equals(DIGEST_FUNCTION) || name.equals(RESERVOIR_FUNCTION);
   }
 
-  public static void rewriteCalls(JsonNode query) {
+  @Override
+public void rewriteCalls(ObjectNode query) {
     List<ObjectNode> nodes = Ast.listNodes(query);
     // An expression of PIVOT can have only one aggregate.
     nodes.stream()

@@ -1,5 +1,8 @@
 package dev.lockstep.query.rewrite.defect;
 
+import dev.lockstep.query.rewrite.QueryDraft;
+import dev.lockstep.query.rewrite.Rewrite;
+
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,14 +18,23 @@ import java.util.stream.Stream;
  * fail on a key without a match. It copies only comparisons, so not {@code coalesce(filter,
  * false)}.
  */
-public final class CastKeyFilters {
-  private CastKeyFilters() {}
-
-  public static boolean occursIn(JsonNode query) {
-    return !listFilters(query).isEmpty();
+public final class CastKeyFilters implements Rewrite {
+/** A simplified condition can have new conjuncts. */
+  @Override
+  public boolean mayApplyTo(JsonNode query) {
+return !listFilters(query).isEmpty() || ConditionSimplifier.occursIn(query);
   }
 
-  public static void rewriteQuery(JsonNode query) {
+  @Override
+  public void rewriteQuery(QueryDraft query) {
+query.rewriteTree(CastKeyFilters::rewriteTree);
+  }
+
+
+
+
+
+  private static void rewriteTree(JsonNode query) {
     for (ObjectNode filter : listFilters(query)) {
       Ast.replaceExpression(
           filter,

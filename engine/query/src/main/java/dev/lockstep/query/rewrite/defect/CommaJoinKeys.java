@@ -1,5 +1,7 @@
 package dev.lockstep.query.rewrite.defect;
 
+import dev.lockstep.query.rewrite.Rewrite;
+
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,10 +16,17 @@ import java.util.stream.Stream;
  * Copies the equalities of a WHERE clause into the comma joins whose operands they compare, for a
  * statement that runs without the optimizer. The order of the joins stays the same.
  */
-public final class CommaJoinKeys {
-  private CommaJoinKeys() {}
+public final class CommaJoinKeys implements Rewrite {
+  @Override
+  public void rewriteClauses(ObjectNode query) {
+if (RandomFilters.needsUnoptimizedPlan(query)) {
+Ast.listNodes(query).forEach(CommaJoinKeys::addKeys);
+}
+  }
 
-  public static void addKeys(JsonNode select) {
+
+
+  private static void addKeys(JsonNode select) {
     addKeys(select.path("from_table"), streamConjuncts(select.path("where_clause")).toList());
   }
 

@@ -1,5 +1,9 @@
 package dev.lockstep.query.rewrite.defect;
 
+import dev.lockstep.query.rewrite.QueryDraft;
+import dev.lockstep.query.rewrite.Rewrite;
+import dev.lockstep.query.rewrite.Rewrites;
+
 import static dev.lockstep.query.rewrite.defect.ImpliedJoinKeys.AND;
 import static dev.lockstep.query.rewrite.defect.ImpliedJoinKeys.EQUAL;
 import static dev.lockstep.query.rewrite.defect.ImpliedJoinKeys.NOT_DISTINCT;
@@ -26,18 +30,28 @@ import java.util.stream.Stream;
  * in which DuckDB finds no join key without its expression rewriter. It descends only to operands
  * for which NULL has the effect of FALSE.
  */
-public final class ConditionSimplifier {
+public final class ConditionSimplifier implements Rewrite {
   private static final Set<String> CONDITION_CLASSES =
       Set.of("BETWEEN", "CASE", "COMPARISON", "CONJUNCTION");
 
-  private final IdentityHashMap<JsonNode, Boolean> constantValues;
-  private final List<JsonNode> skippedOperands = new ArrayList<>();
 
-  private ConditionSimplifier(IdentityHashMap<JsonNode, Boolean> constantValues) {
-    this.constantValues = constantValues;
+
+
+    @Override
+  public boolean mayApplyTo(JsonNode query) {
+return occursIn(query);
   }
 
-  public static boolean appliesTo(JsonNode node) {
+  @Override
+  public void rewriteQuery(QueryDraft query) {
+query.rewriteTree(tree -> simplifyQuery(query.getExecution(), tree));
+  }
+
+static boolean occursIn(JsonNode query) {
+return Ast.containsNode(query, ConditionSimplifier::appliesTo);
+}
+
+  private static boolean appliesTo(JsonNode node) {
     JsonNode condition = getCondition(node);
     return condition.isObject()
         && ImpliedJoinKeys.listOperands(condition, AND).stream()
@@ -47,8 +61,8 @@ public final class ConditionSimplifier {
   }
 
   /** {@code query} must have its values inline. */
-  public static void simplifyQuery(
-      Execution execution, JsonNode query, Predicate<String> isRounded) {
+  private static void simplifyQuery(
+      Execution execution, JsonNode query) {
     List<ObjectNode> nodes =
         Ast.listNodes(query).stream().filter(ConditionSimplifier::appliesTo).toList();
     IdentityHashMap<JsonNode, Boolean> values =
@@ -57,9 +71,8 @@ public final class ConditionSimplifier {
             nodes.stream()
                 .flatMap(node -> streamLeaves(getCondition(node)))
                 .filter(ConditionSimplifier::isConstant)
-                .toList(),
-            isRounded);
-    nodes.forEach(node -> new ConditionSimplifier(values).simplifyCondition(node));
+                .toList());
+    nodes.forEach(node -> new Simplification(values, new ArrayList<>()).simplifyCondition(node));
   }
 
   private static JsonNode getCondition(JsonNode node) {
@@ -88,7 +101,7 @@ public final class ConditionSimplifier {
 
   /** A constant that fails gets no value, so that the statement reports its error. */
   private static IdentityHashMap<JsonNode, Boolean> evaluateConstants(
-      Execution execution, List<JsonNode> constants, Predicate<String> isRounded) {
+      Execution execution, List<JsonNode> constants) {
     IdentityHashMap<JsonNode, Boolean> values = new IdentityHashMap<>();
     if (constants.isEmpty()) {
       return values;
@@ -102,7 +115,7 @@ public final class ConditionSimplifier {
       items.add(Ast.createOperator("OPERATOR_TRY", List.of(isTrue)));
     }
     String row = Ast.formatQuery(execution, select).substring("SELECT ".length());
-    if (isRounded.test("SELECT " + row)) {
+    if (Rewrites.changeResult(execution, "SELECT " + row)) {
       return values;
     }
     try {
@@ -121,7 +134,9 @@ public final class ConditionSimplifier {
     return values;
   }
 
-  private void simplifyCondition(ObjectNode node) {
+  /** The work on one condition. {@code skippedOperands} are those that it no longer evaluates. */
+private record Simplification(IdentityHashMap<JsonNode, Boolean> constantValues, List<JsonNode> skippedOperands) {
+void simplifyCondition(ObjectNode node) {
     List<JsonNode> conjuncts =
         new ArrayList<>(ImpliedJoinKeys.listOperands(simplifyOperand(getCondition(node)), AND));
     // DuckDB must still check the names and types of what it no longer evaluates.
@@ -180,7 +195,9 @@ public final class ConditionSimplifier {
     return simplifyOperand(node.path("else_expr"));
   }
 
-  private static JsonNode combineOperands(String type, List<JsonNode> operands) {
+  }
+
+private static JsonNode combineOperands(String type, List<JsonNode> operands) {
     return switch (operands.size()) {
       case 0 -> Ast.createBoolean(type.equals(AND));
       case 1 -> operands.getFirst();

@@ -1,5 +1,10 @@
 package dev.lockstep.query.rewrite.defect;
 
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.query.rewrite.QueryDraft;
+import dev.lockstep.query.rewrite.Rewrite;
+import dev.lockstep.common.ErrorCode;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.query.sql.syntax.Ast;
@@ -11,20 +16,38 @@ import java.util.Set;
  * Replaces the aggregates that are 0 without input rows with ones that are NULL then. DuckDB cannot
  * plan the former in a correlated subquery that also selects another correlated subquery.
  */
-public final class CorrelatedCounts {
+public final class CorrelatedCounts implements Rewrite {
   private static final Set<String> FUNCTIONS =
       Set.of("approx_count_distinct", "count", "count_star", "entropy", "regr_count");
 
-  private CorrelatedCounts() {}
+
 
   /** Only DuckDB's binder knows whether the subqueries are correlated. */
-  public static boolean mayApplyTo(JsonNode query) {
+  @Override
+  public boolean mayApplyTo(JsonNode query) {
     return !listCalls(query).isEmpty();
   }
 
-  public static void rewriteQuery(JsonNode query) {
-    listCalls(query).forEach(CorrelatedCounts::rewriteCall);
+  @Override
+  public void rewriteQuery(QueryDraft query) {
+if (!canPlan(query)) {
+query.getContext().requireDuckDb("correlated count beside a subquery");
+query.rewriteTree(tree -> listCalls(tree).forEach(CorrelatedCounts::rewriteCall));
+}
   }
+
+private static boolean canPlan(QueryDraft query) {
+    try {
+      var _ = query.getContext().findError(query.render());
+      return true;
+    } catch (LockstepException e) {
+      query.getExecution().checkActive();
+      if (e.getCode() != ErrorCode.INTERNAL) {
+        throw e;
+      }
+      return false;
+    }
+}
 
   private static List<ObjectNode> listCalls(JsonNode query) {
     return Ast.listNodes(query).stream()

@@ -1,5 +1,7 @@
 package dev.lockstep.query.rewrite.defect;
 
+import dev.lockstep.query.rewrite.RewriteContext;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.query.rewrite.SerializedPlans;
@@ -12,16 +14,15 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Finds the wrong joins among those into which DuckDB's binder turns correlated subqueries. */
-public final class CorrelatedJoins {
+final class CorrelatedJoins {
   private CorrelatedJoins() {}
 
-  /** Returns empty if {@code sql}, which must read no table, does not bind. */
-  public static Optional<Defects> findDefects(Execution execution, String sql) {
-    List<Token> tokens = Lexer.tokenize(sql);
-    if (SerializedPlans.hasParameter(tokens)) {
+  /** Returns empty if {@code sql} does not bind. */
+  static Optional<Defects> findDefects(RewriteContext context, String sql) {
+if (SerializedPlans.hasParameter(Lexer.tokenize(sql))) {
       return Optional.of(Defects.NONE);
     }
-    JsonNode plans = SerializedPlans.readPlans(execution, tokens);
+    JsonNode plans = context.readPlans(sql);
     if (plans.isEmpty()) {
       return Optional.empty();
     }

@@ -1,5 +1,9 @@
 package dev.lockstep.query.rewrite.defect;
 
+import dev.lockstep.query.rewrite.QueryDraft;
+import dev.lockstep.query.rewrite.Rewrite;
+import dev.lockstep.query.rewrite.RewriteContext;
+
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -7,7 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.duckdb.Execution;
-import dev.lockstep.query.rewrite.ValueRewriter;
+import dev.lockstep.query.rewrite.ColumnNames;
 import dev.lockstep.query.sql.syntax.Ast;
 import dev.lockstep.query.sql.template.Arguments;
 import dev.lockstep.query.sql.template.Fragment;
@@ -25,7 +29,7 @@ import java.util.function.ToIntFunction;
  * Rewrites the correlated subqueries that DuckDB turns into wrong joins. Only its binder knows
  * which those are, so a rewrite stays only if it removes a defect from the plan.
  */
-public final class CorrelatedSubqueries {
+public final class CorrelatedSubqueries implements Rewrite {
   private static final String OPERAND = ErrorTranslator.INTERNAL_PREFIX + "operand";
   private static final String QUERY = ErrorTranslator.INTERNAL_PREFIX + "query";
 
@@ -56,24 +60,12 @@ public final class CorrelatedSubqueries {
    * @param sharedNullCount the joins of IN, ANY or ALL in which a NULL of one outer row's subquery
    *     counts for all outer rows
    */
-  public record Defects(int mergedValueCount, int sharedNullCount) {
-    public static final Defects NONE = new Defects(0, 0);
+  record Defects(int mergedValueCount, int sharedNullCount) {
+    static final Defects NONE = new Defects(0, 0);
   }
 
-  private final Execution execution;
-  private final JsonNode query;
-  private final Supplier<Optional<Defects>> inspector;
-  private Defects defects;
-
-  private CorrelatedSubqueries(
-      Execution execution, JsonNode query, Supplier<Optional<Defects>> inspector, Defects defects) {
-    this.execution = execution;
-    this.query = query;
-    this.inspector = inspector;
-    this.defects = defects;
-  }
-
-  public static boolean mayApplyTo(JsonNode query) {
+  @Override
+  public boolean mayApplyTo(JsonNode query) {
     return Ast.containsNode(
         query,
         node ->
@@ -82,27 +74,19 @@ public final class CorrelatedSubqueries {
                     && Ast.containsNode(node.path("right"), CorrelatedSubqueries::mayCorrelate)));
   }
 
-  /**
-   * Returns {@code body} without its {@code defects}, or refuses it.
-   *
-   * @param inspector returns empty for a body that does not bind
-   */
-  public static Fragment rewriteBody(
-      Execution execution,
-      Fragment body,
-      Arguments arguments,
-      Defects defects,
-      Function<Fragment, Optional<Defects>> inspector) {
-    Fragment rewritten =
-        ValueRewriter.rewriteTree(
-            execution,
-            body,
-            arguments,
-            (query, formatter) ->
-                new CorrelatedSubqueries(
-                        execution, query, () -> inspector.apply(formatter.get()), defects)
-                    .rewriteQuery());
-    Defects remaining = inspector.apply(rewritten).orElse(defects);
+  @Override
+  public void rewriteQuery(QueryDraft query) {
+RewriteContext context = query.getContext();
+// Execution reports why a statement does not bind.
+Defects defects = CorrelatedJoins.findDefects(context, query.render()).orElse(Defects.NONE);
+if (defects.equals(Defects.NONE)) {
+return;
+}
+if (defects.mergedValueCount > 0) {
+context.requireDuckDb("subquery of an outer interval");
+}
+query.rewriteTree((tree, renderer) -> new Search(query.getExecution(), tree, () -> CorrelatedJoins.findDefects(context, renderer.get()), defects).rewriteTree());
+Defects remaining = CorrelatedJoins.findDefects(context, query.render()).orElse(defects);
     if (!remaining.equals(Defects.NONE)) {
       throw Ast.createError(
           (remaining.sharedNullCount > 0
@@ -110,11 +94,29 @@ public final class CorrelatedSubqueries {
                   : "this subquery, which reads an interval of the outer query,")
               + " is not supported; write a join");
     }
-    return rewritten;
+  }
+
+private static boolean mayCorrelate(JsonNode node) {
+return Ast.hasType(node, "SUBQUERY") || Ast.hasType(node, "TABLE_FUNCTION");
+}
+
+  /** Tries the rewrites on one syntax tree. */
+  private static final class Search {
+  private final Execution execution;
+  private final JsonNode query;
+  private final Supplier<Optional<Defects>> inspector;
+  private Defects defects;
+
+  Search(
+      Execution execution, JsonNode query, Supplier<Optional<Defects>> inspector, Defects defects) {
+    this.execution = execution;
+    this.query = query;
+    this.inspector = inspector;
+    this.defects = defects;
   }
 
   /** The first rewrite gives IN, ANY and ALL the defect that the second removes. */
-  private void rewriteQuery() {
+  void rewriteTree() {
     tryRewrite(CorrelatedSubqueries::mayCorrelate, this::makeVolatile, Defects::mergedValueCount);
     tryRewrite(
         node -> Ast.getText(node, "subquery_type").equals("ANY"),
@@ -122,16 +124,14 @@ public final class CorrelatedSubqueries {
         Defects::sharedNullCount);
   }
 
-  private static boolean mayCorrelate(JsonNode node) {
-    return Ast.hasType(node, "SUBQUERY") || Ast.hasType(node, "TABLE_FUNCTION");
-  }
+
 
   /** Each table reference has its own slot, so a repeated subquery differs in its slot numbers. */
   private void tryRewrite(
       Predicate<JsonNode> isCandidate,
       Consumer<ObjectNode> rewriter,
       ToIntFunction<Defects> counter) {
-    tryGroups(isCandidate, CorrelatedSubqueries::createKey, rewriter, counter);
+    tryGroups(isCandidate, Search::createKey, rewriter, counter);
     tryGroups(
         isCandidate,
         node -> createKey(node).stream().map(Slots::removeNumbers).toList(),
@@ -225,4 +225,5 @@ public final class CorrelatedSubqueries {
       }
     }
   }
+}
 }

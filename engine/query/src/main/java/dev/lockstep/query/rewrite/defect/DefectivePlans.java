@@ -1,5 +1,8 @@
 package dev.lockstep.query.rewrite.defect;
 
+import dev.lockstep.query.rewrite.Rewrite;
+import dev.lockstep.query.rewrite.StatementDraft;
+
 import static dev.lockstep.query.rewrite.SerializedPlans.getName;
 import static dev.lockstep.query.rewrite.SerializedPlans.getType;
 import static dev.lockstep.query.rewrite.SerializedPlans.listNodes;
@@ -15,28 +18,21 @@ import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
- * Finds the operators and calls that DuckDB binds correctly, but runs wrongly. See
+ * Refuses the operators that DuckDB binds correctly, but runs wrongly. See
  * journal/bugs/rare-duckdb-wrong-results.md.
  */
-public final class DefectivePlans {
-  private static final Pattern SYNTAX =
-      Pattern.compile("(?i)ASOF|SETS|ROLLUP|CUBE|\"?(least|greatest)\"?");
+public final class DefectivePlans implements Rewrite {
 
-  private DefectivePlans() {}
 
-  public static boolean isSyntax(Token token) {
-    return SYNTAX.matcher(token.text()).matches();
-  }
 
-  /** Returns whether {@code plans} have a {@code least} or {@code greatest} of intervals. */
-  public static boolean hasIntervalExtreme(JsonNode plans) {
-    return listNodes(plans).stream()
-        .filter(node -> ListExtremes.isExtreme(getName(node)))
-        .anyMatch(call -> getType(call).path("id").asText().equals("INTERVAL"));
-  }
 
-  public static void checkOperators(JsonNode plans) {
-    for (JsonNode node : listNodes(plans)) {
+
+
+
+
+  @Override
+  public void rewriteStatement(StatementDraft statement) {
+for (JsonNode node : listNodes(statement.getPlans())) {
       if (getName(node).equals("LOGICAL_ASOF_JOIN")) {
         checkAsOfJoin(node);
       } else if (getName(node).equals("LOGICAL_PROJECTION")) {

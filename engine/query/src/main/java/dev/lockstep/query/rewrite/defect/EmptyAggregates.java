@@ -1,5 +1,9 @@
 package dev.lockstep.query.rewrite.defect;
 
+import com.google.common.collect.Sets;
+import dev.lockstep.query.rewrite.Rewrite;
+import java.util.function.Predicate;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.query.rewrite.SetOperationKeys;
@@ -15,28 +19,34 @@ import java.util.Set;
  * expression that can turn NULL into a value, and it does not look at an outer aggregate, a window,
  * unnest, a join or a union. A filter with IS NOT NULL or coalesce is such an expression.
  */
-public final class EmptyAggregates {
+public final class EmptyAggregates implements Rewrite {
   /** A macro takes no filter. The other aggregate macros expand to a CASE, which suffices. */
   private static final Set<String> MACROS =
       Set.of("geomean", "geometric_mean", "variant_group_array");
 
-  private final JsonNode query;
-  private final Set<JsonNode> calls = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  /** Only DuckDB's binder knows which subqueries are correlated, so this assumes that all are. */
-  public EmptyAggregates(JsonNode query) {
-    this.query = query;
-    for (JsonNode node : Ast.listNodes(query)) {
-      if (Ast.hasClass(node, "SUBQUERY")) {
-        collectCalls(node.at("/subquery/node"));
-      } else if (Ast.hasType(node, "JOIN")) {
-        Ast.listNodes(node.path("right"), child -> !child.has("cte_map"))
-            .forEach(item -> collectCalls(item.at("/subquery/node")));
-      }
-    }
+
+
+    @Override
+  public Predicate<JsonNode> matchChangedNodes(JsonNode query) {
+return findCalls(query)::contains;
   }
 
-  private void collectCalls(JsonNode subquery) {
+/** Only DuckDB's binder knows which subqueries are correlated, so this assumes that all are. */
+  private static Set<JsonNode> findCalls(JsonNode query) {
+Set<JsonNode> calls = Sets.newIdentityHashSet();
+    for (JsonNode node : Ast.listNodes(query)) {
+      if (Ast.hasClass(node, "SUBQUERY")) {
+        collectCalls(node.at("/subquery/node"), calls);
+      } else if (Ast.hasType(node, "JOIN")) {
+        Ast.listNodes(node.path("right"), child -> !child.has("cte_map"))
+            .forEach(item -> collectCalls(item.at("/subquery/node"), calls));
+}
+}
+return calls;
+  }
+
+  private static void collectCalls(JsonNode subquery, Set<JsonNode> calls) {
     List<ObjectNode> parts = Ast.listNodes(subquery);
     for (int index = 0; index < parts.size(); index++) {
       JsonNode select = parts.get(index);
@@ -70,11 +80,11 @@ public final class EmptyAggregates {
         || Ast.getText(node, "type").matches("COMPARE_(NOT_)?IN");
   }
 
-  public boolean appliesTo(JsonNode node) {
-    return calls.contains(node);
-  }
 
-  public void rewriteCalls() {
+
+  @Override
+  public void rewriteCalls(ObjectNode query) {
+Set<JsonNode> calls = findCalls(query);
     if (calls.isEmpty()) {
       return;
     }

@@ -1,5 +1,8 @@
 package dev.lockstep.query.rewrite.defect;
 
+import java.util.function.Predicate;
+import dev.lockstep.query.rewrite.Rewrite;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.query.sql.syntax.Ast;
@@ -8,14 +11,24 @@ import dev.lockstep.query.sql.syntax.Ast;
  * Gives {@code GROUPING()} a value in the total row that DuckDB adds to a correlated subquery
  * without input rows. That row belongs to the empty grouping set, so all bits are set.
  */
-public final class GroupingCalls {
-  private GroupingCalls() {}
+public final class GroupingCalls implements Rewrite {
+  @Override
+  public Predicate<JsonNode> matchChangedNodes(JsonNode query) {
+return GroupingCalls::appliesTo;
+  }
 
-  public static boolean appliesTo(JsonNode node) {
+  @Override
+  public void rewriteCalls(ObjectNode query) {
+Ast.listNodes(query).stream().filter(GroupingCalls::appliesTo).forEach(GroupingCalls::rewriteCall);
+  }
+
+
+
+  private static boolean appliesTo(JsonNode node) {
     return Ast.hasType(node, "GROUPING_FUNCTION") && !node.path("children").isEmpty();
   }
 
-  public static void rewriteCall(ObjectNode call) {
+  private static void rewriteCall(ObjectNode call) {
     ObjectNode original = call.objectNode().<ObjectNode>setAll(call).put("alias", "");
     ObjectNode bits =
         Ast.createLiteral("INTEGER", Long.toString(~(-1L << original.path("children").size())));

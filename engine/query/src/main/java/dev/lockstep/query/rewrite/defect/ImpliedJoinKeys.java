@@ -1,5 +1,8 @@
 package dev.lockstep.query.rewrite.defect;
 
+import java.util.function.Predicate;
+import dev.lockstep.query.rewrite.Rewrite;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.format.schema.Identifiers;
@@ -13,7 +16,7 @@ import java.util.List;
  * b OR (a IS NULL AND b IS NULL)}. DuckDB runs without its expression rewriter, and would compare
  * all pairs of rows in such a join.
  */
-public final class ImpliedJoinKeys {
+public final class ImpliedJoinKeys implements Rewrite {
   public static final String AND = "CONJUNCTION_AND";
   public static final String OR = "CONJUNCTION_OR";
   public static final String EQUAL = "COMPARE_EQUAL";
@@ -22,18 +25,26 @@ public final class ImpliedJoinKeys {
   /** Bounds the comparisons of subtrees for one OR. */
   private static final int MAX_CANDIDATE_COUNT = 32;
 
-  private ImpliedJoinKeys() {}
-
-  public static boolean appliesTo(JsonNode node) {
-    return !findKeys(node).isEmpty();
+  @Override
+  public Predicate<JsonNode> matchChangedNodes(JsonNode query) {
+return node -> !findKeys(node).isEmpty();
   }
+
+  @Override
+  public void rewriteClauses(ObjectNode query) {
+Ast.listNodes(query).forEach(ImpliedJoinKeys::addKeys);
+  }
+
+
+
+
 
   public static int countKeys(JsonNode query) {
     return Ast.listNodes(query).stream().mapToInt(node -> findKeys(node).size()).sum();
   }
 
   /** Extends the WHERE or ON condition of {@code node}, if it has one. */
-  public static void addKeys(ObjectNode node) {
+  static void addKeys(ObjectNode node) {
     addConjuncts(node, findKeys(node));
   }
 

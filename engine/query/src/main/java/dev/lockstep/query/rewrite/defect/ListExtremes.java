@@ -1,9 +1,13 @@
 package dev.lockstep.query.rewrite.defect;
 
+import dev.lockstep.query.rewrite.SerializedPlans;
+import dev.lockstep.query.rewrite.Rewrite;
+import dev.lockstep.query.rewrite.StatementDraft;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.duckdb.Execution;
-import dev.lockstep.query.rewrite.ValueRewriter;
+import dev.lockstep.query.rewrite.ColumnNames;
 import dev.lockstep.query.sql.syntax.Ast;
 import java.util.List;
 import java.util.Map;
@@ -14,14 +18,31 @@ import java.util.regex.Pattern;
  * Turns {@code least} and {@code greatest} into {@code min} and {@code max} of a list. Only those
  * compare intervals by their length, rather than field by field.
  */
-public final class ListExtremes {
+public final class ListExtremes implements Rewrite {
   private static final Map<String, String> AGGREGATES = Map.of("least", "min", "greatest", "max");
 
   private static final Pattern CALL = Pattern.compile("(?i)(least|greatest)\"?\\(");
 
-  private ListExtremes() {}
+  @Override
+  public void rewriteStatement(StatementDraft statement) {
+if (statement.getPlans().isEmpty()) {
+return;
+}
+// DuckDB also evaluates a constant call for the Java executor.
+boolean hasConstantCall = selectConstantCalls(statement.getExecution(), statement.getSql()).map(statement.getContext()::readPlans).filter(ListExtremes::hasIntervalExtreme).isPresent();
+if (hasConstantCall) {
+statement.getContext().requireDuckDb("least or greatest of constant intervals");
+}
+if (hasConstantCall || hasIntervalExtreme(statement.getPlans())) {
+statement.setSql(replaceCalls(statement.getExecution(), statement.getSql()));
+}
+  }
 
-  public static boolean isExtreme(String functionName) {
+private static boolean hasIntervalExtreme(JsonNode plans) {
+return SerializedPlans.listNodes(plans).stream().filter(node -> isExtreme(SerializedPlans.getName(node))).anyMatch(call -> SerializedPlans.getType(call).path("id").asText().equals("INTERVAL"));
+}
+
+  private static boolean isExtreme(String functionName) {
     return AGGREGATES.containsKey(functionName);
   }
 
@@ -29,7 +50,7 @@ public final class ListExtremes {
    * Returns a query that selects the calls of {@code sql} that read no column. DuckDB's binder can
    * evaluate those, so that the plan of {@code sql} lacks them.
    */
-  public static Optional<String> selectConstantCalls(Execution execution, String sql) {
+  private static Optional<String> selectConstantCalls(Execution execution, String sql) {
     if (!CALL.matcher(sql).find()) {
       return Optional.empty();
     }
@@ -52,9 +73,9 @@ public final class ListExtremes {
   }
 
   /** Rewrites the calls of every type, so that those that GROUP BY repeats stay equal to it. */
-  public static String rewriteCalls(Execution execution, String sql) {
+  private static String replaceCalls(Execution execution, String sql) {
     ObjectNode query = Ast.parse(execution, sql);
-    Runnable nameRestorer = ValueRewriter.recordColumnNames(execution, query);
+    Runnable nameRestorer = ColumnNames.recordNames(execution, query);
     for (ObjectNode call : Ast.listNodes(query)) {
       String aggregate = AGGREGATES.get(Ast.getFunctionName(call));
       if (aggregate != null) {

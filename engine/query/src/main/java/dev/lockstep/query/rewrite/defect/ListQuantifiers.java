@@ -1,5 +1,7 @@
 package dev.lockstep.query.rewrite.defect;
 
+import dev.lockstep.query.rewrite.Rewrite;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.query.sql.syntax.Ast;
 
@@ -7,10 +9,11 @@ import dev.lockstep.query.sql.syntax.Ast;
  * DuckDB parses {@code x = ANY(list)} as {@code x = ANY(SELECT unnest(list))}. A window or {@code
  * count(*)} in the list then sees the one row of that subquery, instead of the statement's rows.
  */
-public final class ListQuantifiers {
-  private ListQuantifiers() {}
+public final class ListQuantifiers implements Rewrite {
 
-  public static void checkLists(JsonNode query) {
+
+  @Override
+  public void checkSyntax(String sql, JsonNode query) {
     if (Ast.containsNode(query, ListQuantifiers::readsOtherRows)) {
       throw Ast.createError(
           "a window function or count(*) in the list of ANY or ALL is not supported;"

@@ -1,5 +1,7 @@
 package dev.lockstep.query.rewrite.defect;
 
+import dev.lockstep.query.rewrite.Rewrite;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.query.sql.syntax.Ast;
@@ -9,10 +11,11 @@ import java.util.List;
  * DuckDB joins the outer rows twice if a correlated subquery inside another starts with WITH. A
  * {@code SELECT *} around it avoids that; see journal/bugs/nested-cte-multiplies-rows.md.
  */
-public final class NestedCtes {
-  private NestedCtes() {}
+public final class NestedCtes implements Rewrite {
 
-  public static void wrapSubqueries(JsonNode query) {
+
+  @Override
+  public void rewriteClauses(ObjectNode query) {
     for (JsonNode outer : listCorrelatableSubqueries(query)) {
       for (JsonNode inner : listCorrelatableSubqueries(outer.path("subquery"))) {
         if (inner.path("subquery") instanceof ObjectNode statement

@@ -1,5 +1,9 @@
 package dev.lockstep.query.rewrite.defect;
 
+import dev.lockstep.query.rewrite.Rewrite;
+import dev.lockstep.duckdb.Execution;
+import java.util.function.Predicate;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.query.sql.syntax.Ast;
@@ -11,18 +15,38 @@ import java.util.List;
  * join. As {@code coalesce(filter IN (SELECT true), false)} it is the key of a mark join, which no
  * pass moves. The other operands of the condition's AND still become join conditions.
  */
-public final class RandomFilters {
+public final class RandomFilters implements Rewrite {
   private static final List<String> FIELDS = List.of("where_clause", "having", "qualify");
 
-  private RandomFilters() {}
+  @Override
+  public Predicate<JsonNode> matchChangedNodes(JsonNode query) {
+return RandomFilters::appliesTo;
+  }
 
-  public static boolean appliesTo(JsonNode node) {
+  @Override
+  public void rewriteClauses(ObjectNode query) {
+Ast.listNodes(query).stream().flatMap(node -> listFilters(node).stream()).forEach(RandomFilters::rewriteFilter);
+  }
+
+  @Override
+  public boolean mayApplyTo(JsonNode query) {
+return needsUnoptimizedPlan(query);
+  }
+
+  @Override
+  public void configureConnection(Execution execution) {
+execution.disableOptimizer();
+  }
+
+static boolean needsUnoptimizedPlan(JsonNode query) {
+return Ast.containsNode(query, RandomFilters::hasRandomJoinCondition);
+}
+
+  private static boolean appliesTo(JsonNode node) {
     return listFilters(node).stream().anyMatch(RandomFilters::isRandom);
   }
 
-  public static void rewriteFilters(ObjectNode node) {
-    listFilters(node).forEach(RandomFilters::rewriteFilter);
-  }
+
 
   private static List<JsonNode> listFilters(JsonNode node) {
     return isFilteringJoin(node)
@@ -54,7 +78,7 @@ public final class RandomFilters {
   }
 
   /** The ON of any other join cannot be rewritten, so its statement runs without the optimizer. */
-  public static boolean hasRandomJoinCondition(JsonNode node) {
+  private static boolean hasRandomJoinCondition(JsonNode node) {
     return !isFilteringJoin(node) && isRandom(node.path("condition"));
   }
 

@@ -1,5 +1,8 @@
 package dev.lockstep.query.rewrite.defect;
 
+import dev.lockstep.duckdb.Execution;
+import dev.lockstep.query.rewrite.Rewrite;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.query.sql.syntax.Ast;
 import java.util.Set;
@@ -8,17 +11,27 @@ import java.util.Set;
  * Finds the joins that DuckDB's inequality join can get wrong: those that track matched rows, and
  * have a predicate besides their comparisons. See journal/bugs/range-join-marks-wrong-rows.md.
  */
-public final class RangeJoins {
+public final class RangeJoins implements Rewrite {
   /** Two inequalities and the predicate. */
   private static final int MIN_SEMI_JOIN_TERM_COUNT = 3;
 
   /** An outer join is wrong only with a third comparison. */
   private static final int MIN_OUTER_JOIN_TERM_COUNT = 4;
 
-  private RangeJoins() {}
+  @Override
+  public boolean mayApplyTo(JsonNode query) {
+return Ast.containsNode(query, RangeJoins::appliesTo);
+  }
+
+  @Override
+  public void configureConnection(Execution execution) {
+execution.disableRangeJoins();
+  }
+
+
 
   /** Counts every term that is not known to leave the join, so it can err only toward true. */
-  public static boolean appliesTo(JsonNode node) {
+  private static boolean appliesTo(JsonNode node) {
     String joinType = Ast.getText(node, "join_type");
     if (!Ast.hasType(node, "JOIN") || joinType.equals("INNER")) {
       return false;

@@ -1,5 +1,7 @@
 package dev.lockstep.query.rewrite.defect;
 
+import dev.lockstep.query.rewrite.Rewrite;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.query.sql.syntax.Ast;
 import dev.lockstep.sql.lexer.Lexer;
@@ -8,11 +10,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Refuses {@code WITH a AS (...) (WITH b AS ...)}, whose inner clause DuckDB's parser drops. */
-public final class RepeatedWithClauses {
-  private RepeatedWithClauses() {}
+public final class RepeatedWithClauses implements Rewrite {
 
-  /** {@code query} is the syntax tree of {@code sql}. */
-  public static void checkClauses(String sql, JsonNode query) {
+
+  
+  @Override
+  public void checkSyntax(String sql, JsonNode query) {
     List<Token> tokens = Lexer.tokenize(sql);
     List<Integer> indexes =
         IntStream.range(0, tokens.size())

@@ -1,5 +1,8 @@
 package dev.lockstep.query.rewrite.defect;
 
+import dev.lockstep.query.rewrite.QueryDraft;
+import dev.lockstep.query.rewrite.Rewrite;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,11 +17,21 @@ import java.util.stream.Stream;
  * store every pair. The operands are stored instead, so that each is still evaluated once, also if
  * it is a view with {@code random()} or a LIMIT.
  */
-public final class SharedCrossProducts {
-  private SharedCrossProducts() {}
+public final class SharedCrossProducts implements Rewrite {
+  @Override
+  public boolean mayApplyTo(JsonNode query) {
+return Ast.containsNode(query, SharedCrossProducts::isCrossProduct);
+  }
+
+  @Override
+  public void rewriteQuery(QueryDraft query) {
+query.rewriteTree(tree -> rewriteTree(query.getExecution(), tree));
+  }
+
+
 
   /** Returns whether {@code cte} only pairs rows, so that two evaluations give the same rows. */
-  public static boolean mayApplyTo(JsonNode cte) {
+  private static boolean isCrossProduct(JsonNode cte) {
     JsonNode select = cte.path("query_node");
     return Ast.getText(cte, "materialized").equals("CTE_MATERIALIZE_DEFAULT")
         && Ast.hasType(select.path("from_table"), "JOIN")
@@ -48,13 +61,13 @@ public final class SharedCrossProducts {
   }
 
   /** The CTEs of {@code query} must have unique names, as those of a template do. */
-  public static void rewriteQuery(Execution execution, JsonNode query) {
+  private static void rewriteTree(Execution execution, JsonNode query) {
     List<ObjectNode> nodes = Ast.listNodes(query);
     for (ObjectNode node : nodes) {
       if (node.at("/cte_map/map") instanceof ArrayNode entries) {
         for (int index = entries.size() - 1; index >= 0; index--) {
           String name = Ast.getText(entries.get(index), "key");
-          if (mayApplyTo(entries.get(index).path("value"))
+          if (isCrossProduct(entries.get(index).path("value"))
               && nodes.stream()
                       .filter(table -> Ast.getText(table, "table_name").equals(name))
                       .count()

@@ -1,5 +1,8 @@
 package dev.lockstep.query.rewrite.defect;
 
+import dev.lockstep.duckdb.Execution;
+import dev.lockstep.query.rewrite.Rewrite;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.query.sql.syntax.Ast;
 
@@ -8,14 +11,24 @@ import dev.lockstep.query.sql.syntax.Ast;
  * sort key has 16 bits for the partition, so with more partitions it mixes up their values; see
  * journal/bugs/window-reads-other-partition.md.
  */
-public final class SortedWindows {
-  private SortedWindows() {}
+public final class SortedWindows implements Rewrite {
+  @Override
+  public boolean mayApplyTo(JsonNode query) {
+return Ast.containsNode(query, SortedWindows::appliesTo);
+  }
+
+  @Override
+  public void configureConnection(Execution execution) {
+execution.sortGroupsSeparately();
+  }
+
+
 
   /**
    * Returns whether {@code node} may aggregate whole partitions in an order. It needs no PARTITION
    * BY, since DuckDB partitions a correlated subquery by its outer columns.
    */
-  public static boolean appliesTo(JsonNode node) {
+  private static boolean appliesTo(JsonNode node) {
     return Ast.hasType(node, "WINDOW_AGGREGATE")
         && (node.path("orders").isEmpty()
             ? !node.path("arg_orders").isEmpty()

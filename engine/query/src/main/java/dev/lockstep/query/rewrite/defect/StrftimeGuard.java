@@ -1,5 +1,8 @@
 package dev.lockstep.query.rewrite.defect;
 
+import java.util.function.Predicate;
+import dev.lockstep.query.rewrite.Rewrite;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.query.sql.syntax.Ast;
@@ -9,14 +12,24 @@ import java.util.List;
  * Makes {@code strftime} refuse {@code %n}, for which DuckDB reserves nine bytes, writes six and
  * returns the others uninitialized. The format can be any constant expression, so the check is SQL.
  */
-public final class StrftimeGuard {
-  private StrftimeGuard() {}
+public final class StrftimeGuard implements Rewrite {
+  @Override
+  public Predicate<JsonNode> matchChangedNodes(JsonNode query) {
+return StrftimeGuard::appliesTo;
+  }
 
-  public static boolean appliesTo(JsonNode node) {
+  @Override
+  public void rewriteCalls(ObjectNode query) {
+Ast.listNodes(query).stream().filter(StrftimeGuard::appliesTo).forEach(StrftimeGuard::rewriteCall);
+  }
+
+
+
+  private static boolean appliesTo(JsonNode node) {
     return Ast.getFunctionName(node).equals("strftime") && !node.path("arguments").isEmpty();
   }
 
-  public static void rewriteCall(JsonNode call) {
+  private static void rewriteCall(JsonNode call) {
     JsonNode first = call.path("arguments").path(0);
     JsonNode last = call.path("arguments").path(call.path("arguments").size() - 1);
     // The format may come first. Guarding the wrong argument gives a type error, never a leak.

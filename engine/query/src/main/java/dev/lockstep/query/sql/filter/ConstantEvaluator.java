@@ -1,5 +1,7 @@
 package dev.lockstep.query.sql.filter;
 
+import dev.lockstep.query.rewrite.Rewrites;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -52,12 +54,10 @@ public final class ConstantEvaluator {
           .weigher((String sql, Constant _) -> sql.length())
           .build();
 
-  private final BiPredicate<Execution, String> isRounded;
 
-  /** {@code isRounded} tests for a query that DuckDB computes with fewer decimals than Lockstep. */
-  public ConstantEvaluator(BiPredicate<Execution, String> isRounded) {
-    this.isRounded = isRounded;
-  }
+
+/** Whether a rewrite changes a constant, by its text without dates and times, which none reads. */
+private final Cache<String, Boolean> rewrittenShapes = Caffeine.newBuilder().maximumWeight(MAX_CACHED_CHARACTERS).weigher((String sql, Boolean _) -> sql.length()).build();
 
   /** Returns the value of {@code sql} if that needs no DuckDB call. */
   Optional<Constant> findValue(String sql) {
@@ -145,7 +145,7 @@ public final class ConstantEvaluator {
       RowBatch result = execution.queryAll("SELECT first(" + sql + ") AS result");
       Optional<ColumnType> type = result.columns().getFirst().findColumnType();
       Object value = result.getScalar();
-      if (type.isPresent() && value != null && !isRounded.test(execution, "SELECT " + sql)) {
+      if (type.isPresent() && value != null && !isRewritten(execution, sql)) {
         constant = Constant.of(type.get().kind(), value);
       }
     } catch (LockstepException e) {
@@ -155,6 +155,16 @@ public final class ConstantEvaluator {
       }
     }
     computed.put(sql, constant);
-    return constant;
-  }
+return constant;
+}
+
+private boolean isRewritten(Execution execution, String sql) {
+String shape = TEMPORAL_CAST.matcher(sql).replaceAll("CAST(? AS ${type})");
+Boolean isRewritten = rewrittenShapes.getIfPresent(shape);
+if (isRewritten == null) {
+isRewritten = Rewrites.changeResult(execution, "SELECT " + sql);
+rewrittenShapes.put(shape, isRewritten);
+}
+return isRewritten;
+}
 }

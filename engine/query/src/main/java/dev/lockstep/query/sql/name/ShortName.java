@@ -46,10 +46,7 @@ public record ShortName(int index, String name, String alias, boolean denotesTab
     return resolved;
   }
 
-  /** Gives the names of {@code fragment} the meanings that they have in {@code resolved}. */
-  public static Fragment copyMeanings(Fragment resolved, Fragment fragment) {
-    return toggleNames(fragment, name -> !resolved.parts().contains(name));
-  }
+
 
   static RuntimeException createAmbiguityError(String name) {
     return Ast.createError(

@@ -1,5 +1,7 @@
 package dev.lockstep.query.sql.template;
 
+import dev.lockstep.query.rewrite.Rewrites;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.benmanes.caffeine.cache.Cache;
@@ -189,7 +191,7 @@ public final class StatementParser {
   private Template compileTemplate(
       Execution execution, String sql, String key, List<Literal> literals) {
     ObjectNode query = Ast.parse(execution, sql);
-    RepeatedWithClauses.checkClauses(sql, query);
+    Rewrites.ALL.forEach(rewrite -> rewrite.checkSyntax(sql, query));
     Slots slots = new Slots();
     Optional<ObjectNode> generalized =
         literals.isEmpty()

@@ -155,7 +155,7 @@ final class TablePlaceholders {
                   scan.requiredColumns(),
                   scan.isUnused()));
     }
-    return shared.withParts(shared.body(), scans);
+    return shared.withScans(scans);
   }
 
   private String restoreName(String name) {

@@ -1,5 +1,7 @@
 package dev.lockstep.query.sql.template;
 
+import dev.lockstep.query.rewrite.Rewrites;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.HashMultiset;
@@ -9,7 +11,6 @@ import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.query.rewrite.defect.AliasKeys;
-import dev.lockstep.query.rewrite.defect.ApproximateQuantiles;
 import dev.lockstep.query.rewrite.defect.CastKeyFilters;
 import dev.lockstep.query.rewrite.defect.CommaJoinKeys;
 import dev.lockstep.query.rewrite.defect.ConditionSimplifier;
@@ -56,26 +57,15 @@ public final class TemplateCompiler {
   }
 
   Template compile(ObjectNode query) {
-    checkQuery(query);
+Allowlist.check(query);
+Allowlist.checkIdentifiers(query);
     int parameterCount = addParameterSlots(query);
     ShowStatements.rewrite(execution, query);
-    boolean deterministic = !Ast.containsNode(query, Functions::isVolatile);
-    boolean hasVolatileValue = Ast.containsNode(query, Functions::hasUnrepeatableValue);
-    boolean hasRandomValue = Ast.containsNode(query, Functions::hasRandomValue);
-    boolean mayReadUnwrittenNames = StarPositions.mayReadUnwrittenNames(query);
-    boolean readsNow = Ast.containsNode(query, SessionValue::isTransactionTime);
-    SessionKeywords keywords = SessionKeywords.find(query);
-    EmptyAggregates emptyAggregates = new EmptyAggregates(query);
-    preserveColumnNames(query, node -> isSubstituted(node) || emptyAggregates.appliesTo(node));
-    emptyAggregates.rewriteCalls();
-    ApproximateQuantiles.rewriteCalls(query);
-    for (ObjectNode node : Ast.listNodes(query)) {
-      if (StrftimeGuard.appliesTo(node)) {
-        StrftimeGuard.rewriteCall(node);
-      }
-      if (GroupingCalls.appliesTo(node)) {
-        GroupingCalls.rewriteCall(node);
-      }
+Set<Trait> traits = Trait.findAll(query);
+SessionKeywords keywords = SessionKeywords.find(query);
+preserveColumnNames(query, Rewrites.ALL.stream().map(rewrite -> rewrite.matchChangedNodes(query)).reduce(TemplateCompiler::isSubstituted, Predicate::or));
+Rewrites.ALL.forEach(rewrite -> rewrite.rewriteCalls(query));
+for (ObjectNode node : Ast.listNodes(query)) {
       if (ClockFunctions.appliesTo(node)) {
         ClockFunctions.rewriteCall(node, slots);
       }
@@ -106,58 +96,19 @@ public final class TemplateCompiler {
                         !usedTables.contains(table.node())))
             .toList();
     references.addShortNameSlots();
-    rewriteClauses(query);
-    boolean hasRandomJoin = Ast.containsNode(query, RandomFilters::hasRandomJoinCondition);
-    if (hasRandomJoin) {
-      Ast.listNodes(query).forEach(CommaJoinKeys::addKeys);
-    }
-    return new Template(
-        slots.split(formatChecked(query)),
-        scans,
-        parameterCount,
-        deterministic,
-        hasVolatileValue,
-        hasRandomValue,
-        mayReadUnwrittenNames,
-        readsNow,
-        hasRandomJoin,
-        Ast.containsNode(query, SortedWindows::appliesTo),
-        Ast.containsNode(query, RangeJoins::appliesTo),
-        Ast.containsNode(query, TemplateCompiler::usesVariant),
-        Ast.containsNode(query, TemplateCompiler::isAliasedSeries),
-        Ast.containsNode(query, ConditionSimplifier::appliesTo)
-            || Ast.containsNode(query, SharedCrossProducts::mayApplyTo)
-            || CastKeyFilters.occursIn(query),
-        CorrelatedCounts.mayApplyTo(query),
-        CorrelatedSubqueries.mayApplyTo(query),
-        RepeatedTotals.formatProbe(execution, query).map(slots::split),
+Rewrites.ALL.forEach(rewrite -> rewrite.rewriteClauses(query));
+return new Template(slots.split(formatChecked(query)), scans, parameterCount, traits, Rewrites.ALL.stream().filter(rewrite -> rewrite.mayApplyTo(query)).toList(),
         keywords,
         new SlotAnalysis(query, slots));
   }
 
-  private static void rewriteClauses(ObjectNode query) {
-    NestedCtes.wrapSubqueries(query);
-    Ast.listNodes(query).forEach(AliasKeys::reorderKeys);
-    Ast.listNodes(query).forEach(ImpliedJoinKeys::addKeys);
-    Ast.listNodes(query).forEach(RandomFilters::rewriteFilters);
-  }
 
-  private static void checkQuery(ObjectNode query) {
-    Allowlist.check(query);
-    Allowlist.checkIdentifiers(query);
-    ListQuantifiers.checkLists(query);
-  }
 
-  private static boolean usesVariant(JsonNode node) {
-    return Ast.getText(node, "type_name").equalsIgnoreCase("VARIANT")
-        || Ast.getFunctionName(node).startsWith("variant_");
-  }
 
-  private static boolean isAliasedSeries(JsonNode node) {
-    return Set.of("generate_series", "range").contains(Ast.getFunctionName(node.path("function")))
-        && !Ast.getText(node, "alias").isEmpty()
-        && node.path("column_name_alias").isEmpty();
-  }
+
+
+
+
 
   /** Returns the highest parameter number. */
   int addParameterSlots(JsonNode query) {
@@ -225,13 +176,8 @@ public final class TemplateCompiler {
   private static boolean isSubstituted(JsonNode node) {
     return Ast.hasType(node, "BASE_TABLE")
         || Ast.hasClass(node, "PARAMETER")
-        || ApproximateQuantiles.appliesTo(node)
-        || StrftimeGuard.appliesTo(node)
         || ClockFunctions.appliesTo(node)
-        || GroupingCalls.appliesTo(node)
-        || ImpliedJoinKeys.appliesTo(node)
         || QualifiedJoinKeys.appliesTo(node)
-        || RandomFilters.appliesTo(node)
         || RowCounts.isRowCount(node)
         || SessionValue.find(node).isPresent();
   }

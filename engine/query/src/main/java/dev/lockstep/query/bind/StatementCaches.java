@@ -1,5 +1,7 @@
 package dev.lockstep.query.bind;
 
+import java.util.function.Supplier;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.duckdb.Execution;
@@ -18,26 +20,27 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The caches that the binders of all statements share. Thread-safe. */
-public final class Compiler {
+public final class StatementCaches {
   private static final long MAX_CACHED_CHARACTERS = 4 << 20;
 
   private final PlanCache plans = new PlanCache(this);
   private final StatementParser parser = new StatementParser();
-  final ConstantEvaluator constants = new ConstantEvaluator(DecimalScales::roundsValue);
-  final IntegerParameters integerParameters = new IntegerParameters();
+  final AnalysisCache analyses = new AnalysisCache();
+final ConstantEvaluator constants = new ConstantEvaluator();
+
   private final InstantSource clock;
   final boolean pruningEnabled;
 
   /** Whether the node keeps the metadata of a table up to date. */
   final Predicate<TableName> isFollowed;
 
-  private final Cache<String, List<ResultColumn>> viewColumns =
+  private final Cache<String, List<ResultColumn>> subqueryColumns =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CACHED_CHARACTERS)
           .weigher((String sql, List<ResultColumn> _) -> sql.length())
           .build();
 
-  public Compiler(InstantSource clock, boolean pruningEnabled, Predicate<TableName> isFollowed) {
+  public StatementCaches(InstantSource clock, boolean pruningEnabled, Predicate<TableName> isFollowed) {
     this.isFollowed = isFollowed;
     this.clock = clock;
     this.pruningEnabled = pruningEnabled;
@@ -45,8 +48,13 @@ public final class Compiler {
 
   /** Returns a binder for one execution. All its statements see the same {@code now()}. */
   public StatementBinder createBinder(Execution execution, QueryContext context) {
-    return new StatementBinder(this, execution, context);
-  }
+    return createLazyBinder(() -> execution, context);
+}
+
+/** Like {@link #createBinder}, but calls {@code execution} only when it needs DuckDB. */
+public StatementBinder createLazyBinder(Supplier<Execution> execution, QueryContext context) {
+return new StatementBinder(this, execution, context);
+}
 
   /** Returns a folder that gives {@code now()} the value {@code now}, or none if it is null. */
   public ConstantFolder createFolder(Execution execution, @Nullable Instant now) {
@@ -71,11 +79,11 @@ public final class Compiler {
   }
 
   /** Returns the columns of a view's query over empty tables. */
-  List<ResultColumn> describeView(Execution execution, String sql) {
-    List<ResultColumn> columns = viewColumns.getIfPresent(sql);
+  List<ResultColumn> describeSubquery(Execution execution, String sql) {
+    List<ResultColumn> columns = subqueryColumns.getIfPresent(sql);
     if (columns == null) {
       columns = execution.describeColumns("FROM " + sql);
-      viewColumns.put(sql, columns);
+      subqueryColumns.put(sql, columns);
     }
     return columns;
   }
