@@ -36,6 +36,9 @@ class RepeatedQueryCostTest extends EndpointTestBase {
       SELECT vehicle, rank() OVER (ORDER BY distance) AS position FROM @.events WHERE vehicle >= ?
       SELECT count(*) AS n FROM @.vehicles v \
       WHERE EXISTS (SELECT 1 FROM @.events e WHERE e.vehicle = v.vehicle AND e.distance > ?)
+      SELECT CASE WHEN count(*) > 5 THEN sum(fuel) ELSE sum(fuel) * 1.1 END AS fuel \
+      FROM @.events WHERE vehicle >= ?
+      SELECT count(*) AS n FROM @.events WHERE (doc ->> 'speed')::float8 > ?
       SELECT * FROM @.totals WHERE vehicle >= ?
       SELECT vehicle, total FROM @.long_trips WHERE vehicle >= ?
       """

@@ -1,16 +1,16 @@
 package dev.lockstep.query.bind;
 
-import java.util.List;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Cache;
-import java.util.function.Supplier;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Keeps the analyses of each shape of statement. A key has the templates, the columns of the tables,
- * the signatures of the views and what the rewrites read of the values, so no entry is ever stale.
- * Thread-safe.
+ * Keeps the analyses of each shape of statement. A key has the templates, the columns of the
+ * tables, the signatures of the views and what the rewrites read of the values, so no entry is ever
+ * stale. Thread-safe.
  */
 final class AnalysisCache {
   /** A longer statement holds data, such as long lists, and rarely repeats. */

@@ -1,15 +1,15 @@
 package dev.lockstep.query.bind;
 
-import java.util.List;
-import dev.lockstep.sql.ResultColumn;
-import java.util.Set;
+import dev.lockstep.duckdb.Execution;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.query.TableScan;
 import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.sql.template.Trait;
-import dev.lockstep.duckdb.Execution;
-import java.util.function.Supplier;
-import dev.lockstep.query.TableScan;
-import dev.lockstep.format.schema.TableName;
+import dev.lockstep.sql.ResultColumn;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * An analyzed statement with the tables and filters of one execution.
@@ -21,7 +21,7 @@ import java.util.Optional;
  */
 public record BoundStatement(
     Renderer renderer,
-Supplier<List<ResultColumn>> describer,
+    Supplier<List<ResultColumn>> describer,
     List<BoundScan> scans,
     Set<TableName> relationNames,
     Set<Trait> traits,
@@ -45,10 +45,10 @@ Supplier<List<ResultColumn>> describer,
   }
 
   public List<ResultColumn> describeColumns() {
-return describer.get();
-}
+    return describer.get();
+  }
 
-public boolean hasTrait(Trait trait) {
+  public boolean hasTrait(Trait trait) {
     return traits.contains(trait);
   }
 

@@ -1,13 +1,14 @@
 package dev.lockstep.query.bind;
 
-import java.util.List;
-import java.util.HashSet;
-import dev.lockstep.sql.SqlLiterals;
-import java.util.Set;
-import dev.lockstep.sql.ResultColumn;
+import static java.util.stream.Collectors.joining;
+
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.Identifiers;
-import static java.util.stream.Collectors.joining;
+import dev.lockstep.sql.ResultColumn;
+import dev.lockstep.sql.SqlLiterals;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /** The temporary relations of one connection that its statements may read. */
 public final class ExposedRelations {
@@ -31,7 +32,9 @@ public final class ExposedRelations {
 
   /** Returns a subquery with {@code columns} that any connection can plan. */
   static String renderStub(List<ResultColumn> columns) {
-    return columns.stream().map(ExposedRelations::renderNull).collect(joining(", ", "(SELECT ", ")"));
+    return columns.stream()
+        .map(ExposedRelations::renderNull)
+        .collect(joining(", ", "(SELECT ", ")"));
   }
 
   /** The name of an ENUM type lacks its values. */

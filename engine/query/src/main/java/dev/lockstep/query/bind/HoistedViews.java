@@ -1,11 +1,12 @@
 package dev.lockstep.query.bind;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
+import static java.util.stream.Collectors.joining;
+
+import dev.lockstep.duckdb.ErrorTranslator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import dev.lockstep.duckdb.ErrorTranslator;
-import static java.util.stream.Collectors.joining;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Moves views to CTEs at the top of a statement, where they see no other column.
@@ -45,7 +46,9 @@ final class HoistedViews {
     }
     String definitions =
         subqueriesByName.entrySet().stream()
-            .map(view -> "%s AS NOT MATERIALIZED (FROM %s)".formatted(view.getKey(), view.getValue()))
+            .map(
+                view ->
+                    "%s AS NOT MATERIALIZED (FROM %s)".formatted(view.getKey(), view.getValue()))
             .collect(joining(", "));
     Matcher keywords = WITH_KEYWORDS.matcher(query);
     return keywords.find()

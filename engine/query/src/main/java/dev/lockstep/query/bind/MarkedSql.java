@@ -1,9 +1,10 @@
 package dev.lockstep.query.bind;
 
-import java.util.UUID;
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.lockstep.duckdb.ErrorTranslator;
 import java.util.Optional;
-import static com.google.common.base.Preconditions.checkState;
+import java.util.UUID;
 
 /**
  * SQL with markers for what differs between the executions of an analyzed statement. A marker is an
@@ -20,7 +21,7 @@ final class MarkedSql {
   private static final String COMMENT_START = "/*";
   private static final String COMMENT_END = "*/";
   private static final char VALUE = 'v';
-private static final char TABLE = 't';
+  private static final char TABLE = 't';
   private static final char CATALOG_SOURCE = 'c';
   private static final char VIEW_START = 's';
   private static final char VIEW_END = 'e';
@@ -31,11 +32,11 @@ private static final char TABLE = 't';
     String renderTable(int tableIndex);
 
     /** Returns the literal of one of the {@link OpenValues}. */
-default String renderValue(int valueIndex) {
-throw new IllegalStateException("no open value has valueIndex=" + valueIndex);
-}
+    default String renderValue(int valueIndex) {
+      throw new IllegalStateException("no open value has valueIndex=" + valueIndex);
+    }
 
-/** Renders a system table or an exposed relation. */
+    /** Renders a system table or an exposed relation. */
     default String renderCatalogSource(int sourceIndex) {
       throw new IllegalStateException("no catalog source has sourceIndex=" + sourceIndex);
     }
@@ -49,10 +50,10 @@ throw new IllegalStateException("no open value has valueIndex=" + valueIndex);
   private MarkedSql() {}
 
   static String markValue(int valueIndex) {
-return createMarker(VALUE, valueIndex);
-}
+    return createMarker(VALUE, valueIndex);
+  }
 
-static String markTable(int tableIndex) {
+  static String markTable(int tableIndex) {
     return createMarker(TABLE, tableIndex);
   }
 
@@ -86,7 +87,7 @@ static String markTable(int tableIndex) {
       position = end + 1 + (isComment ? COMMENT_END.length() : 0);
       switch (kind) {
         case VALUE -> result.append(substitutes.renderValue(index));
-case TABLE -> result.append(substitutes.renderTable(index));
+        case TABLE -> result.append(substitutes.renderTable(index));
         case CATALOG_SOURCE -> result.append(substitutes.renderCatalogSource(index));
         case VIEW_START -> {
           Optional<String> computed = substitutes.renderView(index);

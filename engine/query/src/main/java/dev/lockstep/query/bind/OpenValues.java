@@ -1,21 +1,22 @@
 package dev.lockstep.query.bind;
 
-import java.util.List;
-import com.google.common.collect.Multiset;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.query.rewrite.Rewrite;
-import java.util.HashMap;
 import com.google.common.collect.Iterables;
-import dev.lockstep.sql.lexer.Token;
-import java.util.Map;
-import dev.lockstep.sql.lexer.Lexer;
-import java.util.ArrayList;
+import com.google.common.collect.Multiset;
+import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.rewrite.Rewrites;
-import java.util.Objects;
 import dev.lockstep.query.sql.syntax.Literal;
 import dev.lockstep.query.sql.template.SlotLevel;
-import static java.util.Objects.requireNonNull;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values of one statement, divided into what its analysis may read, which is part of the cache

@@ -7,6 +7,7 @@ import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.sql.ResultColumn;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A cached plan, with the tables and parameters of one statement. */
@@ -20,6 +21,7 @@ public record PlannedStatement(
    * What all statements of a shape share.
    *
    * @param valueIndexes for each parameter, the index of its value in the resolved statement
+   * @param jsonNumberIndexes the values that are compared with JSON, and so need a cast
    * @param unsupportedReason if not null, {@code root} has only parts of the statement, for pruning
    */
   public record Plan(
@@ -27,5 +29,6 @@ public record PlannedStatement(
       List<ResultColumn> columns,
       List<ValueType> types,
       List<Integer> valueIndexes,
+      Set<Integer> jsonNumberIndexes,
       @Nullable String unsupportedReason) {}
 }

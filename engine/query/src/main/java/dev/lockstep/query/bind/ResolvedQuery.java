@@ -1,17 +1,17 @@
 package dev.lockstep.query.bind;
 
-import java.util.List;
-import dev.lockstep.query.sql.template.Template;
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.query.sql.template.Arguments;
-import java.util.HashMap;
-import dev.lockstep.query.sql.template.SlotAnalysis;
-import java.util.Map;
 import dev.lockstep.format.schema.TableName;
-import dev.lockstep.query.sql.template.StatementParser;
-import dev.lockstep.query.sql.template.Variable;
 import dev.lockstep.format.schema.ViewSignature;
+import dev.lockstep.query.sql.template.Arguments;
+import dev.lockstep.query.sql.template.SlotAnalysis;
+import dev.lockstep.query.sql.template.StatementParser;
+import dev.lockstep.query.sql.template.Template;
+import dev.lockstep.query.sql.template.Variable;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A statement or one of its views, within a {@link ResolvedStatement}. Its analysis may respell its
@@ -50,7 +50,8 @@ final class ResolvedQuery {
   Template template;
   Arguments arguments;
 
-  ResolvedQuery(int index, StatementParser.Parsed parsed, Arguments arguments, int firstValueIndex) {
+  ResolvedQuery(
+      int index, StatementParser.Parsed parsed, Arguments arguments, int firstValueIndex) {
     this.index = index;
     this.parsed = parsed;
     this.template = parsed.template();

@@ -1,39 +1,41 @@
 package dev.lockstep.query.bind;
 
-import dev.lockstep.query.sql.template.Template;
-import dev.lockstep.query.sql.name.Scan;
-import dev.lockstep.query.sql.template.StatementParser;
-import java.util.function.IntFunction;
-import java.util.List;
-import dev.lockstep.common.LockstepException;
-import com.google.common.collect.Streams;
-import java.util.Set;
-import dev.lockstep.query.sql.template.Arguments;
-import java.util.Deque;
-import java.util.Map;
-import java.util.function.Function;
-import dev.lockstep.format.schema.ViewSignature;
-import dev.lockstep.query.sql.template.SlotLevel;
-import dev.lockstep.query.sql.template.Trait;
-import dev.lockstep.query.sql.template.SlotAnalysis;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.query.bind.ResolvedQuery.Source;
-import java.time.Instant;
-import dev.lockstep.format.schema.TableName;
-import java.util.EnumSet;
-import java.util.ArrayList;
-import dev.lockstep.format.schema.Column;
-import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Iterables;
-import dev.lockstep.query.sql.template.Variable;
-import dev.lockstep.query.QueryContext;
-import java.util.function.Predicate;
-import dev.lockstep.format.filter.Filter;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.ViewSignature;
+import dev.lockstep.query.QueryContext;
+import dev.lockstep.query.bind.ResolvedQuery.Source;
+import dev.lockstep.query.sql.name.Scan;
+import dev.lockstep.query.sql.template.Arguments;
+import dev.lockstep.query.sql.template.SlotAnalysis;
+import dev.lockstep.query.sql.template.SlotLevel;
+import dev.lockstep.query.sql.template.StatementParser;
+import dev.lockstep.query.sql.template.Template;
+import dev.lockstep.query.sql.template.Trait;
+import dev.lockstep.query.sql.template.Variable;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A statement whose tables and views have been authorized and looked up. This is the only walk over
- * its names, and each execution repeats it, so nothing that is cached depends on rights or policies.
+ * its names, and each execution repeats it, so nothing that is cached depends on rights or
+ * policies.
  */
 final class ResolvedStatement {
   /**
@@ -53,11 +55,14 @@ final class ResolvedStatement {
 
   /** The value of a variable, as SQL. Only one in an IN list has several, all of one type. */
   record VariableValue(List<String> elements, SlotAnalysis.Use use) {
-SlotLevel getSlotLevel() {
-String sql = elements.getFirst();
-return use.level() == SlotLevel.TYPED_VALUE && (sql.startsWith("CAST(") || sql.startsWith("unhex(")) ? SlotLevel.EXPRESSION : use.level();
-}
-}
+    SlotLevel getSlotLevel() {
+      String sql = elements.getFirst();
+      return use.level() == SlotLevel.TYPED_VALUE
+              && (sql.startsWith("CAST(") || sql.startsWith("unhex("))
+          ? SlotLevel.EXPRESSION
+          : use.level();
+    }
+  }
 
   /** The templates, table columns and signatures: all that decides the meaning, but the values. */
   final List<Object> shapeKey = new ArrayList<>();
@@ -226,11 +231,16 @@ return use.level() == SlotLevel.TYPED_VALUE && (sql.startsWith("CAST(") || sql.s
   }
 
   /** Returns the first element of each of {@link #values}, as the analysis has respelled it. */
-List<String> listCurrentValues() {
-return queries.stream().flatMap(query -> query.parsed.template().slots().getUses().stream().map(use -> use.variable().render(query.arguments))).toList();
-}
+  List<String> listCurrentValues() {
+    return queries.stream()
+        .flatMap(
+            query ->
+                query.parsed.template().slots().getUses().stream()
+                    .map(use -> use.variable().render(query.arguments)))
+        .toList();
+  }
 
-/** Returns the columns that the statement may read from each of {@link #tables}. */
+  /** Returns the columns that the statement may read from each of {@link #tables}. */
   List<BoundScan> listScans() {
     BoundScan[] scans = new BoundScan[tables.size()];
     for (ResolvedQuery query : queries) {
@@ -270,7 +280,8 @@ return queries.stream().flatMap(query -> query.parsed.template().slots().getUses
                   case Source.View view ->
                       hoisted.placeView(
                           view.query(), "(" + renderQuery(view.query(), valueTexts, hoisted) + ")");
-                  case Source.Catalog _, Source.Exposed _, Source.Missing _ -> MarkedSql.NO_RELATION;
+                  case Source.Catalog _, Source.Exposed _, Source.Missing _ ->
+                      MarkedSql.NO_RELATION;
                 },
             variable -> valueTexts.apply(requireNonNull(valueIndexes.get(variable))));
   }

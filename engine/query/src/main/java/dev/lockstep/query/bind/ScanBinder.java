@@ -1,21 +1,23 @@
 package dev.lockstep.query.bind;
 
-import java.util.List;
+import dev.lockstep.duckdb.Execution;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.query.bind.ResolvedQuery.Source;
+import dev.lockstep.query.sql.filter.FilterBinder;
 import dev.lockstep.query.sql.filter.FilterBinder.Restriction;
 import dev.lockstep.sql.ResultColumn;
-import dev.lockstep.format.table.Table;
-import dev.lockstep.query.sql.filter.FilterBinder;
-import dev.lockstep.duckdb.Execution;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import dev.lockstep.query.bind.ResolvedQuery.Source;
-import dev.lockstep.format.schema.TableName;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import dev.lockstep.format.filter.Filter;
 
-/** Gives the tables and materialized views of an analyzed statement the filters of one execution. */
+/**
+ * Gives the tables and materialized views of an analyzed statement the filters of one execution.
+ */
 final class ScanBinder {
   private final AnalyzedStatement analysis;
   private final FilterBinder filters;
@@ -34,14 +36,18 @@ final class ScanBinder {
     this.scans = new ArrayList<>(statement.listScans());
   }
 
-  static BoundStatement bindScans(ResolvedStatement statement, AnalyzedStatement analysis, OpenValues values, Supplier<Execution> execution,
+  static BoundStatement bindScans(
+      ResolvedStatement statement,
+      AnalyzedStatement analysis,
+      OpenValues values,
+      Supplier<Execution> execution,
       FilterBinder filters,
       boolean pruningEnabled) {
     ScanBinder binder = new ScanBinder(statement, analysis, filters, pruningEnabled);
     var _ = binder.bindQuery(statement.getRoot(), Restriction.NONE);
     return new BoundStatement(
         subqueries -> analysis.render(values, binder.scans, binder.materializedViews, subqueries),
-() -> analysis.describeColumns(execution, statement, values),
+        () -> analysis.describeColumns(execution, statement, values),
         binder.scans,
         new LinkedHashSet<>(statement.names),
         statement.findTraits(),
@@ -87,8 +93,7 @@ final class ScanBinder {
 
   private static boolean hasRollupOf(Table table, TableName view) {
     return table.getSchema().rollups().stream()
-        .anyMatch(rollup -> view.equals(new TableName(table.getName().dataset(), rollup.viewName())));
+        .anyMatch(
+            rollup -> view.equals(new TableName(table.getName().dataset(), rollup.viewName())));
   }
-
-
 }

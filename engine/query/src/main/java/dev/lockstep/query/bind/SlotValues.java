@@ -1,14 +1,19 @@
 package dev.lockstep.query.bind;
 
+import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
+
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.Literals;
 import dev.lockstep.executor.expression.ValueType;
+import dev.lockstep.query.rewrite.cast.JsonNumbers;
 import dev.lockstep.query.sql.template.SlotLevel;
 import dev.lockstep.sql.SqlLiterals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The values of one statement, divided into slots and text that is planned as it stands. */
 final class SlotValues {
@@ -19,8 +24,12 @@ final class SlotValues {
   final List<Object> key = new ArrayList<>();
 
   private final List<List<Constant>> constants = new ArrayList<>();
+  private final List<ResolvedStatement.VariableValue> values;
+  private final SlotLevel minLevel;
 
   SlotValues(List<ResolvedStatement.VariableValue> values, SlotLevel minLevel) {
+    this.values = values;
+    this.minLevel = minLevel;
     for (ResolvedStatement.VariableValue value : values) {
       String sql = value.elements().getFirst();
       boolean isTyped = sql.startsWith("CAST(") || sql.startsWith("unhex(");
@@ -58,6 +67,27 @@ final class SlotValues {
   private static String addParameter(int valueIndex, List<Integer> valueIndexes) {
     valueIndexes.add(valueIndex);
     return "$" + valueIndexes.size();
+  }
+
+  /**
+   * Returns the same values, with the casts that {@link JsonNumbers} gives those at {@code
+   * indexes}.
+   */
+  SlotValues castJsonNumbers(Set<Integer> indexes) {
+    if (indexes.isEmpty()) {
+      return this;
+    }
+    List<ResolvedStatement.VariableValue> cast = new ArrayList<>(values);
+    for (int index : indexes) {
+      List<String> elements = values.get(index).elements();
+      checkSupported(
+          Iterables.all(elements, JsonNumbers::isShortNumber), "long number compared with JSON");
+      cast.set(
+          index,
+          new ResolvedStatement.VariableValue(
+              Lists.transform(elements, JsonNumbers::castToDouble), values.get(index).use()));
+    }
+    return new SlotValues(cast, minLevel);
   }
 
   List<List<Constant>> listParameters(List<Integer> valueIndexes) {

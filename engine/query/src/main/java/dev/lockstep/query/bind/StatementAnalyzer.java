@@ -1,38 +1,38 @@
 package dev.lockstep.query.bind;
 
-import dev.lockstep.query.sql.template.Template;
-import dev.lockstep.query.sql.filter.FilterBinder.Restriction;
-import java.util.HashSet;
-import dev.lockstep.query.sql.name.Scan;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.lockstep.common.LockstepException;
-import com.google.common.collect.Streams;
-import dev.lockstep.sql.ResultColumn;
-import java.util.Set;
-import dev.lockstep.duckdb.Execution;
-import dev.lockstep.query.rewrite.RewriteContext;
 import com.google.common.base.Suppliers;
-import java.util.Map;
-import java.util.function.Supplier;
-import java.util.function.Function;
-import dev.lockstep.query.sql.template.SessionKeywords;
+import com.google.common.collect.Streams;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.Identifiers;
-import java.util.Optional;
-import dev.lockstep.query.rewrite.QueryDraft;
-import dev.lockstep.query.sql.template.Fragment;
-import dev.lockstep.query.bind.ResolvedQuery.Source;
 import dev.lockstep.format.schema.TableName;
-import java.util.ArrayList;
-import java.util.function.Consumer;
+import dev.lockstep.query.bind.ResolvedQuery.Source;
+import dev.lockstep.query.rewrite.QueryDraft;
+import dev.lockstep.query.rewrite.Rewrite;
+import dev.lockstep.query.rewrite.RewriteContext;
 import dev.lockstep.query.rewrite.Rewrites;
-import dev.lockstep.query.sql.template.Variable;
-import java.util.HashMap;
 import dev.lockstep.query.rewrite.StatementDraft;
+import dev.lockstep.query.rewrite.cast.JsonNumbers;
+import dev.lockstep.query.sql.filter.FilterBinder.Restriction;
+import dev.lockstep.query.sql.name.Scan;
 import dev.lockstep.query.sql.name.ShortName;
-import static java.util.stream.Collectors.toMap;
+import dev.lockstep.query.sql.template.Fragment;
+import dev.lockstep.query.sql.template.SessionKeywords;
+import dev.lockstep.query.sql.template.Template;
+import dev.lockstep.query.sql.template.Variable;
+import dev.lockstep.sql.ResultColumn;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /** Checks one resolved statement and its views with DuckDB, and applies its {@link Rewrites}. */
 final class StatementAnalyzer {
@@ -41,8 +41,14 @@ final class StatementAnalyzer {
    *
    * @param sql the FROM item, as {@link MarkedSql}
    * @param hoisted the views that must precede a statement with that item
+   * @param relationCount the item, and each copy of a table or view inside it
    */
-  private record FromItem(String sql, HoistedViews hoisted, Supplier<List<ResultColumn>> columns) {}
+  private record FromItem(
+      String sql, HoistedViews hoisted, Supplier<List<ResultColumn>> columns, int relationCount) {
+    FromItem(String sql, Supplier<List<ResultColumn>> columns) {
+      this(sql, new HoistedViews(), columns, 1);
+    }
+  }
 
   /** A rewritten query, and the items for the scans of its template. */
   private record BoundQuery(String sql, HoistedViews hoisted, List<FromItem> items) {}
@@ -69,24 +75,52 @@ final class StatementAnalyzer {
     this.expansion = binder.reserveExpansion(statement);
   }
 
-AnalyzedStatement analyzeStatement(OpenValues values) {
-StatementDraft draft = new StatementDraft(context, this::bindQueries);
-Rewrites.ALL.forEach(rewrite -> rewrite.rewriteStatement(draft));
-if (draft.getPlans().isEmpty()) {
-// With other values, the statement may bind and need a rewrite.
-context.limitReuse(RewriteContext.Reuse.EQUAL_VALUES);
-}
-if (!AnalysisCache.canCache(statement, values)) {
-context.limitReuse(RewriteContext.Reuse.NONE);
-}
-OpenValues.Generalization result = context.getReuse() == RewriteContext.Reuse.EQUAL_CLASSES ? values.generalize(statement, draft.getSql()) : values.pinAll(draft.getSql());
-return new AnalyzedStatement(result.sql(), catalogSources.stream().map(CatalogSource::sql).toList(), Map.copyOf(viewColumns), context.findFallbackReason().orElse(null), findRespelledValues(), context.getReuse() == RewriteContext.Reuse.NONE ? null : result.conditions(), new AtomicReference<>());
-}
+  AnalyzedStatement analyzeStatement(OpenValues values) {
+    StatementDraft draft = new StatementDraft(context, this::bindQueries);
+    boolean needsCasts = false;
+    for (Rewrite rewrite : Rewrites.ALL) {
+      String previousSql = draft.getSql();
+      rewrite.rewriteStatement(draft);
+      needsCasts |= rewrite.isNeededByJava() && !draft.getSql().equals(previousSql);
+    }
+    if (draft.getPlans().isEmpty()) {
+      // With other values, the statement may bind and need a rewrite.
+      context.limitReuse(RewriteContext.Reuse.EQUAL_VALUES);
+    }
+    if (!AnalysisCache.canCache(statement, values)) {
+      context.limitReuse(RewriteContext.Reuse.NONE);
+    }
+    OpenValues.Generalization result =
+        context.getReuse() == RewriteContext.Reuse.EQUAL_CLASSES
+            ? values.generalize(statement, draft.getSql())
+            : values.pinAll(draft.getSql());
+    return new AnalyzedStatement(
+        result.sql(),
+        catalogSources.stream().map(CatalogSource::sql).toList(),
+        Map.copyOf(viewColumns),
+        findRequirements(needsCasts),
+        context.getReuse() == RewriteContext.Reuse.NONE ? null : result.conditions(),
+        new AtomicReference<>());
+  }
 
-private Map<Integer, String> findRespelledValues() {
-List<String> current = statement.listCurrentValues();
-return IntStream.range(0, current.size()).filter(index -> !current.get(index).equals(statement.values.get(index).elements().getFirst())).boxed().collect(toMap(index -> index, current::get));
-}
+  private AnalyzedStatement.PlanRequirements findRequirements(boolean needsCasts) {
+    List<String> current = statement.listCurrentValues();
+    Set<Integer> jsonNumberIndexes = new HashSet<>();
+    boolean narrowsParameters = false;
+    for (int index = 0; index < current.size(); index++) {
+      String original = statement.values.get(index).elements().getFirst();
+      if (current.get(index).equals(JsonNumbers.castToDouble(original))) {
+        jsonNumberIndexes.add(index);
+      } else {
+        narrowsParameters |= !current.get(index).equals(original);
+      }
+    }
+    return new AnalyzedStatement.PlanRequirements(
+        context.findFallbackReason().orElse(null),
+        needsCasts,
+        narrowsParameters,
+        Set.copyOf(jsonNumberIndexes));
+  }
 
   /** Returns the columns of the only source, with the types that plain DuckDB gives them. */
   List<ResultColumn> describeSource() {
@@ -148,7 +182,8 @@ return IntStream.range(0, current.size()).filter(index -> !current.get(index).eq
             query.template.body(),
             body ->
                 context
-                    .findError(hoisted.prependTo(body.render(query.arguments, itemTexts, valueTexts)))
+                    .findError(
+                        hoisted.prependTo(body.render(query.arguments, itemTexts, valueTexts)))
                     .isEmpty());
     if (!resolved.equals(query.template.body())) {
       context.requireDuckDb("whole row of a renamed table");
@@ -169,8 +204,9 @@ return IntStream.range(0, current.size()).filter(index -> !current.get(index).eq
     shadowed.retainAll(keywords.names());
     if (!shadowed.isEmpty()) {
       context.limitReuse(RewriteContext.Reuse.NONE);
-context.requireDuckDb("column named like a session keyword");
-      query.template = binder.parseView(SessionKeywords.quoteAll(query.parsed.sql(), shadowed)).template();
+      context.requireDuckDb("column named like a session keyword");
+      query.template =
+          binder.parseView(SessionKeywords.quoteAll(query.parsed.sql(), shadowed)).template();
       scans = statement.listScans();
     }
   }
@@ -183,8 +219,7 @@ context.requireDuckDb("column named like a session keyword");
             query.arguments,
             index -> {
               if (!seenIndexes.add(index)) {
-                expansion.addRelations(
-                    query.sources.get(index) instanceof Source.View view ? view.relationCount() : 1);
+                expansion.addRelations(items.get(index).relationCount);
                 expansion.addCharacters(renderStubs(items.get(index).sql).length());
               }
               return "";
@@ -204,7 +239,7 @@ context.requireDuckDb("column named like a session keyword");
   }
 
   private static FromItem createMissingItem() {
-    return new FromItem(MarkedSql.NO_RELATION, new HoistedViews(), List::of);
+    return new FromItem(MarkedSql.NO_RELATION, List::of);
   }
 
   private FromItem bindSource(ResolvedQuery query, int index, Restriction inherited) {
@@ -218,7 +253,6 @@ context.requireDuckDb("column named like a session keyword");
       case Source.BaseTable(int tableIndex) ->
           new FromItem(
               MarkedSql.markTable(tableIndex),
-              new HoistedViews(),
               () -> ResultColumn.listColumns(statement.tables.get(tableIndex).table().getSchema()));
       case Source.View view -> bindView(view, restriction);
       case Source.Catalog(TableName name) -> {
@@ -235,15 +269,16 @@ context.requireDuckDb("column named like a session keyword");
 
   private FromItem addCatalogSource(String sql, Supplier<List<ResultColumn>> columns) {
     catalogSources.add(new CatalogSource(sql, columns));
-    return new FromItem(
-        MarkedSql.markCatalogSource(catalogSources.size() - 1), new HoistedViews(), columns);
+    return new FromItem(MarkedSql.markCatalogSource(catalogSources.size() - 1), columns);
   }
 
   private FromItem bindView(Source.View view, Restriction restriction) {
     ResolvedStatement.Scope scope = binder.getScope();
     scope.openViews().push(view.name());
     try {
+      int previousCount = expansion.getRelationCount();
       BoundQuery bound = bindQuery(view.query(), restriction);
+      int copyCount = expansion.getRelationCount() - previousCount;
       String subquery = "(" + bound.sql + ")";
       // Inside a statement, a column that the view's table has lost could bind to another table.
       List<ResultColumn> columns =
@@ -257,8 +292,9 @@ context.requireDuckDb("column named like a session keyword");
       viewColumns.put(view.query().index, columns);
       HoistedViews hoisted = new HoistedViews();
       hoisted.addAll(bound.hoisted);
-      String sql = hoisted.placeView(view.query(), MarkedSql.markView(view.query().index, subquery));
-      return new FromItem(sql, hoisted, () -> columns);
+      String sql =
+          hoisted.placeView(view.query(), MarkedSql.markView(view.query().index, subquery));
+      return new FromItem(sql, hoisted, () -> columns, view.relationCount() + copyCount);
     } catch (LockstepException e) {
       throw scope.resolver().translateViewError(view.name(), e);
     } finally {

@@ -1,23 +1,23 @@
 package dev.lockstep.query.bind;
 
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.duckdb.Execution;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.ViewSignature;
+import dev.lockstep.query.QueryContext;
+import dev.lockstep.query.QueryLogRows;
+import dev.lockstep.query.sql.filter.ConstantFolder;
+import dev.lockstep.query.sql.filter.FilterBinder;
 import dev.lockstep.query.sql.filter.FilterBinder.Restriction;
 import dev.lockstep.query.sql.name.Scan;
-import dev.lockstep.query.sql.filter.ConstantFolder;
-import java.util.ArrayDeque;
 import dev.lockstep.query.sql.template.StatementParser;
-import java.util.List;
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.sql.ResultColumn;
-import dev.lockstep.duckdb.Execution;
-import java.util.function.Supplier;
-import dev.lockstep.format.schema.ViewSignature;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Optional;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.format.schema.TableName;
-import dev.lockstep.query.QueryLogRows;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import dev.lockstep.query.sql.filter.FilterBinder;
-import dev.lockstep.query.QueryContext;
 
 /** Resolves, analyzes and binds the statements of one execution. Not thread-safe. */
 public final class StatementBinder {
@@ -65,8 +65,14 @@ public final class StatementBinder {
   public BoundStatement bind(StatementParser.Parsed parsed, List<String> parameters) {
     ResolvedStatement statement = new ResolvedStatement(parsed, parameters, scope, this::parseView);
     var _ = reserveExpansion(statement);
-OpenValues values = new OpenValues(statement.values);
-return ScanBinder.bindScans(statement, analyze(statement, values), values, execution, getFilters(), caches.pruningEnabled);
+    OpenValues values = new OpenValues(statement.values);
+    return ScanBinder.bindScans(
+        statement,
+        analyze(statement, values),
+        values,
+        execution,
+        getFilters(),
+        caches.pruningEnabled);
   }
 
   /** Resolves a statement with the shared templates of {@link StatementParser#parseForPlanning}. */
@@ -75,27 +81,28 @@ return ScanBinder.bindScans(statement, analyze(statement, values), values, execu
         parsed, parameters, scope, sql -> caches.getParser().parseForPlanning(execution, sql));
   }
 
-AnalyzedStatement analyze(ResolvedStatement statement, OpenValues values) {
-return caches.analyses.getAnalysis(statement, values, () -> new StatementAnalyzer(this, statement).analyzeStatement(values));
-}
+  AnalyzedStatement analyze(ResolvedStatement statement, OpenValues values) {
+    return caches.analyses.getAnalysis(
+        statement, values, () -> new StatementAnalyzer(this, statement).analyzeStatement(values));
+  }
 
-/** Returns the types that a query of the view has. It needs DuckDB only for a new shape. */
-public List<ResultColumn> describeView(TableName name) {
-try {
-return describeColumns(resolveShared(parseSelection(name), List.of()));
-} catch (LockstepException e) {
-if (e.getCode() != ErrorCode.INVALID_SQL) {
-throw e;
-}
-// The message for a shared template may show generated aliases.
-return describeColumns(resolveSelection(name));
-}
-}
+  /** Returns the types that a query of the view has. It needs DuckDB only for a new shape. */
+  public List<ResultColumn> describeView(TableName name) {
+    try {
+      return describeColumns(resolveShared(parseSelection(name), List.of()));
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.INVALID_SQL) {
+        throw e;
+      }
+      // The message for a shared template may show generated aliases.
+      return describeColumns(resolveSelection(name));
+    }
+  }
 
-private List<ResultColumn> describeColumns(ResolvedStatement statement) {
-OpenValues values = new OpenValues(statement.values);
-return analyze(statement, values).describeColumns(execution, statement, values);
-}
+  private List<ResultColumn> describeColumns(ResolvedStatement statement) {
+    OpenValues values = new OpenValues(statement.values);
+    return analyze(statement, values).describeColumns(execution, statement, values);
+  }
 
   private ResolvedStatement resolveSelection(TableName name) {
     return new ResolvedStatement(parseSelection(name), List.of(), scope, this::parseView);
@@ -158,7 +165,8 @@ return analyze(statement, values).describeColumns(execution, statement, values);
 
   SystemTable readSystemTable(Scan scan, TableName name, Restriction restriction) {
     InformationSchema schema =
-        new InformationSchema(scope.resolver(), () -> readQueryLog().iterator(), this::describeView);
+        new InformationSchema(
+            scope.resolver(), () -> readQueryLog().iterator(), this::describeView);
     return scan.describe() ? schema.describe(name) : schema.read(name, restriction);
   }
 
@@ -185,7 +193,8 @@ return analyze(statement, values).describeColumns(execution, statement, values);
   /** Statements are rendered one at a time, so the longest one counts. */
   void reserveHeap(ViewExpansion expansion) {
     if (expansion.getLength() > reservedLength) {
-      getExecution().reserveHeap(HEAP_BYTES_PER_CHARACTER * (expansion.getLength() - reservedLength));
+      getExecution()
+          .reserveHeap(HEAP_BYTES_PER_CHARACTER * (expansion.getLength() - reservedLength));
       reservedLength = expansion.getLength();
     }
   }

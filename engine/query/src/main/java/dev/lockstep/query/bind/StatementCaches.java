@@ -1,13 +1,10 @@
 package dev.lockstep.query.bind;
 
-import java.util.function.Supplier;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.QueryContext;
-import dev.lockstep.query.rewrite.cast.IntegerParameters;
 import dev.lockstep.query.sql.filter.ConstantEvaluator;
 import dev.lockstep.query.sql.filter.ConstantFolder;
 import dev.lockstep.query.sql.template.StatementParser;
@@ -17,6 +14,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The caches that the binders of all statements share. Thread-safe. */
@@ -26,7 +24,7 @@ public final class StatementCaches {
   private final PlanCache plans = new PlanCache(this);
   private final StatementParser parser = new StatementParser();
   final AnalysisCache analyses = new AnalysisCache();
-final ConstantEvaluator constants = new ConstantEvaluator();
+  final ConstantEvaluator constants = new ConstantEvaluator();
 
   private final InstantSource clock;
   final boolean pruningEnabled;
@@ -40,7 +38,8 @@ final ConstantEvaluator constants = new ConstantEvaluator();
           .weigher((String sql, List<ResultColumn> _) -> sql.length())
           .build();
 
-  public StatementCaches(InstantSource clock, boolean pruningEnabled, Predicate<TableName> isFollowed) {
+  public StatementCaches(
+      InstantSource clock, boolean pruningEnabled, Predicate<TableName> isFollowed) {
     this.isFollowed = isFollowed;
     this.clock = clock;
     this.pruningEnabled = pruningEnabled;
@@ -49,12 +48,12 @@ final ConstantEvaluator constants = new ConstantEvaluator();
   /** Returns a binder for one execution. All its statements see the same {@code now()}. */
   public StatementBinder createBinder(Execution execution, QueryContext context) {
     return createLazyBinder(() -> execution, context);
-}
+  }
 
-/** Like {@link #createBinder}, but calls {@code execution} only when it needs DuckDB. */
-public StatementBinder createLazyBinder(Supplier<Execution> execution, QueryContext context) {
-return new StatementBinder(this, execution, context);
-}
+  /** Like {@link #createBinder}, but calls {@code execution} only when it needs DuckDB. */
+  public StatementBinder createLazyBinder(Supplier<Execution> execution, QueryContext context) {
+    return new StatementBinder(this, execution, context);
+  }
 
   /** Returns a folder that gives {@code now()} the value {@code now}, or none if it is null. */
   public ConstantFolder createFolder(Execution execution, @Nullable Instant now) {

@@ -1,7 +1,5 @@
 package dev.lockstep.query.bind;
 
-import dev.lockstep.sql.ResultColumn;
-
 import com.google.common.collect.Iterables;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -10,6 +8,7 @@ import dev.lockstep.duckdb.RowSource;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.sql.ResultColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -54,10 +53,12 @@ record SystemTable(
   }
 
   List<ResultColumn> listResultColumns() {
-return columns.stream().map(column -> new ResultColumn(column.name(), column.type().toString())).toList();
-}
+    return columns.stream()
+        .map(column -> new ResultColumn(column.name(), column.type().toString()))
+        .toList();
+  }
 
-String render(Execution execution) {
+  String render(Execution execution) {
     return execution.registerRowSource(
         RowSource.ofRows(columns, rows.size(), Iterables.concat(rows, deferredRows)));
   }

@@ -1,8 +1,8 @@
 package dev.lockstep.query.bind;
 
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.TableName;
-import dev.lockstep.common.ErrorCode;
 import java.util.Collection;
 
 /** Limits what views, repeated parameters and rewrites add to one statement. */
@@ -19,7 +19,8 @@ final class ViewExpansion {
     if (openViews.contains(view) || openViews.size() >= MAX_VIEW_DEPTH) {
       throw new LockstepException(
           ErrorCode.INVALID_SQL,
-          "view %s refers to itself, or is nested more than %d deep".formatted(view, MAX_VIEW_DEPTH));
+          "view %s refers to itself, or is nested more than %d deep"
+              .formatted(view, MAX_VIEW_DEPTH));
     }
   }
 

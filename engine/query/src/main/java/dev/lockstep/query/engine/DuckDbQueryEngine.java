@@ -1,7 +1,5 @@
 package dev.lockstep.query.engine;
 
-import dev.lockstep.query.sql.template.Trait;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
@@ -36,6 +34,7 @@ import dev.lockstep.query.bind.RelationResolver;
 import dev.lockstep.query.bind.StatementBinder;
 import dev.lockstep.query.predicate.PredicateCompiler;
 import dev.lockstep.query.sql.filter.ConstantFolder;
+import dev.lockstep.query.sql.template.Trait;
 import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.SqlLiterals;

@@ -1,7 +1,5 @@
 package dev.lockstep.query.engine;
 
-import dev.lockstep.query.sql.template.Trait;
-
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
 import dev.lockstep.common.ErrorCode;
@@ -13,11 +11,11 @@ import dev.lockstep.executor.rollup.RollupDefiner;
 import dev.lockstep.executor.rollup.RollupDefinition;
 import dev.lockstep.query.DefinedRollup;
 import dev.lockstep.query.QueryContext;
-import dev.lockstep.query.bind.BoundScan;
 import dev.lockstep.query.bind.BoundStatement;
-import dev.lockstep.query.bind.StatementCaches;
 import dev.lockstep.query.bind.PlannedStatement;
 import dev.lockstep.query.bind.StatementBinder;
+import dev.lockstep.query.bind.StatementCaches;
+import dev.lockstep.query.sql.template.Trait;
 import java.time.DateTimeException;
 import java.util.List;
 

@@ -1,7 +1,5 @@
 package dev.lockstep.query.engine;
 
-import dev.lockstep.query.sql.template.Trait;
-
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.common.LoadQueue;
@@ -29,6 +27,7 @@ import dev.lockstep.query.bind.BoundStatement;
 import dev.lockstep.query.bind.StatementBinder;
 import dev.lockstep.query.predicate.PredicateCompiler;
 import dev.lockstep.query.sql.filter.FilterSql;
+import dev.lockstep.query.sql.template.Trait;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;

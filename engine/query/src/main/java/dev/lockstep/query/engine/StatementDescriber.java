@@ -47,16 +47,16 @@ final class StatementDescriber {
       }
       // Like a string parameter, an untyped NULL takes the type that its context needs.
       columns =
-          binder.bind(
+          binder
+              .bind(
                   parsed,
                   inferred.stream()
                       .map(type -> type.map(name -> SqlLiterals.cast("NULL", name)).orElse("NULL"))
-                      .toList()).describeColumns();
-}
-return new StatementDescription(columns, types, statement.relationNames());
+                      .toList())
+              .describeColumns();
+    }
+    return new StatementDescription(columns, types, statement.relationNames());
   }
-
-
 
   private List<Optional<String>> inferParameterTypes() {
     int count = parsed.template().parameterCount();

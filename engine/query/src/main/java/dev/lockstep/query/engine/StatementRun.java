@@ -1,7 +1,5 @@
 package dev.lockstep.query.engine;
 
-import dev.lockstep.query.sql.template.Trait;
-
 import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowBatch;
@@ -11,10 +9,10 @@ import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.QueryStats;
 import dev.lockstep.query.TableScan;
-import dev.lockstep.query.bind.BoundScan;
 import dev.lockstep.query.bind.BoundStatement;
 import dev.lockstep.query.bind.StatementBinder;
 import dev.lockstep.query.sql.template.StatementParser;
+import dev.lockstep.query.sql.template.Trait;
 import dev.lockstep.scan.ScanRequest;
 import java.time.Duration;
 import java.util.List;

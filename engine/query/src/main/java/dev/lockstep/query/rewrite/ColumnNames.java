@@ -3,32 +3,15 @@ package dev.lockstep.query.rewrite;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.duckdb.Execution;
-import dev.lockstep.query.rewrite.cast.LongDecimals;
-import dev.lockstep.query.rewrite.defect.CastKeyFilters;
-import dev.lockstep.query.rewrite.defect.ConditionSimplifier;
-import dev.lockstep.query.rewrite.defect.CorrelatedCounts;
-import dev.lockstep.query.rewrite.defect.SharedCrossProducts;
 import dev.lockstep.query.sql.syntax.Ast;
-import dev.lockstep.query.sql.template.Arguments;
-import dev.lockstep.query.sql.template.Fragment;
-import dev.lockstep.query.sql.template.Slots;
-import dev.lockstep.query.sql.template.Template;
 import dev.lockstep.query.sql.template.TemplateCompiler;
 import java.util.IdentityHashMap;
-import java.util.function.BiConsumer;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** DuckDB names a column after its expression, which must not show a rewrite. */
 public final class ColumnNames {
 
-
   private ColumnNames() {}
-
-
-
-
 
   /** Returns an action that gives each column of {@code query} the name that it has now. */
   public static Runnable recordNames(Execution execution, JsonNode query) {

@@ -1,13 +1,12 @@
 package dev.lockstep.query.rewrite;
 
-import dev.lockstep.query.rewrite.cast.WideDecimals;
-
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.CharMatcher;
 import dev.lockstep.query.bind.ExposedRelations;
 import dev.lockstep.query.rewrite.cast.CommonTypeOperands;
 import dev.lockstep.query.rewrite.cast.NumericStrings;
+import dev.lockstep.query.rewrite.cast.WideDecimals;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
@@ -130,8 +129,8 @@ final class JsonProbe {
 
   /**
    * A type depends on the digits on each side of a point, and on a scale as in {@code round(x, 2)}.
-   * Trailing zeros decide whether {@link WideDecimals} finds a constant rounded, as the decimals
-   * of a string do.
+   * Trailing zeros decide whether {@link WideDecimals} finds a constant rounded, as the decimals of
+   * a string do.
    */
   private static String getShape(Token token, boolean hasArguments) {
     String text = token.text();

@@ -1,17 +1,17 @@
 package dev.lockstep.query.rewrite;
 
-import java.util.function.BiConsumer;
-import dev.lockstep.query.sql.template.Template;
-import dev.lockstep.query.sql.template.Fragment;
-import dev.lockstep.query.sql.template.Arguments;
-import dev.lockstep.duckdb.Execution;
-import java.util.function.BiFunction;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.function.Supplier;
-import dev.lockstep.query.sql.template.Slots;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lockstep.duckdb.Execution;
 import dev.lockstep.query.sql.syntax.Ast;
+import dev.lockstep.query.sql.template.Arguments;
+import dev.lockstep.query.sql.template.Fragment;
+import dev.lockstep.query.sql.template.Slots;
+import dev.lockstep.query.sql.template.Template;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A statement or one of its views, while its rewrites change it. */
 public final class QueryDraft {
@@ -71,7 +71,9 @@ public final class QueryDraft {
     return renderer.apply(body, otherArguments);
   }
 
-  /** Has {@code rewriter} change the syntax tree, whose values are inline. Columns keep their names. */
+  /**
+   * Has {@code rewriter} change the syntax tree, whose values are inline. Columns keep their names.
+   */
   public void rewriteTree(Consumer<ObjectNode> rewriter) {
     rewriteTree((query, _) -> rewriter.accept(query));
   }

@@ -1,17 +1,17 @@
 package dev.lockstep.query.rewrite;
 
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.common.LockstepException;
-import java.util.List;
-import java.util.function.UnaryOperator;
-import dev.lockstep.duckdb.Execution;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.sql.lexer.Lexer;
-import com.fasterxml.jackson.databind.node.MissingNode;
-import java.util.Objects;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.collect.Comparators;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.duckdb.Execution;
+import dev.lockstep.sql.lexer.Lexer;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks DuckDB how it binds the variants of one statement, and records what their rewrites imply.
@@ -19,19 +19,19 @@ import java.util.Optional;
  */
 public final class RewriteContext {
   /** The other statements of a shape for which the rewrites are valid, in ascending order. */
-public enum Reuse {
-NONE,
-EQUAL_VALUES,
-/** Those whose values differ in nothing that {@link Rewrite#classifyValue} returns. */
-EQUAL_CLASSES
-}
+  public enum Reuse {
+    NONE,
+    EQUAL_VALUES,
+    /** Those whose values differ in nothing that {@link Rewrite#classifyValue} returns. */
+    EQUAL_CLASSES
+  }
 
-private final Execution execution;
+  private final Execution execution;
   private final UnaryOperator<String> stubRenderer;
   private String plannedSql = "";
   private JsonNode plans = MissingNode.getInstance();
   private @Nullable String fallbackReason;
-private Reuse reuse = Reuse.EQUAL_CLASSES;
+  private Reuse reuse = Reuse.EQUAL_CLASSES;
 
   /** {@code stubRenderer} replaces those identifiers with empty relations of the same columns. */
   public RewriteContext(Execution execution, UnaryOperator<String> stubRenderer) {
@@ -53,14 +53,14 @@ private Reuse reuse = Reuse.EQUAL_CLASSES;
   }
 
   public void limitReuse(Reuse limit) {
-reuse = Comparators.min(reuse, limit);
-}
+    reuse = Comparators.min(reuse, limit);
+  }
 
-public Reuse getReuse() {
-return reuse;
-}
+  public Reuse getReuse() {
+    return reuse;
+  }
 
-/** Returns {@code sql} in a form that any connection can plan. */
+  /** Returns {@code sql} in a form that any connection can plan. */
   public String renderStubs(String sql) {
     return stubRenderer.apply(sql);
   }
@@ -100,7 +100,9 @@ return reuse;
     }
   }
 
-  /** Returns the types of $1, $2, ..., or none for invalid {@code sql}. Execution reports errors. */
+  /**
+   * Returns the types of $1, $2, ..., or none for invalid {@code sql}. Execution reports errors.
+   */
   public List<String> inferParameterTypes(String sql) {
     try {
       return execution.describeParameters(renderStubs(sql));

@@ -1,18 +1,18 @@
 package dev.lockstep.query.rewrite;
 
-import java.util.List;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.duckdb.Execution;
+import dev.lockstep.query.rewrite.cast.JsonComparisons;
+import dev.lockstep.query.rewrite.cast.WideDecimals;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import dev.lockstep.duckdb.Execution;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.query.rewrite.cast.JsonComparisons;
-import dev.lockstep.sql.lexer.Token;
-import dev.lockstep.sql.lexer.Lexer;
-import dev.lockstep.query.rewrite.cast.WideDecimals;
-import com.fasterxml.jackson.databind.node.MissingNode;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.function.Consumer;
 
 /** A statement with its views expanded and its values inline, while its rewrites change it. */
 public final class StatementDraft {
@@ -31,10 +31,21 @@ public final class StatementDraft {
 
   private final RewriteContext context;
   private final Binder binder;
+  private final boolean hasSlots;
   private String sql;
   private @Nullable JsonNode plans;
 
   public StatementDraft(RewriteContext context, Binder binder) {
+    this(context, binder, /* hasSlots= */ false);
+  }
+
+  /** Returns a draft of {@code sql}, whose parameters are the slots of a plan. */
+  static StatementDraft createWithSlots(RewriteContext context, String sql) {
+    return new StatementDraft(context, _ -> sql, /* hasSlots= */ true);
+  }
+
+  private StatementDraft(RewriteContext context, Binder binder, boolean hasSlots) {
+    this.hasSlots = hasSlots;
     this.context = context;
     this.binder = binder;
     this.sql = binder.bindQueries(_ -> {});
@@ -86,7 +97,7 @@ public final class StatementDraft {
       return MissingNode.getInstance();
     }
     List<Token> tokens = listTokens();
-    if (SerializedPlans.hasParameter(tokens)) {
+    if (!hasSlots && SerializedPlans.hasParameter(tokens)) {
       return MissingNode.getInstance();
     }
     if (WideDecimals.hasDecimalSyntax(tokens) || JsonComparisons.hasJsonSyntax(tokens)) {

@@ -6,8 +6,8 @@ import com.google.common.collect.Lists;
 import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.Identifiers;
-import dev.lockstep.query.rewrite.SetOperationKeys;
 import dev.lockstep.query.rewrite.ColumnNames;
+import dev.lockstep.query.rewrite.SetOperationKeys;
 import dev.lockstep.query.sql.syntax.Ast;
 import dev.lockstep.query.sql.syntax.ColumnUsage;
 import java.util.ArrayList;
@@ -271,7 +271,9 @@ public final class CommonTypeOperands {
   /** Such a literal takes its type from the other operands, which a marker would prevent. */
   private boolean isUntypedLiteral(JsonNode node) {
     String kind = node.at("/literal/kind").asText();
-    return kind.equals("STRING") || (kind.equals("INTEGER") && rule == Rule.WIDEST);
+    return kind.equals("STRING")
+        || Ast.hasClass(node, "PARAMETER")
+        || (kind.equals("INTEGER") && rule == Rule.WIDEST);
   }
 
   private void markExpression(ObjectNode node, Operand operand) {

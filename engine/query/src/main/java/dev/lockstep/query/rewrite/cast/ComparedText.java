@@ -1,11 +1,5 @@
 package dev.lockstep.query.rewrite.cast;
 
-import dev.lockstep.query.rewrite.Rewrite;
-import dev.lockstep.query.rewrite.RewriteContext;
-import java.util.Map;
-import dev.lockstep.query.rewrite.cast.CommonTypeOperands.Rule;
-import dev.lockstep.query.rewrite.StatementDraft;
-
 import static java.util.stream.Collectors.toCollection;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,20 +7,23 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.query.rewrite.Rewrite;
+import dev.lockstep.query.rewrite.RewriteContext;
 import dev.lockstep.query.rewrite.SerializedPlans;
+import dev.lockstep.query.rewrite.StatementDraft;
 import dev.lockstep.query.rewrite.cast.CommonTypeOperands.Column;
+import dev.lockstep.query.rewrite.cast.CommonTypeOperands.Rule;
 import dev.lockstep.query.rewrite.cast.TextJoinKeys.TextKey;
-import dev.lockstep.sql.lexer.Token;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Widens the comparison of text with an integer or a DECIMAL. DuckDB casts the text to the number's type,
- * so that a column with {@code '1.5'} equals 2.
+ * Widens the comparison of text with an integer or a DECIMAL. DuckDB casts the text to the number's
+ * type, so that a column with {@code '1.5'} equals 2.
  */
 public final class ComparedText implements Rewrite {
   /** Hold any BIGINT, and leave 18 decimals. */
@@ -35,30 +32,31 @@ public final class ComparedText implements Rewrite {
   /** Leave 8 decimals beside a wider type, such as that of a sum. */
   private static final int MAX_INTEGER_DIGIT_COUNT = 30;
 
-
-
-
-
   @Override
   public void rewriteStatement(StatementDraft statement) {
-JsonNode plans = statement.getPlans();
-List<JsonNode> targets = listTargetTypes(plans);
-if (targets.isEmpty()) {
-return;
-}
-RewriteContext context = statement.getContext();
-// The Java executor leaves text with a fraction to DuckDB only if it needs an integer.
-if (targets.stream().anyMatch(WideDecimals::isDecimal)) {
-context.requireDuckDb("text compared with a DECIMAL without a cast");
-}
-String sql = OperandCaster.castOperands(statement, Rule.EQUALITY, ComparedText::chooseType).orElseThrow(ComparedText::createError);
-Set<String> keyNames = listKeyNames(plans);
-statement.setSql(keyNames.isEmpty() ? sql : TextJoinKeys.guardKeys(context.getExecution(), sql, keyNames, probe -> findTextKey(context.readPlans(probe))));
+    JsonNode plans = statement.getPlans();
+    List<JsonNode> targets = listTargetTypes(plans);
+    if (targets.isEmpty()) {
+      return;
+    }
+    RewriteContext context = statement.getContext();
+    // The Java executor leaves text with a fraction to DuckDB only if it needs an integer.
+    if (targets.stream().anyMatch(WideDecimals::isDecimal)) {
+      context.requireDuckDb("text compared with a DECIMAL without a cast");
+    }
+    String sql =
+        OperandCaster.castOperands(statement, Rule.EQUALITY, ComparedText::chooseType)
+            .orElseThrow(ComparedText::createError);
+    Set<String> keyNames = listKeyNames(plans);
+    statement.setSql(
+        keyNames.isEmpty()
+            ? sql
+            : TextJoinKeys.guardKeys(
+                context.getExecution(),
+                sql,
+                keyNames,
+                probe -> findTextKey(context.readPlans(probe))));
   }
-
-
-
-
 
   /** Returns the numeric types to which {@code plans} implicitly cast text other than a string. */
   private static List<JsonNode> listTargetTypes(JsonNode plans) {
@@ -83,8 +81,12 @@ statement.setSql(keyNames.isEmpty() ? sql : TextJoinKeys.guardKeys(context.getEx
 
   /** {@code plans} are those of a probe, which marks a join key on its left and its right side. */
   private static Optional<TextKey> findTextKey(JsonNode plans) {
-Map<String, List<Column>> probed = OperandCaster.findOperands(plans, Rule.EQUALITY);
-List<JsonNode> types = TextJoinKeys.MARKERS.stream().flatMap(marker -> probed.getOrDefault(marker, List.of()).stream().limit(1)).map(Column::type).toList();
+    Map<String, List<Column>> probed = OperandCaster.findOperands(plans, Rule.EQUALITY);
+    List<JsonNode> types =
+        TextJoinKeys.MARKERS.stream()
+            .flatMap(marker -> probed.getOrDefault(marker, List.of()).stream().limit(1))
+            .map(Column::type)
+            .toList();
     String exactType = chooseType(types);
     if (types.size() != 2 || exactType.isEmpty()) {
       return Optional.empty();

@@ -1,13 +1,12 @@
 package dev.lockstep.query.rewrite.cast;
 
-import dev.lockstep.query.rewrite.QueryDraft;
-import dev.lockstep.query.rewrite.Rewrite;
-import dev.lockstep.query.rewrite.RewriteContext;
-
 import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import dev.lockstep.query.rewrite.QueryDraft;
+import dev.lockstep.query.rewrite.Rewrite;
+import dev.lockstep.query.rewrite.RewriteContext;
 import dev.lockstep.query.sql.syntax.Ast;
 import dev.lockstep.query.sql.template.Arguments;
 import dev.lockstep.sql.SqlLiterals;
@@ -33,21 +32,21 @@ public final class HexLiterals implements Rewrite {
   private static final Pattern LITERAL = Pattern.compile("'" + HEX_TEXT + "'");
 
   @Override
-public String classifyValue(String sql, Token literal) {
-return occursIn(sql) ? sql : "";
-}
-
-@Override
-  public void rewriteQuery(QueryDraft query) {
-Arguments escaped = escapeBlobs(query.getArguments(), query::renderWith, query.getContext()::inferParameterTypes);
-if (!escaped.equals(query.getArguments())) {
-// The filters of each execution need the new values too.
-query.getContext().limitReuse(RewriteContext.Reuse.NONE);
-query.setArguments(escaped);
-}
+  public String classifyValue(String sql, Token literal) {
+    return occursIn(sql) ? sql : "";
   }
 
-
+  @Override
+  public void rewriteQuery(QueryDraft query) {
+    Arguments escaped =
+        escapeBlobs(
+            query.getArguments(), query::renderWith, query.getContext()::inferParameterTypes);
+    if (!escaped.equals(query.getArguments())) {
+      // The filters of each execution need the new values too.
+      query.getContext().limitReuse(RewriteContext.Reuse.NONE);
+      query.setArguments(escaped);
+    }
+  }
 
   public static boolean occursIn(String sql) {
     return sql.contains(PREFIX) && LITERAL.matcher(sql).find();

@@ -1,7 +1,5 @@
 package dev.lockstep.query.rewrite.cast;
 
-import dev.lockstep.query.rewrite.RewriteContext;
-
 import static dev.lockstep.query.rewrite.SerializedPlans.getName;
 import static dev.lockstep.query.rewrite.SerializedPlans.getType;
 import static dev.lockstep.query.rewrite.SerializedPlans.listElementTypes;
@@ -10,8 +8,8 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.duckdb.Execution;
 import dev.lockstep.query.rewrite.RecursionKeys;
+import dev.lockstep.query.rewrite.RewriteContext;
 import dev.lockstep.query.rewrite.SerializedPlans;
 import dev.lockstep.sql.json.JsonFunction;
 import dev.lockstep.sql.lexer.Lexer;
@@ -78,23 +76,26 @@ public final class JsonComparisons extends ColumnTracer {
     this.hasSummary = hasSummary;
   }
 
-/** Refuses {@code sql}, which has {@code plans}, if it could compare JSON wrongly. */
-static void checkStatement(RewriteContext context, String sql, JsonNode plans) {
+  /** Refuses {@code sql}, which has {@code plans}, if it could compare JSON wrongly. */
+  static void checkStatement(RewriteContext context, String sql, JsonNode plans) {
     String withStubs = context.renderStubs(sql);
-    List<Token> tokens = JSON_SYNTAX.matcher(withStubs).find() ? Lexer.tokenize(withStubs) : List.of();
+    List<Token> tokens =
+        JSON_SYNTAX.matcher(withStubs).find() ? Lexer.tokenize(withStubs) : List.of();
     if ((plans.isEmpty() || !RecursionKeys.removeKeys(tokens).functionNames().isEmpty())
-        && hasJsonSyntax(tokens) && !SerializedPlans.hasParameter(tokens)
+        && hasJsonSyntax(tokens)
+        && !SerializedPlans.hasParameter(tokens)
         && context.findError(sql).isEmpty()) {
       throw new LockstepException(
           ErrorCode.INVALID_SQL, "the statement uses syntax that is not supported beside JSON");
     }
-    if (SerializedPlans.listNodes(plans).stream().anyMatch(node -> isJson(node) || TEXT_EXTRACTIONS.contains(getName(node)))) {
-    new JsonComparisons(tokens.stream().anyMatch(token -> token.matches("SUMMARIZE")))
-        .checkPlans(plans);
+    if (SerializedPlans.listNodes(plans).stream()
+        .anyMatch(node -> isJson(node) || TEXT_EXTRACTIONS.contains(getName(node)))) {
+      new JsonComparisons(tokens.stream().anyMatch(token -> token.matches("SUMMARIZE")))
+          .checkPlans(plans);
     }
-}
+  }
 
-static boolean isAccepted(RewriteContext context, String sql, JsonNode plans) {
+  static boolean isAccepted(RewriteContext context, String sql, JsonNode plans) {
     try {
       checkStatement(context, sql, plans);
       return true;
@@ -104,7 +105,7 @@ static boolean isAccepted(RewriteContext context, String sql, JsonNode plans) {
       }
       return false;
     }
-}
+  }
 
   public static boolean hasJsonSyntax(List<Token> tokens) {
     String withoutStrings =

@@ -1,14 +1,13 @@
 package dev.lockstep.query.rewrite.cast;
 
-import dev.lockstep.query.rewrite.SerializedPlans;
 import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.rewrite.RewriteContext;
-import dev.lockstep.sql.lexer.Token;
-import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.query.rewrite.SerializedPlans;
 import dev.lockstep.query.rewrite.StatementDraft;
-
 import dev.lockstep.query.sql.template.Arguments;
 import dev.lockstep.query.sql.template.Template;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -17,7 +16,8 @@ import java.util.regex.Pattern;
 
 /**
  * Casts a number that is compared with a JSON value to DOUBLE. DuckDB converts the JSON value to
- * the number's type, which would otherwise make 50.4 equal 50. It refuses what {@link JsonComparisons} still finds.
+ * the number's type, which would otherwise make 50.4 equal 50. It refuses what {@link
+ * JsonComparisons} still finds.
  */
 public final class JsonNumbers implements Rewrite {
   /** DOUBLE distinguishes a number of this many digits from its neighbors and from all integers. */
@@ -34,33 +34,41 @@ public final class JsonNumbers implements Rewrite {
               + "'? AS (SMALLINT|INTEGER|BIGINT|DECIMAL\\([\\d,]+\\))\\)");
 
   @Override
-public String classifyValue(String sql, Token literal) {
-return isShortNumber(sql) ? "short" : "";
-}
-
-@Override
-  public void rewriteStatement(StatementDraft statement) {
-RewriteContext context = statement.getContext();
-if (JsonComparisons.isAccepted(context, statement.getSql(), statement.getPlans())) {
-return;
-}
-statement.bindAgain(query -> query.setArguments(castComparedNumbers(query.getTemplate(), query.getArguments(), query::renderWith, context::inferParameterTypes, sql -> isAccepted(context, sql))));
-JsonComparisons.checkStatement(context, statement.getSql(), statement.getPlans());
-context.requireDuckDb("JSON value compared without a cast");
+  public String classifyValue(String sql, Token literal) {
+    return isShortNumber(sql) ? "short" : "";
   }
 
-/** Returns whether the value {@code sql} can be compared with JSON. */
-public static boolean isShortNumber(String sql) {
-return SHORT_NUMBER.matcher(sql).matches();
-}
+  @Override
+  public void rewriteStatement(StatementDraft statement) {
+    RewriteContext context = statement.getContext();
+    if (JsonComparisons.isAccepted(context, statement.getSql(), statement.getPlans())) {
+      return;
+    }
+    statement.bindAgain(
+        query ->
+            query.setArguments(
+                castComparedNumbers(
+                    query.getTemplate(),
+                    query.getArguments(),
+                    query::renderWith,
+                    context::inferParameterTypes,
+                    sql -> isAccepted(context, sql))));
+    JsonComparisons.checkStatement(context, statement.getSql(), statement.getPlans());
+  }
 
-public static String castToDouble(String sql) {
-return "CAST(" + sql + " AS DOUBLE)";
-}
+  /** Returns whether the value {@code sql} can be compared with JSON. */
+  public static boolean isShortNumber(String sql) {
+    return SHORT_NUMBER.matcher(sql).matches();
+  }
 
-private static boolean isAccepted(RewriteContext context, String sql) {
-return SerializedPlans.hasParameter(Lexer.tokenize(sql)) || JsonComparisons.isAccepted(context, sql, context.readPlans(sql));
-}
+  public static String castToDouble(String sql) {
+    return "CAST(" + sql + " AS DOUBLE)";
+  }
+
+  private static boolean isAccepted(RewriteContext context, String sql) {
+    return SerializedPlans.hasParameter(Lexer.tokenize(sql))
+        || JsonComparisons.isAccepted(context, sql, context.readPlans(sql));
+  }
 
   /**
    * Returns {@code arguments} with those casts.

@@ -1,15 +1,14 @@
 package dev.lockstep.query.rewrite.cast;
 
-import dev.lockstep.query.rewrite.QueryDraft;
-import dev.lockstep.query.rewrite.Rewrite;
-import dev.lockstep.sql.lexer.Token;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Doubles;
+import dev.lockstep.query.rewrite.QueryDraft;
+import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.rewrite.defect.ImpliedJoinKeys;
 import dev.lockstep.query.sql.syntax.Ast;
 import dev.lockstep.query.sql.syntax.Functions;
+import dev.lockstep.sql.lexer.Token;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
@@ -30,24 +29,21 @@ public final class LongDecimals implements Rewrite {
   private static final Set<String> EXACT_TYPES = Set.of("BIGINT", "DECIMAL", "INTEGER", "SMALLINT");
 
   @Override
-public String classifyValue(String sql, Token literal) {
-return occursIn(sql) ? sql : "";
-}
-
-@Override
-  public void rewriteQuery(QueryDraft query) {
-if (query.getArguments().listValues().stream().anyMatch(LongDecimals::occursIn)) {
-query.rewriteTree(LongDecimals::rewriteTree);
-}
+  public String classifyValue(String sql, Token literal) {
+    return occursIn(sql) ? sql : "";
   }
 
-
+  @Override
+  public void rewriteQuery(QueryDraft query) {
+    if (query.getArguments().listValues().stream().anyMatch(LongDecimals::occursIn)) {
+      query.rewriteTree(LongDecimals::rewriteTree);
+    }
+  }
 
   private static boolean occursIn(String sql) {
     return LONG_FRACTION.matcher(sql).find();
   }
 
-  
   private static void rewriteTree(JsonNode query) {
     Ast.listNodes(query).forEach(LongDecimals::splitBetween);
     for (ObjectNode node : Ast.listNodes(query)) {

@@ -1,10 +1,5 @@
 package dev.lockstep.query.rewrite.cast;
 
-import dev.lockstep.query.rewrite.Rewrite;
-import dev.lockstep.query.rewrite.RewriteContext;
-import dev.lockstep.query.rewrite.cast.CommonTypeOperands.Rule;
-import dev.lockstep.query.rewrite.StatementDraft;
-
 import static dev.lockstep.query.rewrite.SerializedPlans.countIntegerDigits;
 import static dev.lockstep.query.rewrite.SerializedPlans.getScale;
 import static dev.lockstep.query.rewrite.SerializedPlans.getType;
@@ -17,7 +12,11 @@ import com.google.common.collect.Streams;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.query.rewrite.Rewrite;
+import dev.lockstep.query.rewrite.RewriteContext;
 import dev.lockstep.query.rewrite.SerializedPlans;
+import dev.lockstep.query.rewrite.StatementDraft;
+import dev.lockstep.query.rewrite.cast.CommonTypeOperands.Rule;
 import dev.lockstep.sql.lexer.Token;
 import java.math.BigDecimal;
 import java.util.List;
@@ -50,18 +49,19 @@ public final class NarrowingCasts implements Rewrite {
 
   @Override
   public void rewriteStatement(StatementDraft statement) {
-JsonNode plans = statement.getPlans();
-if (!(dependsOnValues(plans) || occursIn(plans)) || statement.listTokens().stream().noneMatch(NarrowingCasts::isSyntax)) {
-return;
-}
-statement.getContext().limitReuse(RewriteContext.Reuse.EQUAL_VALUES);
-statement.getContext().requireDuckDb("default of lag or lead that may need a wider type");
-if (occursIn(plans)) {
-statement.setSql(OperandCaster.castOperands(statement, Rule.FIRST, NarrowingCasts::chooseType).orElseThrow(NarrowingCasts::createError));
-}
+    JsonNode plans = statement.getPlans();
+    if (!(dependsOnValues(plans) || occursIn(plans))
+        || statement.listTokens().stream().noneMatch(NarrowingCasts::isSyntax)) {
+      return;
+    }
+    statement.getContext().limitReuse(RewriteContext.Reuse.EQUAL_VALUES);
+    statement.getContext().requireDuckDb("default of lag or lead that may need a wider type");
+    if (occursIn(plans)) {
+      statement.setSql(
+          OperandCaster.castOperands(statement, Rule.FIRST, NarrowingCasts::chooseType)
+              .orElseThrow(NarrowingCasts::createError));
+    }
   }
-
-
 
   private static boolean isSyntax(Token token) {
     return SYNTAX.matcher(token.text()).matches();

@@ -1,11 +1,9 @@
 package dev.lockstep.query.rewrite.cast;
 
+import com.google.common.collect.Iterables;
 import dev.lockstep.query.rewrite.QueryDraft;
 import dev.lockstep.query.rewrite.Rewrite;
-
-import com.google.common.collect.Iterables;
 import dev.lockstep.query.sql.syntax.Ast;
-import dev.lockstep.query.sql.template.Arguments;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.util.List;
@@ -34,8 +32,6 @@ public final class OffsetLiterals implements Rewrite {
   /** Each takes a binding of the statement. Only a list of values without a type has more. */
   private static final int MAX_SINGLE_PROBE_COUNT = 32;
 
-
-
   /** Returns whether {@code tokens} have such a string that is not cast. */
   public static boolean hasUncastLiteral(List<Token> tokens) {
     return !listUncastTokens(tokens).isEmpty();
@@ -45,19 +41,18 @@ public final class OffsetLiterals implements Rewrite {
     return sql.startsWith("'") && LITERAL.matcher(sql).matches();
   }
 
-  
   @Override
-public String classifyValue(String sql, Token literal) {
-return isOffsetLiteral(sql) ? "offset" : "";
-}
+  public String classifyValue(String sql, Token literal) {
+    return isOffsetLiteral(sql) ? "offset" : "";
+  }
 
-@Override
+  @Override
   public void rewriteQuery(QueryDraft query) {
-if (query.getArguments().listValues().stream().noneMatch(OffsetLiterals::isOffsetLiteral)) {
+    if (query.getArguments().listValues().stream().noneMatch(OffsetLiterals::isOffsetLiteral)) {
       return;
     }
     Function<String, List<String>> typeInferrer = query.getContext()::inferParameterTypes;
-String sql = query.render();
+    String sql = query.render();
     List<Token> uses = listUncastTokens(Lexer.tokenize(sql));
     List<String> types =
         uses.isEmpty() ? List.of() : typeInferrer.apply(insertPlaceholders(sql, uses));

@@ -1,17 +1,17 @@
 package dev.lockstep.query.rewrite.cast;
 
-import java.util.List;
-import dev.lockstep.query.rewrite.SerializedPlans;
-import java.util.HashMap;
-import dev.lockstep.query.rewrite.RewriteContext;
-import java.util.Map;
-import java.util.function.Function;
-import dev.lockstep.query.rewrite.StatementDraft;
-import dev.lockstep.query.rewrite.cast.CommonTypeOperands.Rule;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
+import dev.lockstep.query.rewrite.RewriteContext;
+import dev.lockstep.query.rewrite.SerializedPlans;
+import dev.lockstep.query.rewrite.StatementDraft;
 import dev.lockstep.query.rewrite.cast.CommonTypeOperands.Column;
+import dev.lockstep.query.rewrite.cast.CommonTypeOperands.Rule;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Gives {@link CommonTypeOperands} explicit casts, until the types in the plan are stable. */
 final class OperandCaster {
@@ -42,7 +42,8 @@ final class OperandCaster {
         break;
       }
       JsonNode plans =
-          context.readPlans(operands.renderCasts(columnsByMarker, typeChooser, /* isProbe= */ true));
+          context.readPlans(
+              operands.renderCasts(columnsByMarker, typeChooser, /* isProbe= */ true));
       if (plans.isEmpty()) {
         break;
       }
@@ -70,13 +71,16 @@ final class OperandCaster {
     for (JsonNode node : SerializedPlans.listNodes(plans)) {
       String marker =
           node.at("/case_checks/0/when_expr/children/0/children/0/value/value").asText();
-      if (SerializedPlans.getName(node).equals("CASE_EXPR") && marker.startsWith(CommonTypeOperands.MARKER_PREFIX)) {
+      if (SerializedPlans.getName(node).equals("CASE_EXPR")
+          && marker.startsWith(CommonTypeOperands.MARKER_PREFIX)) {
         List<Column> columns = columnsByMarker.computeIfAbsent(marker, _ -> new ArrayList<>());
         JsonNode operand = node.path("else_expr");
         Column column =
             new Column(
                 operand.path("alias").asText(),
-                rule == Rule.FIRST ? NarrowingCasts.getValueType(operand) : SerializedPlans.getType(node));
+                rule == Rule.FIRST
+                    ? NarrowingCasts.getValueType(operand)
+                    : SerializedPlans.getType(node));
         if (!columns.contains(column)) {
           columns.add(column);
         }

@@ -51,8 +51,7 @@ final class StringCasts {
    *
    * @param planner returns no plans for a statement that does not bind
    */
-  static StringCasts findStrings(
-      String sql, JsonNode plans, Function<String, JsonNode> planner) {
+  static StringCasts findStrings(String sql, JsonNode plans, Function<String, JsonNode> planner) {
     StringCasts strings = new StringCasts(sql, plans, planner);
     List<Token> tokens = Lexer.tokenize(sql);
     Multiset<String> written =
@@ -79,9 +78,20 @@ final class StringCasts {
    * which gets the same type as the string.
    */
   private void probeOperand(Token string) {
-    String probe = sql.substring(0, string.offset()) + "$1" + sql.substring(string.getEndOffset());
+    // The plan of the Java executor has slots, which are numbered from 1.
+    String number =
+        Long.toString(
+            1
+                + Lexer.tokenize(sql).stream()
+                    .filter(token -> token.kind() == Token.Kind.PARAMETER)
+                    .map(Token::text)
+                    .distinct()
+                    .count());
+    String probe =
+        sql.substring(0, string.offset()) + "$" + number + sql.substring(string.getEndOffset());
     for (JsonNode parameter : planner.apply(probe).findParents("identifier")) {
-      if (addIfRounded(string.getUnquotedText(), getType(parameter))) {
+      if (parameter.path("identifier").asText().equals(number)
+          && addIfRounded(string.getUnquotedText(), getType(parameter))) {
         roundedOperands.add(string);
       }
     }

@@ -1,81 +1,70 @@
 package dev.lockstep.query.rewrite.cast;
 
-import dev.lockstep.query.rewrite.Rewrite;
-import dev.lockstep.query.rewrite.StatementDraft;
-import com.google.common.base.CharMatcher;
-
-import static dev.lockstep.query.rewrite.SerializedPlans.getName;
 import static dev.lockstep.query.rewrite.SerializedPlans.getScale;
 import static dev.lockstep.query.rewrite.SerializedPlans.getType;
 import static dev.lockstep.query.rewrite.SerializedPlans.listElementTypes;
-import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Streams;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.duckdb.ErrorTranslator;
-import dev.lockstep.duckdb.Execution;
 import dev.lockstep.query.rewrite.RecursionKeys;
+import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.rewrite.SerializedPlans;
-import dev.lockstep.query.rewrite.cast.CommonTypeOperands;
-import dev.lockstep.query.rewrite.cast.CommonTypeOperands.Column;
+import dev.lockstep.query.rewrite.StatementDraft;
 import dev.lockstep.query.rewrite.cast.CommonTypeOperands.Rule;
-import dev.lockstep.query.rewrite.cast.ComparedText;
-import dev.lockstep.query.rewrite.cast.NarrowingCasts;
-import dev.lockstep.query.rewrite.cast.NumericStrings;
-import dev.lockstep.query.rewrite.cast.RoundedStrings;
-import dev.lockstep.query.rewrite.cast.TextJoinKeys;
-import dev.lockstep.query.rewrite.defect.DefectivePlans;
-import dev.lockstep.query.rewrite.defect.ListExtremes;
-import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.math.BigInteger;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.UUID;
-import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
- * Keeps the decimals of values whose common type would need more than 38 digits. DuckDB gives up the
- * scale there, so that 0.001 beside a sum of cents becomes 0.00. With the largest scale, a value is
- * either exact or an overflow error.
+ * Keeps the decimals of values whose common type would need more than 38 digits. DuckDB gives up
+ * the scale there, so that 0.001 beside a sum of cents becomes 0.00. With the largest scale, a
+ * value is either exact or an overflow error.
  */
 public final class WideDecimals implements Rewrite {
   private static final int MAX_PRECISION = 38;
 
   /** See {@link #isExactConstant}. */
-@Override
-public String classifyValue(String sql, Token literal) {
-return literal.kind() == Token.Kind.NUMBER && literal.text().contains(".") ? Integer.toString(CharMatcher.is('0').trimTrailingFrom(literal.text()).length()) : "";
-}
-
-@Override
-  public void rewriteStatement(StatementDraft statement) {
-checkRecursionKeys(statement);
-Optional<String> loss = findLoss(statement.getPlans());
-if (loss.isPresent()) {
-statement.getContext().requireDuckDb("wide decimals of different scales");
-statement.setSql(OperandCaster.castOperands(statement, Rule.WIDEST, WideDecimals::chooseType).filter(widened -> findLoss(statement.getContext().readPlans(widened)).isEmpty()).orElseThrow(() -> createError(loss.get())));
-}
+  @Override
+  public String classifyValue(String sql, Token literal) {
+    return literal.kind() == Token.Kind.NUMBER && literal.text().contains(".")
+        ? Integer.toString(CharMatcher.is('0').trimTrailingFrom(literal.text()).length())
+        : "";
   }
 
-/** The plan lacks the aggregates of USING KEY, and so the casts that they need. */
-private static void checkRecursionKeys(StatementDraft statement) {
-List<Token> tokens = statement.getSql().contains("USING KEY") ? statement.listTokens() : List.of();
-if (RecursionKeys.removeKeys(tokens).mayChangeTypes() && hasDecimalSyntax(tokens) && !SerializedPlans.hasParameter(tokens)) {
+  @Override
+  public boolean isNeededByJava() {
+    return true;
+  }
+
+  @Override
+  public void rewriteStatement(StatementDraft statement) {
+    checkRecursionKeys(statement);
+    Optional<String> loss = findLoss(statement.getPlans());
+    if (loss.isPresent()) {
+
+      statement.setSql(
+          OperandCaster.castOperands(statement, Rule.WIDEST, WideDecimals::chooseType)
+              .filter(widened -> findLoss(statement.getContext().readPlans(widened)).isEmpty())
+              .orElseThrow(() -> createError(loss.get())));
+    }
+  }
+
+  /** The plan lacks the aggregates of USING KEY, and so the casts that they need. */
+  private static void checkRecursionKeys(StatementDraft statement) {
+    List<Token> tokens =
+        statement.getSql().contains("USING KEY") ? statement.listTokens() : List.of();
+    if (RecursionKeys.removeKeys(tokens).mayChangeTypes()
+        && hasDecimalSyntax(tokens)
+        && !SerializedPlans.hasParameter(tokens)) {
       throw new LockstepException(
           ErrorCode.INVALID_SQL,
           "beside a DECIMAL, USING KEY supports only aggregates that return their argument, such as min and max; aggregate in the recursive term instead");
-}
-}
+    }
+  }
 
   private static LockstepException createError(String loss) {
     return new LockstepException(
@@ -84,9 +73,9 @@ if (RecursionKeys.removeKeys(tokens).mayChangeTypes() && hasDecimalSyntax(tokens
             .formatted(loss));
   }
 
-public static boolean hasDecimalSyntax(List<Token> tokens) {
-return tokens.stream().anyMatch(WideDecimals::isDecimalSyntax);
-}
+  public static boolean hasDecimalSyntax(List<Token> tokens) {
+    return tokens.stream().anyMatch(WideDecimals::isDecimalSyntax);
+  }
 
   private static boolean isDecimalSyntax(Token token) {
     return (token.kind() == Token.Kind.NUMBER && token.text().contains("."))
@@ -130,8 +119,6 @@ return tokens.stream().anyMatch(WideDecimals::isDecimalSyntax);
     return digits.isIntegralNumber()
         && digits.bigIntegerValue().mod(BigInteger.TEN.pow(lostDigitCount)).signum() == 0;
   }
-
-
 
   /** Returns "" if DuckDB's own common type of {@code types} keeps every decimal. */
   private static String chooseType(List<JsonNode> types) {

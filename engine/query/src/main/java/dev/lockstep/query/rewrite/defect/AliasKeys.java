@@ -1,9 +1,8 @@
 package dev.lockstep.query.rewrite.defect;
 
-import dev.lockstep.query.rewrite.Rewrite;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.sql.syntax.Ast;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,10 +15,8 @@ import java.util.List;
 public final class AliasKeys implements Rewrite {
   @Override
   public void rewriteClauses(ObjectNode query) {
-Ast.listNodes(query).forEach(AliasKeys::reorderKeys);
+    Ast.listNodes(query).forEach(AliasKeys::reorderKeys);
   }
-
-
 
   private static void reorderKeys(ObjectNode select) {
     List<JsonNode> keys = new ArrayList<>(select.path("group_expressions").valueStream().toList());

@@ -1,13 +1,12 @@
 package dev.lockstep.query.rewrite.defect;
 
-import dev.lockstep.query.rewrite.QueryDraft;
-import dev.lockstep.query.rewrite.Rewrite;
-
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.query.rewrite.QueryDraft;
+import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.sql.syntax.Ast;
 import java.util.List;
 import java.util.Set;
@@ -19,20 +18,16 @@ import java.util.stream.Stream;
  * false)}.
  */
 public final class CastKeyFilters implements Rewrite {
-/** A simplified condition can have new conjuncts. */
+  /** A simplified condition can have new conjuncts. */
   @Override
   public boolean mayApplyTo(JsonNode query) {
-return !listFilters(query).isEmpty() || ConditionSimplifier.occursIn(query);
+    return !listFilters(query).isEmpty() || ConditionSimplifier.occursIn(query);
   }
 
   @Override
   public void rewriteQuery(QueryDraft query) {
-query.rewriteTree(CastKeyFilters::rewriteTree);
+    query.rewriteTree(CastKeyFilters::rewriteTree);
   }
-
-
-
-
 
   private static void rewriteTree(JsonNode query) {
     for (ObjectNode filter : listFilters(query)) {

@@ -1,12 +1,11 @@
 package dev.lockstep.query.rewrite.defect;
 
-import dev.lockstep.query.rewrite.Rewrite;
-
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.sql.syntax.Ast;
 import java.util.List;
 import java.util.Set;
@@ -19,12 +18,10 @@ import java.util.stream.Stream;
 public final class CommaJoinKeys implements Rewrite {
   @Override
   public void rewriteClauses(ObjectNode query) {
-if (RandomFilters.needsUnoptimizedPlan(query)) {
-Ast.listNodes(query).forEach(CommaJoinKeys::addKeys);
-}
+    if (RandomFilters.needsUnoptimizedPlan(query)) {
+      Ast.listNodes(query).forEach(CommaJoinKeys::addKeys);
+    }
   }
-
-
 
   private static void addKeys(JsonNode select) {
     addKeys(select.path("from_table"), streamConjuncts(select.path("where_clause")).toList());

@@ -1,9 +1,5 @@
 package dev.lockstep.query.rewrite.defect;
 
-import dev.lockstep.query.rewrite.QueryDraft;
-import dev.lockstep.query.rewrite.Rewrite;
-import dev.lockstep.query.rewrite.Rewrites;
-
 import static dev.lockstep.query.rewrite.defect.ImpliedJoinKeys.AND;
 import static dev.lockstep.query.rewrite.defect.ImpliedJoinKeys.EQUAL;
 import static dev.lockstep.query.rewrite.defect.ImpliedJoinKeys.NOT_DISTINCT;
@@ -15,6 +11,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
+import dev.lockstep.query.rewrite.QueryDraft;
+import dev.lockstep.query.rewrite.Rewrite;
+import dev.lockstep.query.rewrite.Rewrites;
 import dev.lockstep.query.sql.filter.ConditionParser;
 import dev.lockstep.query.sql.syntax.Ast;
 import java.util.ArrayList;
@@ -22,7 +21,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -34,22 +32,19 @@ public final class ConditionSimplifier implements Rewrite {
   private static final Set<String> CONDITION_CLASSES =
       Set.of("BETWEEN", "CASE", "COMPARISON", "CONJUNCTION");
 
-
-
-
-    @Override
+  @Override
   public boolean mayApplyTo(JsonNode query) {
-return occursIn(query);
+    return occursIn(query);
   }
 
   @Override
   public void rewriteQuery(QueryDraft query) {
-query.rewriteTree(tree -> simplifyQuery(query.getExecution(), tree));
+    query.rewriteTree(tree -> simplifyQuery(query.getExecution(), tree));
   }
 
-static boolean occursIn(JsonNode query) {
-return Ast.containsNode(query, ConditionSimplifier::appliesTo);
-}
+  static boolean occursIn(JsonNode query) {
+    return Ast.containsNode(query, ConditionSimplifier::appliesTo);
+  }
 
   private static boolean appliesTo(JsonNode node) {
     JsonNode condition = getCondition(node);
@@ -61,8 +56,7 @@ return Ast.containsNode(query, ConditionSimplifier::appliesTo);
   }
 
   /** {@code query} must have its values inline. */
-  private static void simplifyQuery(
-      Execution execution, JsonNode query) {
+  private static void simplifyQuery(Execution execution, JsonNode query) {
     List<ObjectNode> nodes =
         Ast.listNodes(query).stream().filter(ConditionSimplifier::appliesTo).toList();
     IdentityHashMap<JsonNode, Boolean> values =
@@ -135,69 +129,69 @@ return Ast.containsNode(query, ConditionSimplifier::appliesTo);
   }
 
   /** The work on one condition. {@code skippedOperands} are those that it no longer evaluates. */
-private record Simplification(IdentityHashMap<JsonNode, Boolean> constantValues, List<JsonNode> skippedOperands) {
-void simplifyCondition(ObjectNode node) {
-    List<JsonNode> conjuncts =
-        new ArrayList<>(ImpliedJoinKeys.listOperands(simplifyOperand(getCondition(node)), AND));
-    // DuckDB must still check the names and types of what it no longer evaluates.
-    for (JsonNode skipped : skippedOperands) {
-      conjuncts.add(
-          Ast.createCase(
-              Ast.createBoolean(false),
-              Ast.createCast(skipped, "BOOLEAN"),
-              Ast.createBoolean(true)));
-    }
-    node.set(ImpliedJoinKeys.getConditionField(node), combineOperands(AND, conjuncts));
-    ImpliedJoinKeys.addKeys(node);
-  }
-
-  private JsonNode simplifyOperand(JsonNode node) {
-    Boolean value = constantValues.get(node);
-    if (value != null) {
-      return Ast.createBoolean(value);
-    }
-    return switch (Ast.getText(node, "class")) {
-      case "CONJUNCTION" -> simplifyConjunction(node);
-      case "CASE" -> simplifyCase(node);
-      default -> findPlainComparison(node).orElse(node);
-    };
-  }
-
-  private JsonNode simplifyConjunction(JsonNode node) {
-    String type = Ast.getText(node, "type");
-    JsonNode absorbing = Ast.createBoolean(type.equals(OR));
-    List<JsonNode> operands = new ArrayList<>();
-    for (JsonNode child : node.path("children")) {
-      operands.addAll(ImpliedJoinKeys.listOperands(simplifyOperand(child), type));
-    }
-    operands.removeIf(Ast.createBoolean(type.equals(AND))::equals);
-    if (operands.removeIf(absorbing::equals)) {
-      skippedOperands.addAll(operands);
-      return absorbing;
-    }
-    return combineOperands(type, operands);
-  }
-
-  private JsonNode simplifyCase(JsonNode node) {
-    ArrayNode checks = node.withArray("case_checks");
-    while (!checks.isEmpty()) {
-      Boolean isTaken = constantValues.get(checks.get(0).path("when_expr"));
-      if (isTaken == null) {
-        return node;
+  private record Simplification(
+      IdentityHashMap<JsonNode, Boolean> constantValues, List<JsonNode> skippedOperands) {
+    void simplifyCondition(ObjectNode node) {
+      List<JsonNode> conjuncts =
+          new ArrayList<>(ImpliedJoinKeys.listOperands(simplifyOperand(getCondition(node)), AND));
+      // DuckDB must still check the names and types of what it no longer evaluates.
+      for (JsonNode skipped : skippedOperands) {
+        conjuncts.add(
+            Ast.createCase(
+                Ast.createBoolean(false),
+                Ast.createCast(skipped, "BOOLEAN"),
+                Ast.createBoolean(true)));
       }
-      JsonNode result = checks.remove(0).path("then_expr");
-      if (isTaken) {
-        skippedOperands.add(checks.isEmpty() ? node.path("else_expr") : node);
-        return simplifyOperand(result);
-      }
-      skippedOperands.add(result);
+      node.set(ImpliedJoinKeys.getConditionField(node), combineOperands(AND, conjuncts));
+      ImpliedJoinKeys.addKeys(node);
     }
-    return simplifyOperand(node.path("else_expr"));
+
+    private JsonNode simplifyOperand(JsonNode node) {
+      Boolean value = constantValues.get(node);
+      if (value != null) {
+        return Ast.createBoolean(value);
+      }
+      return switch (Ast.getText(node, "class")) {
+        case "CONJUNCTION" -> simplifyConjunction(node);
+        case "CASE" -> simplifyCase(node);
+        default -> findPlainComparison(node).orElse(node);
+      };
+    }
+
+    private JsonNode simplifyConjunction(JsonNode node) {
+      String type = Ast.getText(node, "type");
+      JsonNode absorbing = Ast.createBoolean(type.equals(OR));
+      List<JsonNode> operands = new ArrayList<>();
+      for (JsonNode child : node.path("children")) {
+        operands.addAll(ImpliedJoinKeys.listOperands(simplifyOperand(child), type));
+      }
+      operands.removeIf(Ast.createBoolean(type.equals(AND))::equals);
+      if (operands.removeIf(absorbing::equals)) {
+        skippedOperands.addAll(operands);
+        return absorbing;
+      }
+      return combineOperands(type, operands);
+    }
+
+    private JsonNode simplifyCase(JsonNode node) {
+      ArrayNode checks = node.withArray("case_checks");
+      while (!checks.isEmpty()) {
+        Boolean isTaken = constantValues.get(checks.get(0).path("when_expr"));
+        if (isTaken == null) {
+          return node;
+        }
+        JsonNode result = checks.remove(0).path("then_expr");
+        if (isTaken) {
+          skippedOperands.add(checks.isEmpty() ? node.path("else_expr") : node);
+          return simplifyOperand(result);
+        }
+        skippedOperands.add(result);
+      }
+      return simplifyOperand(node.path("else_expr"));
+    }
   }
 
-  }
-
-private static JsonNode combineOperands(String type, List<JsonNode> operands) {
+  private static JsonNode combineOperands(String type, List<JsonNode> operands) {
     return switch (operands.size()) {
       case 0 -> Ast.createBoolean(type.equals(AND));
       case 1 -> operands.getFirst();

@@ -1,12 +1,11 @@
 package dev.lockstep.query.rewrite.defect;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.query.rewrite.QueryDraft;
 import dev.lockstep.query.rewrite.Rewrite;
-import dev.lockstep.common.ErrorCode;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.query.sql.syntax.Ast;
 import dev.lockstep.query.sql.syntax.ColumnUsage;
 import java.util.List;
@@ -20,8 +19,6 @@ public final class CorrelatedCounts implements Rewrite {
   private static final Set<String> FUNCTIONS =
       Set.of("approx_count_distinct", "count", "count_star", "entropy", "regr_count");
 
-
-
   /** Only DuckDB's binder knows whether the subqueries are correlated. */
   @Override
   public boolean mayApplyTo(JsonNode query) {
@@ -30,13 +27,13 @@ public final class CorrelatedCounts implements Rewrite {
 
   @Override
   public void rewriteQuery(QueryDraft query) {
-if (!canPlan(query)) {
-query.getContext().requireDuckDb("correlated count beside a subquery");
-query.rewriteTree(tree -> listCalls(tree).forEach(CorrelatedCounts::rewriteCall));
-}
+    if (!canPlan(query)) {
+      query.getContext().requireDuckDb("correlated count beside a subquery");
+      query.rewriteTree(tree -> listCalls(tree).forEach(CorrelatedCounts::rewriteCall));
+    }
   }
 
-private static boolean canPlan(QueryDraft query) {
+  private static boolean canPlan(QueryDraft query) {
     try {
       var _ = query.getContext().findError(query.render());
       return true;
@@ -47,7 +44,7 @@ private static boolean canPlan(QueryDraft query) {
       }
       return false;
     }
-}
+  }
 
   private static List<ObjectNode> listCalls(JsonNode query) {
     return Ast.listNodes(query).stream()

@@ -1,15 +1,11 @@
 package dev.lockstep.query.rewrite.defect;
 
-import dev.lockstep.query.rewrite.RewriteContext;
-
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.lockstep.duckdb.Execution;
+import dev.lockstep.query.rewrite.RewriteContext;
 import dev.lockstep.query.rewrite.SerializedPlans;
 import dev.lockstep.query.rewrite.cast.JsonComparisons;
 import dev.lockstep.query.rewrite.defect.CorrelatedSubqueries.Defects;
 import dev.lockstep.sql.lexer.Lexer;
-import dev.lockstep.sql.lexer.Token;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -19,7 +15,7 @@ final class CorrelatedJoins {
 
   /** Returns empty if {@code sql} does not bind. */
   static Optional<Defects> findDefects(RewriteContext context, String sql) {
-if (SerializedPlans.hasParameter(Lexer.tokenize(sql))) {
+    if (SerializedPlans.hasParameter(Lexer.tokenize(sql))) {
       return Optional.of(Defects.NONE);
     }
     JsonNode plans = context.readPlans(sql);

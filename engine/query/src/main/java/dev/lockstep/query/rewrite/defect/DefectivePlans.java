@@ -1,8 +1,5 @@
 package dev.lockstep.query.rewrite.defect;
 
-import dev.lockstep.query.rewrite.Rewrite;
-import dev.lockstep.query.rewrite.StatementDraft;
-
 import static dev.lockstep.query.rewrite.SerializedPlans.getName;
 import static dev.lockstep.query.rewrite.SerializedPlans.getType;
 import static dev.lockstep.query.rewrite.SerializedPlans.listNodes;
@@ -10,12 +7,12 @@ import static dev.lockstep.query.rewrite.SerializedPlans.listNodes;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.rewrite.SerializedPlans;
-import dev.lockstep.sql.lexer.Token;
+import dev.lockstep.query.rewrite.StatementDraft;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 
 /**
  * Refuses the operators that DuckDB binds correctly, but runs wrongly. See
@@ -23,16 +20,9 @@ import java.util.regex.Pattern;
  */
 public final class DefectivePlans implements Rewrite {
 
-
-
-
-
-
-
-
   @Override
   public void rewriteStatement(StatementDraft statement) {
-for (JsonNode node : listNodes(statement.getPlans())) {
+    for (JsonNode node : listNodes(statement.getPlans())) {
       if (getName(node).equals("LOGICAL_ASOF_JOIN")) {
         checkAsOfJoin(node);
       } else if (getName(node).equals("LOGICAL_PROJECTION")) {

@@ -1,18 +1,15 @@
 package dev.lockstep.query.rewrite.defect;
 
-import com.google.common.collect.Sets;
-import dev.lockstep.query.rewrite.Rewrite;
-import java.util.function.Predicate;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Sets;
+import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.rewrite.SetOperationKeys;
 import dev.lockstep.query.sql.syntax.Ast;
 import dev.lockstep.query.sql.syntax.Functions;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Keeps the one row of a correlated aggregation without input. DuckDB omits it unless it sees an
@@ -24,26 +21,23 @@ public final class EmptyAggregates implements Rewrite {
   private static final Set<String> MACROS =
       Set.of("geomean", "geometric_mean", "variant_group_array");
 
-
-
-
-    @Override
+  @Override
   public Predicate<JsonNode> matchChangedNodes(JsonNode query) {
-return findCalls(query)::contains;
+    return findCalls(query)::contains;
   }
 
-/** Only DuckDB's binder knows which subqueries are correlated, so this assumes that all are. */
+  /** Only DuckDB's binder knows which subqueries are correlated, so this assumes that all are. */
   private static Set<JsonNode> findCalls(JsonNode query) {
-Set<JsonNode> calls = Sets.newIdentityHashSet();
+    Set<JsonNode> calls = Sets.newIdentityHashSet();
     for (JsonNode node : Ast.listNodes(query)) {
       if (Ast.hasClass(node, "SUBQUERY")) {
         collectCalls(node.at("/subquery/node"), calls);
       } else if (Ast.hasType(node, "JOIN")) {
         Ast.listNodes(node.path("right"), child -> !child.has("cte_map"))
             .forEach(item -> collectCalls(item.at("/subquery/node"), calls));
-}
-}
-return calls;
+      }
+    }
+    return calls;
   }
 
   private static void collectCalls(JsonNode subquery, Set<JsonNode> calls) {
@@ -80,11 +74,9 @@ return calls;
         || Ast.getText(node, "type").matches("COMPARE_(NOT_)?IN");
   }
 
-
-
   @Override
   public void rewriteCalls(ObjectNode query) {
-Set<JsonNode> calls = findCalls(query);
+    Set<JsonNode> calls = findCalls(query);
     if (calls.isEmpty()) {
       return;
     }

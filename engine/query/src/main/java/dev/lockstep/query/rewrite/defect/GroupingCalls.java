@@ -1,11 +1,10 @@
 package dev.lockstep.query.rewrite.defect;
 
-import java.util.function.Predicate;
-import dev.lockstep.query.rewrite.Rewrite;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.sql.syntax.Ast;
+import java.util.function.Predicate;
 
 /**
  * Gives {@code GROUPING()} a value in the total row that DuckDB adds to a correlated subquery
@@ -14,15 +13,15 @@ import dev.lockstep.query.sql.syntax.Ast;
 public final class GroupingCalls implements Rewrite {
   @Override
   public Predicate<JsonNode> matchChangedNodes(JsonNode query) {
-return GroupingCalls::appliesTo;
+    return GroupingCalls::appliesTo;
   }
 
   @Override
   public void rewriteCalls(ObjectNode query) {
-Ast.listNodes(query).stream().filter(GroupingCalls::appliesTo).forEach(GroupingCalls::rewriteCall);
+    Ast.listNodes(query).stream()
+        .filter(GroupingCalls::appliesTo)
+        .forEach(GroupingCalls::rewriteCall);
   }
-
-
 
   private static boolean appliesTo(JsonNode node) {
     return Ast.hasType(node, "GROUPING_FUNCTION") && !node.path("children").isEmpty();

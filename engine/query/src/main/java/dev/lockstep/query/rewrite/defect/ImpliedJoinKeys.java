@@ -1,15 +1,14 @@
 package dev.lockstep.query.rewrite.defect;
 
-import java.util.function.Predicate;
-import dev.lockstep.query.rewrite.Rewrite;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.sql.syntax.Ast;
 import dev.lockstep.query.sql.syntax.Functions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Adds to a condition the equalities and ranges that all branches of an OR imply, as in {@code a =
@@ -27,17 +26,13 @@ public final class ImpliedJoinKeys implements Rewrite {
 
   @Override
   public Predicate<JsonNode> matchChangedNodes(JsonNode query) {
-return node -> !findKeys(node).isEmpty();
+    return node -> !findKeys(node).isEmpty();
   }
 
   @Override
   public void rewriteClauses(ObjectNode query) {
-Ast.listNodes(query).forEach(ImpliedJoinKeys::addKeys);
+    Ast.listNodes(query).forEach(ImpliedJoinKeys::addKeys);
   }
-
-
-
-
 
   public static int countKeys(JsonNode query) {
     return Ast.listNodes(query).stream().mapToInt(node -> findKeys(node).size()).sum();

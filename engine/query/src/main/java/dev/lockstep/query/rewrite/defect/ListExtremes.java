@@ -1,13 +1,12 @@
 package dev.lockstep.query.rewrite.defect;
 
-import dev.lockstep.query.rewrite.SerializedPlans;
-import dev.lockstep.query.rewrite.Rewrite;
-import dev.lockstep.query.rewrite.StatementDraft;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.query.rewrite.ColumnNames;
+import dev.lockstep.query.rewrite.Rewrite;
+import dev.lockstep.query.rewrite.SerializedPlans;
+import dev.lockstep.query.rewrite.StatementDraft;
 import dev.lockstep.query.sql.syntax.Ast;
 import java.util.List;
 import java.util.Map;
@@ -25,22 +24,28 @@ public final class ListExtremes implements Rewrite {
 
   @Override
   public void rewriteStatement(StatementDraft statement) {
-if (statement.getPlans().isEmpty()) {
-return;
-}
-// DuckDB also evaluates a constant call for the Java executor.
-boolean hasConstantCall = selectConstantCalls(statement.getExecution(), statement.getSql()).map(statement.getContext()::readPlans).filter(ListExtremes::hasIntervalExtreme).isPresent();
-if (hasConstantCall) {
-statement.getContext().requireDuckDb("least or greatest of constant intervals");
-}
-if (hasConstantCall || hasIntervalExtreme(statement.getPlans())) {
-statement.setSql(replaceCalls(statement.getExecution(), statement.getSql()));
-}
+    if (statement.getPlans().isEmpty()) {
+      return;
+    }
+    // DuckDB also evaluates a constant call for the Java executor.
+    boolean hasConstantCall =
+        selectConstantCalls(statement.getExecution(), statement.getSql())
+            .map(statement.getContext()::readPlans)
+            .filter(ListExtremes::hasIntervalExtreme)
+            .isPresent();
+    if (hasConstantCall) {
+      statement.getContext().requireDuckDb("least or greatest of constant intervals");
+    }
+    if (hasConstantCall || hasIntervalExtreme(statement.getPlans())) {
+      statement.setSql(replaceCalls(statement.getExecution(), statement.getSql()));
+    }
   }
 
-private static boolean hasIntervalExtreme(JsonNode plans) {
-return SerializedPlans.listNodes(plans).stream().filter(node -> isExtreme(SerializedPlans.getName(node))).anyMatch(call -> SerializedPlans.getType(call).path("id").asText().equals("INTERVAL"));
-}
+  private static boolean hasIntervalExtreme(JsonNode plans) {
+    return SerializedPlans.listNodes(plans).stream()
+        .filter(node -> isExtreme(SerializedPlans.getName(node)))
+        .anyMatch(call -> SerializedPlans.getType(call).path("id").asText().equals("INTERVAL"));
+  }
 
   private static boolean isExtreme(String functionName) {
     return AGGREGATES.containsKey(functionName);

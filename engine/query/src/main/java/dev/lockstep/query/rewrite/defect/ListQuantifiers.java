@@ -1,8 +1,7 @@
 package dev.lockstep.query.rewrite.defect;
 
-import dev.lockstep.query.rewrite.Rewrite;
-
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.sql.syntax.Ast;
 
 /**
@@ -10,7 +9,6 @@ import dev.lockstep.query.sql.syntax.Ast;
  * count(*)} in the list then sees the one row of that subquery, instead of the statement's rows.
  */
 public final class ListQuantifiers implements Rewrite {
-
 
   @Override
   public void checkSyntax(String sql, JsonNode query) {

@@ -1,9 +1,8 @@
 package dev.lockstep.query.rewrite.defect;
 
-import dev.lockstep.query.rewrite.Rewrite;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.sql.syntax.Ast;
 import java.util.List;
 
@@ -12,7 +11,6 @@ import java.util.List;
  * {@code SELECT *} around it avoids that; see journal/bugs/nested-cte-multiplies-rows.md.
  */
 public final class NestedCtes implements Rewrite {
-
 
   @Override
   public void rewriteClauses(ObjectNode query) {

@@ -1,14 +1,13 @@
 package dev.lockstep.query.rewrite.defect;
 
-import dev.lockstep.query.rewrite.Rewrite;
-import dev.lockstep.duckdb.Execution;
-import java.util.function.Predicate;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lockstep.duckdb.Execution;
+import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.sql.syntax.Ast;
 import dev.lockstep.query.sql.syntax.Functions;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Keeps DuckDB from moving a filter with a random function below DISTINCT, a set operation or a
@@ -20,33 +19,33 @@ public final class RandomFilters implements Rewrite {
 
   @Override
   public Predicate<JsonNode> matchChangedNodes(JsonNode query) {
-return RandomFilters::appliesTo;
+    return RandomFilters::appliesTo;
   }
 
   @Override
   public void rewriteClauses(ObjectNode query) {
-Ast.listNodes(query).stream().flatMap(node -> listFilters(node).stream()).forEach(RandomFilters::rewriteFilter);
+    Ast.listNodes(query).stream()
+        .flatMap(node -> listFilters(node).stream())
+        .forEach(RandomFilters::rewriteFilter);
   }
 
   @Override
   public boolean mayApplyTo(JsonNode query) {
-return needsUnoptimizedPlan(query);
+    return needsUnoptimizedPlan(query);
   }
 
   @Override
   public void configureConnection(Execution execution) {
-execution.disableOptimizer();
+    execution.disableOptimizer();
   }
 
-static boolean needsUnoptimizedPlan(JsonNode query) {
-return Ast.containsNode(query, RandomFilters::hasRandomJoinCondition);
-}
+  static boolean needsUnoptimizedPlan(JsonNode query) {
+    return Ast.containsNode(query, RandomFilters::hasRandomJoinCondition);
+  }
 
   private static boolean appliesTo(JsonNode node) {
     return listFilters(node).stream().anyMatch(RandomFilters::isRandom);
   }
-
-
 
   private static List<JsonNode> listFilters(JsonNode node) {
     return isFilteringJoin(node)

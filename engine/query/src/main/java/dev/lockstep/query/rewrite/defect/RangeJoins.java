@@ -1,9 +1,8 @@
 package dev.lockstep.query.rewrite.defect;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.query.rewrite.Rewrite;
-
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.query.sql.syntax.Ast;
 import java.util.Set;
 
@@ -20,15 +19,13 @@ public final class RangeJoins implements Rewrite {
 
   @Override
   public boolean mayApplyTo(JsonNode query) {
-return Ast.containsNode(query, RangeJoins::appliesTo);
+    return Ast.containsNode(query, RangeJoins::appliesTo);
   }
 
   @Override
   public void configureConnection(Execution execution) {
-execution.disableRangeJoins();
+    execution.disableRangeJoins();
   }
-
-
 
   /** Counts every term that is not known to leave the join, so it can err only toward true. */
   private static boolean appliesTo(JsonNode node) {

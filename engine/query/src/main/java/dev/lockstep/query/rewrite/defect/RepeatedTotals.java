@@ -1,14 +1,12 @@
 package dev.lockstep.query.rewrite.defect;
 
-import dev.lockstep.query.rewrite.QueryDraft;
-import dev.lockstep.query.rewrite.Rewrite;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
+import dev.lockstep.query.rewrite.QueryDraft;
+import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.sql.syntax.Ast;
-import java.util.Optional;
 
 /**
  * Refuses a correlated subquery with several empty grouping sets, for which DuckDB returns only one
@@ -18,18 +16,18 @@ import java.util.Optional;
 public final class RepeatedTotals implements Rewrite {
   @Override
   public boolean mayApplyTo(JsonNode query) {
-return query.valueStream().anyMatch(child -> Ast.containsNode(child, RepeatedTotals::appliesTo));
+    return query
+        .valueStream()
+        .anyMatch(child -> Ast.containsNode(child, RepeatedTotals::appliesTo));
   }
 
   @Override
   public void rewriteQuery(QueryDraft query) {
-String probe = query.renderVariant(tree -> addSamples(query.getExecution(), tree));
-query.getContext().findError(probe).ifPresent(RepeatedTotals::checkProbeError);
+    String probe = query.renderVariant(tree -> addSamples(query.getExecution(), tree));
+    query.getContext().findError(probe).ifPresent(RepeatedTotals::checkProbeError);
   }
 
-
-
-private static void addSamples(Execution execution, JsonNode query) {
+  private static void addSamples(Execution execution, JsonNode query) {
     ObjectNode sampling = Ast.parse(execution, "SELECT * FROM (SELECT 1) USING SAMPLE 1");
     for (ObjectNode select : Ast.listNodes(query)) {
       if (appliesTo(select)) {
@@ -38,7 +36,7 @@ private static void addSamples(Execution execution, JsonNode query) {
         select.removeAll().setAll(wrapper);
       }
     }
-}
+  }
 
   /** Throws if {@code error} of a probe shows a correlation. */
   private static void checkProbeError(LockstepException error) {

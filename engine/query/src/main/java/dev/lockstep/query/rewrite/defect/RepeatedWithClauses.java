@@ -1,8 +1,7 @@
 package dev.lockstep.query.rewrite.defect;
 
-import dev.lockstep.query.rewrite.Rewrite;
-
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.sql.syntax.Ast;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
@@ -12,8 +11,6 @@ import java.util.stream.IntStream;
 /** Refuses {@code WITH a AS (...) (WITH b AS ...)}, whose inner clause DuckDB's parser drops. */
 public final class RepeatedWithClauses implements Rewrite {
 
-
-  
   @Override
   public void checkSyntax(String sql, JsonNode query) {
     List<Token> tokens = Lexer.tokenize(sql);

@@ -1,13 +1,12 @@
 package dev.lockstep.query.rewrite.defect;
 
-import dev.lockstep.query.rewrite.QueryDraft;
-import dev.lockstep.query.rewrite.Rewrite;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.duckdb.Execution;
+import dev.lockstep.query.rewrite.QueryDraft;
+import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.sql.syntax.Ast;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,15 +19,13 @@ import java.util.stream.Stream;
 public final class SharedCrossProducts implements Rewrite {
   @Override
   public boolean mayApplyTo(JsonNode query) {
-return Ast.containsNode(query, SharedCrossProducts::isCrossProduct);
+    return Ast.containsNode(query, SharedCrossProducts::isCrossProduct);
   }
 
   @Override
   public void rewriteQuery(QueryDraft query) {
-query.rewriteTree(tree -> rewriteTree(query.getExecution(), tree));
+    query.rewriteTree(tree -> rewriteTree(query.getExecution(), tree));
   }
-
-
 
   /** Returns whether {@code cte} only pairs rows, so that two evaluations give the same rows. */
   private static boolean isCrossProduct(JsonNode cte) {

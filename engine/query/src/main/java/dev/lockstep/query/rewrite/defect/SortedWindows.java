@@ -1,9 +1,8 @@
 package dev.lockstep.query.rewrite.defect;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.query.rewrite.Rewrite;
-
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.query.sql.syntax.Ast;
 
 /**
@@ -14,15 +13,13 @@ import dev.lockstep.query.sql.syntax.Ast;
 public final class SortedWindows implements Rewrite {
   @Override
   public boolean mayApplyTo(JsonNode query) {
-return Ast.containsNode(query, SortedWindows::appliesTo);
+    return Ast.containsNode(query, SortedWindows::appliesTo);
   }
 
   @Override
   public void configureConnection(Execution execution) {
-execution.sortGroupsSeparately();
+    execution.sortGroupsSeparately();
   }
-
-
 
   /**
    * Returns whether {@code node} may aggregate whole partitions in an order. It needs no PARTITION

@@ -1,12 +1,11 @@
 package dev.lockstep.query.rewrite.defect;
 
-import java.util.function.Predicate;
-import dev.lockstep.query.rewrite.Rewrite;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.sql.syntax.Ast;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Makes {@code strftime} refuse {@code %n}, for which DuckDB reserves nine bytes, writes six and
@@ -15,15 +14,15 @@ import java.util.List;
 public final class StrftimeGuard implements Rewrite {
   @Override
   public Predicate<JsonNode> matchChangedNodes(JsonNode query) {
-return StrftimeGuard::appliesTo;
+    return StrftimeGuard::appliesTo;
   }
 
   @Override
   public void rewriteCalls(ObjectNode query) {
-Ast.listNodes(query).stream().filter(StrftimeGuard::appliesTo).forEach(StrftimeGuard::rewriteCall);
+    Ast.listNodes(query).stream()
+        .filter(StrftimeGuard::appliesTo)
+        .forEach(StrftimeGuard::rewriteCall);
   }
-
-
 
   private static boolean appliesTo(JsonNode node) {
     return Ast.getFunctionName(node).equals("strftime") && !node.path("arguments").isEmpty();

@@ -1,7 +1,5 @@
 package dev.lockstep.query.sql.filter;
 
-import dev.lockstep.query.rewrite.Rewrites;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,6 +12,7 @@ import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.query.rewrite.Rewrites;
 import dev.lockstep.sql.lexer.Lexer;
 import dev.lockstep.sql.lexer.Token;
 import java.math.BigDecimal;
@@ -25,7 +24,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.BiPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -54,10 +52,14 @@ public final class ConstantEvaluator {
           .weigher((String sql, Constant _) -> sql.length())
           .build();
 
-
-
-/** Whether a rewrite changes a constant, by its text without dates and times, which none reads. */
-private final Cache<String, Boolean> rewrittenShapes = Caffeine.newBuilder().maximumWeight(MAX_CACHED_CHARACTERS).weigher((String sql, Boolean _) -> sql.length()).build();
+  /**
+   * Whether a rewrite changes a constant, by its text without dates and times, which none reads.
+   */
+  private final Cache<String, Boolean> rewrittenShapes =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_CHARACTERS)
+          .weigher((String sql, Boolean _) -> sql.length())
+          .build();
 
   /** Returns the value of {@code sql} if that needs no DuckDB call. */
   Optional<Constant> findValue(String sql) {
@@ -155,16 +157,16 @@ private final Cache<String, Boolean> rewrittenShapes = Caffeine.newBuilder().max
       }
     }
     computed.put(sql, constant);
-return constant;
-}
+    return constant;
+  }
 
-private boolean isRewritten(Execution execution, String sql) {
-String shape = TEMPORAL_CAST.matcher(sql).replaceAll("CAST(? AS ${type})");
-Boolean isRewritten = rewrittenShapes.getIfPresent(shape);
-if (isRewritten == null) {
-isRewritten = Rewrites.changeResult(execution, "SELECT " + sql);
-rewrittenShapes.put(shape, isRewritten);
-}
-return isRewritten;
-}
+  private boolean isRewritten(Execution execution, String sql) {
+    String shape = TEMPORAL_CAST.matcher(sql).replaceAll("CAST(? AS ${type})");
+    Boolean isRewritten = rewrittenShapes.getIfPresent(shape);
+    if (isRewritten == null) {
+      isRewritten = Rewrites.changeResult(execution, "SELECT " + sql);
+      rewrittenShapes.put(shape, isRewritten);
+    }
+    return isRewritten;
+  }
 }

@@ -46,8 +46,6 @@ public record ShortName(int index, String name, String alias, boolean denotesTab
     return resolved;
   }
 
-
-
   static RuntimeException createAmbiguityError(String name) {
     return Ast.createError(
         "the name %s is ambiguous between a table and another table or column; give each table an alias"

@@ -50,10 +50,10 @@ public record Arguments(
   }
 
   public Arguments withParameters(List<String> newParameters) {
-return new Arguments(literals, newParameters, now, defaultDataset, version);
-}
+    return new Arguments(literals, newParameters, now, defaultDataset, version);
+  }
 
-/** Replaces the values at {@code indexes} with $1, $2, ... */
+  /** Replaces the values at {@code indexes} with $1, $2, ... */
   public Arguments insertPlaceholders(int... indexes) {
     List<String> values = new ArrayList<>(listValues());
     for (int i = 0; i < indexes.length; i++) {

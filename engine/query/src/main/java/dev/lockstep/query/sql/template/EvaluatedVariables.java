@@ -1,18 +1,19 @@
 package dev.lockstep.query.sql.template;
 
-import java.util.List;
-import dev.lockstep.query.sql.syntax.Functions;
-import java.util.regex.Pattern;
-import java.util.HashSet;
-import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.query.sql.syntax.Ast;
+import dev.lockstep.query.sql.syntax.Functions;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
- * Finds the variables whose values DuckDB's binder can act on. It evaluates a constant argument, and
- * if that is NULL, as {@code nullif($1, 0)} can be, its plan omits the call and the other arguments.
+ * Finds the variables whose values DuckDB's binder can act on. It evaluates a constant argument,
+ * and if that is NULL, as {@code nullif($1, 0)} can be, its plan omits the call and the other
+ * arguments.
  */
 final class EvaluatedVariables {
   /** These return NULL only for a NULL. */
@@ -53,7 +54,8 @@ final class EvaluatedVariables {
   }
 
   private static boolean readsRows(JsonNode node) {
-    return Ast.getText(node, "class").matches("COLUMN_REF|POSITIONAL_REFERENCE|STAR|SUBQUERY|WINDOW")
+    return Ast.getText(node, "class")
+            .matches("COLUMN_REF|POSITIONAL_REFERENCE|STAR|SUBQUERY|WINDOW")
         || Functions.isAggregate(node);
   }
 

@@ -38,12 +38,12 @@ public final class SlotAnalysis {
           "not_ilike_escape");
 
   /**
- * A variable of the template.
- *
- * @param level the lowest among its occurrences
- * @param isEvaluated whether its value can change the plan that DuckDB gives the inline value
- */
-public record Use(Variable variable, SlotLevel level, boolean isEvaluated) {}
+   * A variable of the template.
+   *
+   * @param level the lowest among its occurrences
+   * @param isEvaluated whether its value can change the plan that DuckDB gives the inline value
+   */
+  public record Use(Variable variable, SlotLevel level, boolean isEvaluated) {}
 
   /**
    * The ancestors of a node.
@@ -78,13 +78,19 @@ public record Use(Variable variable, SlotLevel level, boolean isEvaluated) {}
     visitNode(query, new Position(false, false, false, false, false, SlotLevel.EXPRESSION), slots);
     slots.listVariables().forEach(variable -> levels.putIfAbsent(variable, SlotLevel.NEVER));
     Set<Variable> evaluated = EvaluatedVariables.findAll(query, slots);
-// The binder merges grouping keys whose values are equal.
-levels.forEach((variable, level) -> {
-if (hasGroupingSets && level == SlotLevel.TYPED_VALUE) {
-evaluated.add(variable);
-}
-});
-uses = levels.entrySet().stream().map(entry -> new Use(entry.getKey(), entry.getValue(), evaluated.contains(entry.getKey()))).toList();
+    // The binder merges grouping keys whose values are equal.
+    levels.forEach(
+        (variable, level) -> {
+          if (hasGroupingSets && level == SlotLevel.TYPED_VALUE) {
+            evaluated.add(variable);
+          }
+        });
+    uses =
+        levels.entrySet().stream()
+            .map(
+                entry ->
+                    new Use(entry.getKey(), entry.getValue(), evaluated.contains(entry.getKey())))
+            .toList();
   }
 
   public List<Use> getUses() {

@@ -1,7 +1,5 @@
 package dev.lockstep.query.sql.template;
 
-import dev.lockstep.query.rewrite.Rewrites;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.benmanes.caffeine.cache.Cache;
@@ -11,8 +9,8 @@ import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
+import dev.lockstep.query.rewrite.Rewrites;
 import dev.lockstep.query.rewrite.defect.ImpliedJoinKeys;
-import dev.lockstep.query.rewrite.defect.RepeatedWithClauses;
 import dev.lockstep.query.sql.syntax.Ast;
 import dev.lockstep.query.sql.syntax.Literal;
 import dev.lockstep.sql.lexer.Lexer;

@@ -1,9 +1,9 @@
 package dev.lockstep.query.sql.template;
 
+import dev.lockstep.query.rewrite.Rewrite;
+import dev.lockstep.query.sql.name.Scan;
 import java.util.List;
 import java.util.Set;
-import dev.lockstep.query.sql.name.Scan;
-import dev.lockstep.query.rewrite.Rewrite;
 
 /**
  * A validated statement, shared by all statements that differ from it only in literals. It depends

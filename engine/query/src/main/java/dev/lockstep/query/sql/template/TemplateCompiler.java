@@ -1,7 +1,5 @@
 package dev.lockstep.query.sql.template;
 
-import dev.lockstep.query.rewrite.Rewrites;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.HashMultiset;
@@ -10,24 +8,8 @@ import com.google.common.primitives.Ints;
 import dev.lockstep.duckdb.ErrorTranslator;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.Identifiers;
-import dev.lockstep.query.rewrite.defect.AliasKeys;
-import dev.lockstep.query.rewrite.defect.CastKeyFilters;
-import dev.lockstep.query.rewrite.defect.CommaJoinKeys;
-import dev.lockstep.query.rewrite.defect.ConditionSimplifier;
-import dev.lockstep.query.rewrite.defect.CorrelatedCounts;
-import dev.lockstep.query.rewrite.defect.CorrelatedSubqueries;
-import dev.lockstep.query.rewrite.defect.EmptyAggregates;
-import dev.lockstep.query.rewrite.defect.GroupingCalls;
-import dev.lockstep.query.rewrite.defect.ImpliedJoinKeys;
-import dev.lockstep.query.rewrite.defect.ListQuantifiers;
-import dev.lockstep.query.rewrite.defect.NestedCtes;
+import dev.lockstep.query.rewrite.Rewrites;
 import dev.lockstep.query.rewrite.defect.QualifiedJoinKeys;
-import dev.lockstep.query.rewrite.defect.RandomFilters;
-import dev.lockstep.query.rewrite.defect.RangeJoins;
-import dev.lockstep.query.rewrite.defect.RepeatedTotals;
-import dev.lockstep.query.rewrite.defect.SharedCrossProducts;
-import dev.lockstep.query.rewrite.defect.SortedWindows;
-import dev.lockstep.query.rewrite.defect.StrftimeGuard;
 import dev.lockstep.query.sql.filter.ConditionParser;
 import dev.lockstep.query.sql.filter.ConditionPushdown;
 import dev.lockstep.query.sql.name.ExpandedViews;
@@ -37,8 +19,6 @@ import dev.lockstep.query.sql.name.TableReferences;
 import dev.lockstep.query.sql.syntax.Allowlist;
 import dev.lockstep.query.sql.syntax.Ast;
 import dev.lockstep.query.sql.syntax.ColumnUsage;
-import dev.lockstep.query.sql.syntax.Functions;
-import dev.lockstep.query.sql.syntax.StarPositions;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -57,15 +37,19 @@ public final class TemplateCompiler {
   }
 
   Template compile(ObjectNode query) {
-Allowlist.check(query);
-Allowlist.checkIdentifiers(query);
+    Allowlist.check(query);
+    Allowlist.checkIdentifiers(query);
     int parameterCount = addParameterSlots(query);
     ShowStatements.rewrite(execution, query);
-Set<Trait> traits = Trait.findAll(query);
-SessionKeywords keywords = SessionKeywords.find(query);
-preserveColumnNames(query, Rewrites.ALL.stream().map(rewrite -> rewrite.matchChangedNodes(query)).reduce(TemplateCompiler::isSubstituted, Predicate::or));
-Rewrites.ALL.forEach(rewrite -> rewrite.rewriteCalls(query));
-for (ObjectNode node : Ast.listNodes(query)) {
+    Set<Trait> traits = Trait.findAll(query);
+    SessionKeywords keywords = SessionKeywords.find(query);
+    preserveColumnNames(
+        query,
+        Rewrites.ALL.stream()
+            .map(rewrite -> rewrite.matchChangedNodes(query))
+            .reduce(TemplateCompiler::isSubstituted, Predicate::or));
+    Rewrites.ALL.forEach(rewrite -> rewrite.rewriteCalls(query));
+    for (ObjectNode node : Ast.listNodes(query)) {
       if (ClockFunctions.appliesTo(node)) {
         ClockFunctions.rewriteCall(node, slots);
       }
@@ -96,19 +80,16 @@ for (ObjectNode node : Ast.listNodes(query)) {
                         !usedTables.contains(table.node())))
             .toList();
     references.addShortNameSlots();
-Rewrites.ALL.forEach(rewrite -> rewrite.rewriteClauses(query));
-return new Template(slots.split(formatChecked(query)), scans, parameterCount, traits, Rewrites.ALL.stream().filter(rewrite -> rewrite.mayApplyTo(query)).toList(),
+    Rewrites.ALL.forEach(rewrite -> rewrite.rewriteClauses(query));
+    return new Template(
+        slots.split(formatChecked(query)),
+        scans,
+        parameterCount,
+        traits,
+        Rewrites.ALL.stream().filter(rewrite -> rewrite.mayApplyTo(query)).toList(),
         keywords,
         new SlotAnalysis(query, slots));
   }
-
-
-
-
-
-
-
-
 
   /** Returns the highest parameter number. */
   int addParameterSlots(JsonNode query) {

@@ -1,12 +1,12 @@
 package dev.lockstep.query.sql.template;
 
-import dev.lockstep.query.sql.syntax.Functions;
-import com.google.common.collect.Sets;
-import java.util.Set;
-import dev.lockstep.query.sql.syntax.StarPositions;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.function.Predicate;
+import com.google.common.collect.Sets;
 import dev.lockstep.query.sql.syntax.Ast;
+import dev.lockstep.query.sql.syntax.Functions;
+import dev.lockstep.query.sql.syntax.StarPositions;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A property of a template, which each statement that reads it as a view has too. */
@@ -40,7 +40,9 @@ public enum Trait {
 
   /** {@code query} must still have its session values. */
   static Set<Trait> findAll(JsonNode query) {
-    return Stream.of(values()).filter(trait -> trait.test.test(query)).collect(Sets.toImmutableEnumSet());
+    return Stream.of(values())
+        .filter(trait -> trait.test.test(query))
+        .collect(Sets.toImmutableEnumSet());
   }
 
   private static boolean usesVariant(JsonNode node) {
