@@ -218,13 +218,6 @@ public final class Execution implements AutoCloseable {
     execute("SET SESSION enable_optimizer = false");
   }
 
-  /**
-   * Makes ordered aggregates on the current connection sort one group at a time, which is slower.
-   */
-  public void sortGroupsSeparately() {
-    execute("SET SESSION ordered_aggregate_threshold = 1");
-  }
-
   /** Makes joins without an equality on the current connection compare all pairs of rows. */
   public void disableRangeJoins() {
     execute("SET SESSION nested_loop_join_threshold = " + Long.MAX_VALUE);

@@ -71,7 +71,7 @@ final class Instance implements AutoCloseable {
           SET disabled_optimizers = '%s';
           SET allowed_directories = [%s];
           SET enable_external_access = false;
-          SET allowed_configs = ['streaming_buffer_size', 'enable_optimizer', 'ordered_aggregate_threshold', 'nested_loop_join_threshold'];
+          SET allowed_configs = ['streaming_buffer_size', 'enable_optimizer', 'nested_loop_join_threshold'];
           SET lock_configuration = true
           """
               .formatted(

@@ -95,14 +95,6 @@ public final class QueryDraft {
     }
   }
 
-  /** Renders a copy whose tree {@code rewriter} has changed. */
-  public String renderVariant(Consumer<ObjectNode> rewriter) {
-    Slots slots = new Slots();
-    ObjectNode query = Ast.parse(getExecution(), renderWithoutSources(slots));
-    rewriter.accept(query);
-    return renderer.apply(formatTree(query, slots), arguments);
-  }
-
   private String renderWithoutSources(Slots slots) {
     return body.render(
         arguments, index -> slots.addIdentifier((_, relations) -> relations.apply(index)));

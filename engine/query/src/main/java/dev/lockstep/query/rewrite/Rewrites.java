@@ -1,30 +1,5 @@
 package dev.lockstep.query.rewrite;
 
-import dev.lockstep.query.rewrite.defect.ApproximateQuantiles;
-
-import dev.lockstep.query.rewrite.cast.OffsetLiterals;
-import dev.lockstep.query.rewrite.defect.StrftimeGuard;
-import dev.lockstep.query.rewrite.cast.WideDecimals;
-import dev.lockstep.query.rewrite.defect.SharedCrossProducts;
-import dev.lockstep.query.rewrite.defect.AliasKeys;
-import dev.lockstep.query.rewrite.cast.LongDecimals;
-import dev.lockstep.query.rewrite.defect.RangeJoins;
-import dev.lockstep.query.rewrite.cast.JsonNumbers;
-import dev.lockstep.query.rewrite.cast.HexLiterals;
-import dev.lockstep.query.rewrite.cast.ComparedText;
-import java.util.List;
-import dev.lockstep.query.rewrite.defect.CommaJoinKeys;
-import dev.lockstep.common.LockstepException;
-import dev.lockstep.query.rewrite.defect.ListExtremes;
-import dev.lockstep.duckdb.Execution;
-import dev.lockstep.query.rewrite.defect.NestedCtes;
-import dev.lockstep.query.rewrite.defect.ImpliedJoinKeys;
-import dev.lockstep.query.rewrite.defect.RepeatedWithClauses;
-import dev.lockstep.query.rewrite.defect.ListQuantifiers;
-import dev.lockstep.query.rewrite.defect.GroupingCalls;
-import dev.lockstep.query.rewrite.defect.SortedWindows;
-import dev.lockstep.query.rewrite.defect.RandomFilters;
-import dev.lockstep.query.rewrite.defect.CorrelatedCounts;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
@@ -38,24 +13,20 @@ import dev.lockstep.query.rewrite.cast.OffsetLiterals;
 import dev.lockstep.query.rewrite.cast.RoundedStrings;
 import dev.lockstep.query.rewrite.cast.WideDecimals;
 import dev.lockstep.query.rewrite.defect.AliasKeys;
+import dev.lockstep.query.rewrite.defect.ApproximateQuantiles;
 import dev.lockstep.query.rewrite.defect.CastKeyFilters;
 import dev.lockstep.query.rewrite.defect.CommaJoinKeys;
 import dev.lockstep.query.rewrite.defect.ConditionSimplifier;
-import dev.lockstep.query.rewrite.defect.CorrelatedCounts;
 import dev.lockstep.query.rewrite.defect.CorrelatedSubqueries;
 import dev.lockstep.query.rewrite.defect.DefectivePlans;
 import dev.lockstep.query.rewrite.defect.EmptyAggregates;
-import dev.lockstep.query.rewrite.defect.GroupingCalls;
 import dev.lockstep.query.rewrite.defect.ImpliedJoinKeys;
 import dev.lockstep.query.rewrite.defect.ListExtremes;
 import dev.lockstep.query.rewrite.defect.ListQuantifiers;
-import dev.lockstep.query.rewrite.defect.NestedCtes;
 import dev.lockstep.query.rewrite.defect.RandomFilters;
 import dev.lockstep.query.rewrite.defect.RangeJoins;
-import dev.lockstep.query.rewrite.defect.RepeatedTotals;
 import dev.lockstep.query.rewrite.defect.RepeatedWithClauses;
 import dev.lockstep.query.rewrite.defect.SharedCrossProducts;
-import dev.lockstep.query.rewrite.defect.SortedWindows;
 import dev.lockstep.query.rewrite.defect.StrftimeGuard;
 import java.util.List;
 import java.util.Optional;
@@ -69,22 +40,17 @@ public final class Rewrites {
           new RepeatedWithClauses(),
           new ListQuantifiers(),
           new EmptyAggregates(),
-new ApproximateQuantiles(),
+          new ApproximateQuantiles(),
           new StrftimeGuard(),
-          new GroupingCalls(),
-          new NestedCtes(),
           new AliasKeys(),
           new ImpliedJoinKeys(),
           new RandomFilters(),
           new CommaJoinKeys(),
-          new SortedWindows(),
           new RangeJoins(),
           // For each query. The first two put placeholders for values, which the others inline.
           new HexLiterals(),
           new OffsetLiterals(),
-          new RepeatedTotals(),
           new LongDecimals(),
-          new CorrelatedCounts(),
           new ConditionSimplifier(),
           new SharedCrossProducts(),
           new CastKeyFilters(),

@@ -4,7 +4,6 @@ import static dev.lockstep.query.engine.TestWarehouse.row;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.common.ErrorCode;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.sql.ResultColumn;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The total row of ROLLUP in a correlated subquery, for an outer row that matches no row. */
@@ -42,16 +42,19 @@ final class CorrelatedGroupingTest extends EngineTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "FROM (VALUES (2)) c(id), LATERAL (%s GROUP BY GROUPING SETS ((), ()))",
-        "SELECT (SELECT count(*) FROM (%s GROUP BY GROUPING SETS (ROLLUP (status), ROLLUP (customer)))) FROM (VALUES (2)) c(id)"
-      })
-  void refusesARepeatedTotalRow(String format) {
-    String sql = format.formatted("SELECT count(*) FROM f.orders WHERE customer = c.id");
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    SELECT n FROM (VALUES (2)) c(id), LATERAL (%s GROUP BY GROUPING SETS ((), ())) | 0;0
+    SELECT (SELECT count(*) FROM (%s GROUP BY GROUPING SETS (ROLLUP (status), ROLLUP (customer)))) FROM (VALUES (1), (2)) c(id) ORDER BY id | 5;2
+    """)
+  void repeatsTheTotalRow(String format, String expected) {
+    String sql = format.formatted("SELECT count(*) AS n FROM f.orders WHERE customer = c.id");
 
-    assertThat(assertFails(ErrorCode.INVALID_SQL, () -> query(sql)))
-        .hasMessageContaining("empty grouping set");
+    assertThat(query(sql)).isEqualTo(expected);
+    engine = openEngine(config -> config.setExecutorMemoryBytes(0));
+    assertThat(query(sql)).isEqualTo(expected);
   }
 
   @Test

@@ -35,7 +35,9 @@ final class RewriteNecessityTest extends EngineTestBase {
   private static final String IDS = "WITH t(id) AS (FROM range(1, 5)) ";
 
   static List<Case> listCases() {
-    return Stream.of(listTemplateDefects(), listQueryDefects(), listCasts()).flatMap(List::stream).toList();
+    return Stream.of(listTemplateDefects(), listQueryDefects(), listCasts())
+        .flatMap(List::stream)
+        .toList();
   }
 
   private static List<Case> listTemplateDefects() {
@@ -55,23 +57,17 @@ final class RewriteNecessityTest extends EngineTestBase {
             "null",
             "7",
             IDS
-                + "SELECT (SELECT sum(7) FROM (SELECT max(id) FROM t WHERE id = o.n)) FROM (VALUES (9)) o(n)"),
-        new Case("ApproximateQuantiles", "0", "-19", "SELECT approx_quantile(-22 + range::INTEGER % 4, 0.99) FROM range(20)"),
-new Case("StrftimeGuard",
+                + "SELECT (SELECT unnest([coalesce(sum(id), 7)]) FROM t WHERE id = o.n) FROM (VALUES (9)) o(n)"),
+        new Case(
+            "ApproximateQuantiles",
+            "0",
+            "-19",
+            "SELECT approx_quantile(-22 + range::INTEGER % 4, 0.99) FROM range(20)"),
+        new Case(
+            "StrftimeGuard",
             "9|error.*(?i:unicode|utf).*",
             "error.*n is not supported.*",
             "SELECT strlen(strftime(TIMESTAMP '2020-01-01', '%n'))"),
-        new Case(
-            "GroupingCalls",
-            "null",
-            "1",
-            IDS
-                + "SELECT g FROM (VALUES (9)) o(n), LATERAL (SELECT grouping(id) AS g, count(*) FROM t WHERE id = o.n GROUP BY ROLLUP (id))"),
-        new Case(
-            "NestedCtes",
-            "\\d\\d",
-            "6",
-            "SELECT count(*) FROM range(1, 5) a(id), LATERAL (FROM (SELECT a.id AS m) b, LATERAL (WITH c(id) AS (FROM range(1, 5)) SELECT u.id FROM c u WHERE u.id % 2 = a.id % 2 AND u.id <= b.m))"),
         new Case(
             "AliasKeys",
             "",
@@ -86,12 +82,7 @@ new Case("StrftimeGuard",
             "RandomFilters",
             "false",
             "true",
-            "SELECT count(*) BETWEEN 1 AND 999 FROM (SELECT DISTINCT n // 100 FROM range(100000) r(n)) WHERE random() < 0.5"),
-        new Case(
-            "SortedWindows",
-            "[1-9]\\d*",
-            "0",
-            "SELECT count(*) FROM (SELECT k, (string_agg(k ORDER BY k % 7) OVER (PARTITION BY k))::BIGINT AS total FROM range(1120000) r(k) WHERE (hash(k) >> 44) & 15 = 0) WHERE k IS DISTINCT FROM total"),
+            "SELECT count(*) BETWEEN 1 AND 999 FROM range(1000) r(n) WHERE random() < (SELECT 0.5)"),
         new Case(
             "RangeJoins",
             "2384",
@@ -100,19 +91,10 @@ new Case("StrftimeGuard",
             WITH a AS (SELECT i, i * 37 % 1000 AS lo, lo + i % 9 AS hi, i % 7 AS g FROM range(3000) r(i)),
               b AS (SELECT i, i * 91 % 1000 AS lo, lo + i % 4 AS hi, i % 7 AS g FROM range(3000) r(i))
             SELECT count(*) FROM a ANTI JOIN b ON a.lo <= b.hi AND a.hi >= b.lo AND a.g <> b.g AND (a.i + b.i) % 5 = 0"""));
-}
+  }
 
-private static List<Case> listQueryDefects() {
-return List.of(new Case("RepeatedTotals",
-            "1",
-            "error.*empty grouping set.*",
-            IDS
-                + "SELECT count(*) FROM (VALUES (9)) o(n), LATERAL (SELECT count(*) FROM t WHERE id = o.n GROUP BY GROUPING SETS ((), ()))"),
-        new Case(
-            "CorrelatedCounts",
-            "error.*",
-            "9,4,0",
-            "FROM (VALUES (9)) o(n), LATERAL (SELECT (SELECT count(*) FROM range(1, 5) WHERE range < o.n), count(*) FROM range(1, 5) WHERE range = o.n)"),
+  private static List<Case> listQueryDefects() {
+    return List.of(
         new Case(
             "ConditionSimplifier",
             PAIRS,

@@ -1,16 +1,15 @@
 package dev.lockstep.query.rewrite.defect;
 
-import dev.lockstep.query.rewrite.Rewrite;
-import java.util.function.Predicate;
-
 import static java.util.Comparator.comparing;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.sql.syntax.Ast;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Corrects DuckDB's approximate quantiles. See journal/bugs/approximate-quantiles.md.
@@ -28,17 +27,17 @@ public final class ApproximateQuantiles implements Rewrite {
   private static final String DEFAULT_SAMPLE_SIZE = "8192";
 
   @Override
-public Predicate<JsonNode> matchChangedNodes(JsonNode query) {
-return ApproximateQuantiles::appliesTo;
-}
+  public Predicate<JsonNode> matchChangedNodes(JsonNode query) {
+    return ApproximateQuantiles::appliesTo;
+  }
 
-private static boolean appliesTo(JsonNode node) {
+  private static boolean appliesTo(JsonNode node) {
     String name = Ast.getFunctionName(node);
     return name.equals(DIGEST_FUNCTION) || name.equals(RESERVOIR_FUNCTION);
   }
 
   @Override
-public void rewriteCalls(ObjectNode query) {
+  public void rewriteCalls(ObjectNode query) {
     List<ObjectNode> nodes = Ast.listNodes(query);
     // An expression of PIVOT can have only one aggregate.
     nodes.stream()

@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.rewrite.SetOperationKeys;
 import dev.lockstep.query.sql.syntax.Ast;
+import dev.lockstep.query.sql.syntax.ColumnUsage;
 import dev.lockstep.query.sql.syntax.Functions;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +18,10 @@ import java.util.function.Predicate;
  * unnest, a join or a union. A filter with IS NOT NULL or coalesce is such an expression.
  */
 public final class EmptyAggregates implements Rewrite {
+  /** These are 0 without input rows. */
+  private static final Set<String> COUNTS =
+      Set.of("approx_count_distinct", "count", "count_star", "entropy", "regr_count");
+
   /** A macro takes no filter. The other aggregate macros expand to a CASE, which suffices. */
   private static final Set<String> MACROS =
       Set.of("geomean", "geometric_mean", "variant_group_array");
@@ -45,16 +50,26 @@ public final class EmptyAggregates implements Rewrite {
     for (int index = 0; index < parts.size(); index++) {
       JsonNode select = parts.get(index);
       if (Ast.hasType(select, "SELECT_NODE") && hasEmptyGroupingSet(select)) {
-        List<ObjectNode> nodes = CorrelatedCounts.listOutputNodes(select);
+        List<ObjectNode> nodes = listOutputNodes(select);
         // The missing row of the outermost query reads as NULL, and a count always keeps its row.
         if ((index > 0 || nodes.stream().anyMatch(EmptyAggregates::ignoresNull))
-            && nodes.stream().noneMatch(CorrelatedCounts::isCount)) {
+            && nodes.stream().noneMatch(EmptyAggregates::isCount)) {
           nodes.stream()
               .filter(node -> Functions.isAggregate(node) || isMacro(node))
               .forEach(calls::add);
         }
       }
     }
+  }
+
+  /** Returns the expressions that {@code select} evaluates with or after its aggregation. */
+  static List<ObjectNode> listOutputNodes(JsonNode select) {
+    return ColumnUsage.listOwnNodes(
+        Ast.copyNode((ObjectNode) select).retain("select_list", "having", "qualify", "modifiers"));
+  }
+
+  private static boolean isCount(JsonNode node) {
+    return Ast.hasClass(node, "FUNCTION") && COUNTS.contains(Ast.getFunctionName(node));
   }
 
   private static boolean isMacro(JsonNode node) {

@@ -93,7 +93,7 @@ final class VolatilePositions {
 
   /** Computes the subqueries of the windows of {@code select} in a lateral join. */
   private Optional<Runnable> joinWindowKeys(ObjectNode select) {
-    List<ObjectNode> nodes = CorrelatedCounts.listOutputNodes(select);
+    List<ObjectNode> nodes = EmptyAggregates.listOutputNodes(select);
     List<ObjectNode> keys =
         nodes.stream()
             .filter(node -> Ast.hasClass(node, "WINDOW"))
