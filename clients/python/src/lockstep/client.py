@@ -41,6 +41,8 @@ class CommitResult:
     version: int
     replayed: bool
     """Whether an earlier request with the same key made the commit."""
+    skipped_row_count: int = 0
+    """The rows that a table's MAX FUTURE has excluded; 0 in a replay."""
 
 
 @dataclass(frozen=True)
@@ -184,7 +186,8 @@ class Client:
                     "OUTCOME_UNKNOWN", f"commit again with key={key!r}: {error}"
                 ) from error
             raise
-        return CommitResult(result["version"], result["replayed"])
+        skipped_row_count = result.get("skipped_row_count", 0)
+        return CommitResult(result["version"], result["replayed"], skipped_row_count)
 
     def list_positions(self, dataset: str, *, version: int | None = None) -> dict[str, int]:
         """Returns the position of each stream, by default at the latest version."""

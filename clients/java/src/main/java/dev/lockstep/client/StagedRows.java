@@ -13,25 +13,36 @@ import org.jspecify.annotations.Nullable;
 
 /** References to uploaded rows, small enough to send to the process that commits them. */
 public final class StagedRows implements Serializable {
-  private static final long serialVersionUID = 2;
+  private static final long serialVersionUID = 3;
 
   private final String attemptId;
   private final String table;
   private final long tableId;
   private final long rowCount;
-  private final String rowsDigest;
+  private final long skippedRowCount;
+  private final String contentDigest;
   private final List<EncodedFile> files;
 
   private record EncodedFile(String file, @Nullable String keyHashes) implements Serializable {}
 
   StagedRows(
-      String attemptId, String table, long tableId, List<StagedFile> files, String rowsDigest) {
-    this.rowsDigest = rowsDigest;
+      String attemptId,
+      String table,
+      long tableId,
+      List<StagedFile> files,
+      String contentDigest,
+      long skippedRowCount) {
+    this.contentDigest = contentDigest;
+    this.skippedRowCount = skippedRowCount;
     this.attemptId = attemptId;
     this.table = table;
     this.tableId = tableId;
-    this.rowCount = files.stream().mapToLong(staged -> staged.file().rowCount()).sum();
+    this.rowCount = countRows(files);
     this.files = files.stream().map(StagedRows::encodeFile).toList();
+  }
+
+  static long countRows(List<StagedFile> files) {
+    return files.stream().mapToLong(staged -> staged.file().rowCount()).sum();
   }
 
   private static EncodedFile encodeFile(StagedFile staged) {
@@ -48,9 +59,14 @@ public final class StagedRows implements Serializable {
     return rowCount;
   }
 
+  /** Returns the number of rows that the MAX FUTURE of the table has excluded. */
+  public long getSkippedRowCount() {
+    return skippedRowCount;
+  }
+
   /** Identifies the rows independently of the attempt and of their files. */
   String getContentDigest() {
-    return rowCount + ":" + rowsDigest;
+    return contentDigest;
   }
 
   /** Returns the operation {@code name} that writes all of {@code parts}, in order. */

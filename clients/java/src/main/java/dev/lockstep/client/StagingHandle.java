@@ -11,6 +11,8 @@ import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.proto.SchemaProtos;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.staging.FutureLimit;
+import dev.lockstep.staging.FutureRowFilter;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.staging.Stager;
@@ -21,8 +23,10 @@ import dev.lockstep.storage.s3.S3ObjectStore;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -100,9 +104,25 @@ public final class StagingHandle implements Serializable {
   StagedRows addRows(RowSource rows, Stager stager) {
     try {
       Hasher hasher = Hashing.sha256().newHasher();
+      TableSchema tableSchema = getSchema();
+      FutureLimit limit = FutureLimit.find(tableSchema, Instant.now()).orElse(null);
+      AtomicLong skippedRowCount = new AtomicLong();
       List<StagedFile> files =
-          rows.readWithFingerprint(source -> stager.stageRows(getSchema(), source), hasher);
-      return new StagedRows(attemptId, table, tableId, files, hasher.hash().toString());
+          rows.readWithFingerprint(
+              source -> {
+                if (limit == null) {
+                  return stager.stageRows(tableSchema, source);
+                }
+                FutureRowFilter filter = new FutureRowFilter(source, limit);
+                List<StagedFile> kept = stager.stageRows(tableSchema, filter);
+                skippedRowCount.set(filter.getSkippedRowCount());
+                return kept;
+              },
+              hasher);
+      // Under a limit, a retry can keep more rows than the first attempt did.
+      String contentDigest =
+          (limit == null ? StagedRows.countRows(files) : -1) + ":" + hasher.hash();
+      return new StagedRows(attemptId, table, tableId, files, contentDigest, skippedRowCount.get());
     } catch (InvalidInputException e) {
       throw e.withPosition("table " + table);
     }

@@ -62,6 +62,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
   private boolean finished;
   private boolean belongsToFunction;
   private boolean hasUnknownOutcome;
+  private long skippedRowCount;
 
   Transaction(
       Transport transport,
@@ -82,6 +83,11 @@ public final class Transaction implements BeginResult, AutoCloseable {
   /** Returns the version that queries read, and after which other commits can conflict. */
   public long getBaseVersion() {
     return baseVersion;
+  }
+
+  /** Returns the number of rows that a MAX FUTURE has excluded from the staged writes so far. */
+  public long getSkippedRowCount() {
+    return skippedRowCount;
   }
 
   /** Adds rows to a table without a primary key. */
@@ -366,6 +372,7 @@ public final class Transaction implements BeginResult, AutoCloseable {
       fields.add(operation);
     }
     parts.forEach(part -> fields.add(part.getContentDigest()));
+    skippedRowCount += parts.stream().mapToLong(StagedRows::getSkippedRowCount).sum();
   }
 
   private String computeContentDigest() {

@@ -24,13 +24,10 @@ public final class ColumnBatch {
   private final List<ColumnBuffer> buffers;
   private final int rowCount;
 
-  private ColumnBatch(TableSchema schema, int rowCount, int maxColumnBytes) {
+  private ColumnBatch(TableSchema schema, int rowCount, List<ColumnBuffer> buffers) {
     this.schema = schema;
     this.rowCount = rowCount;
-    this.buffers =
-        schema.columns().stream()
-            .map(column -> new ColumnBuffer(column, rowCount, maxColumnBytes))
-            .toList();
+    this.buffers = buffers;
   }
 
   /** Returns empty buffers, or nothing if {@code rowCount} is zero or exceeds one row group. */
@@ -53,7 +50,13 @@ public final class ColumnBatch {
     LoadMemory.getCurrent()
         .reserveBytes(
             LoadMemory.Purpose.ROW_GROUPS, (long) Long.BYTES * rowCount * schema.columns().size());
-    return Optional.of(new ColumnBatch(schema, rowCount, maxColumnBytes));
+    return Optional.of(
+        new ColumnBatch(
+            schema,
+            rowCount,
+            schema.columns().stream()
+                .map(column -> new ColumnBuffer(column, rowCount, maxColumnBytes))
+                .toList()));
   }
 
   public static int getMaxRowCount(TableSchema schema) {
@@ -76,6 +79,13 @@ public final class ColumnBatch {
         reader.getColumns().stream().map(schema.columns()::indexOf).map(buffers::get).toList();
     reader.fillBuffers(targets);
     return targets.stream().allMatch(target -> target.getRowCount() == rowCount);
+  }
+
+  ColumnBatch selectRows(int[] rowIndexes) {
+    return new ColumnBatch(
+        schema,
+        rowIndexes.length,
+        finishBuffers().stream().map(buffer -> buffer.selectRows(rowIndexes)).toList());
   }
 
   /** Returns the buffers with all rows, after checking NOT NULL. */

@@ -96,6 +96,8 @@ record StagedColumns(
   /** Returns whether only the values of {@code column} show that it meets its constraints. */
   private boolean isRequired(Column column) {
     return schema.primaryKey().contains(column.id())
+        || (schema.findMaxFuture().isPresent()
+            && schema.properties().latestByColumnId() == column.id())
         || (!column.nullable() && !getFileColumn(column).isRequired());
   }
 

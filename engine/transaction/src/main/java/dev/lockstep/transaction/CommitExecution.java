@@ -58,6 +58,7 @@ final class CommitExecution {
   private final Fingerprint fingerprint;
   private final OptionalLong baseVersion;
   private final List<OptionalLong> rowCounts = new ArrayList<>();
+  private long skippedRowCount;
   private Map<TableName, BoundTable> cachedTables;
   private @Nullable SnapshotLease lease;
   private List<Long> contendedTableIds = List.of();
@@ -269,6 +270,7 @@ final class CommitExecution {
         declareReads(executor, readIndexes.get((long) rowCounts.size()));
       }
     }
+    skippedRowCount = workspace.getSkippedRowCount();
     return workspace;
   }
 
@@ -375,7 +377,9 @@ final class CommitExecution {
   private CommitResult toResult(Outcome outcome, boolean replayed) {
     return switch (outcome) {
       case Outcome.Committed(long version) ->
-          new CommitResult(version, replayed, replayed ? List.of() : rowCounts);
+          replayed
+              ? CommitResult.ofReplay(version)
+              : new CommitResult(version, false, rowCounts, skippedRowCount);
       case Outcome.Refused(var code, String message) ->
           throw new LockstepException(
               code, replayed ? request.rights().redactRefusal(message) : message);

@@ -18,6 +18,8 @@ import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.value.ValueConverter;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.staging.ClientFiles;
+import dev.lockstep.staging.FutureLimit;
+import dev.lockstep.staging.FutureRowFilter;
 import dev.lockstep.staging.LocalParquet;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.StagedFile;
@@ -89,13 +91,18 @@ final class RowLoader {
 
   List<StagedFile> loadRows(BoundTable table, RowInput rows) {
     return switch (rows) {
-      case RowInput.Unstaged(RowSource source) -> stageRows(table, source);
+      case RowInput.Unstaged(RowSource source) -> stageRowsWithinLimit(table, source);
       case RowInput.Staged(long tableId, List<StagedFile> files) -> {
         files.forEach(file -> checkStagedFile(table, tableId, file.file()));
         files.forEach(file -> checkUploaded(table, file.file().location()));
-        yield Lists.partition(files, MAX_CONCURRENT_READS).stream()
-            .flatMap(batch -> describeFiles(table, tableId, batch).stream())
-            .toList();
+        List<StagedFile> described =
+            Lists.partition(files, MAX_CONCURRENT_READS).stream()
+                .flatMap(batch -> describeFiles(table, tableId, batch).stream())
+                .toList();
+        workspace.checkFutureLimit(
+            table,
+            described.stream().filter(file -> !isOutdated(table, tableId, file.file())).toList());
+        yield described;
       }
     };
   }
@@ -107,6 +114,17 @@ final class RowLoader {
     } catch (InvalidInputException e) {
       throw e.withPosition("table " + table.name());
     }
+  }
+
+  private List<StagedFile> stageRowsWithinLimit(BoundTable table, RowSource source) {
+    FutureLimit limit = workspace.findFutureLimit(table).orElse(null);
+    if (limit == null) {
+      return stageRows(table, source);
+    }
+    FutureRowFilter filter = new FutureRowFilter(source, limit);
+    List<StagedFile> files = stageRows(table, filter);
+    workspace.recordSkippedRows(filter.getSkippedRowCount());
+    return files;
   }
 
   private List<StagedFile> stageRows(BoundTable table, RowSource source) {

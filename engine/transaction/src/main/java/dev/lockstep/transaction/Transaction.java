@@ -127,6 +127,11 @@ public final class Transaction implements AutoCloseable {
     return dependencies.canReadCommit(version, workspace.getRights());
   }
 
+  /** Returns the number of rows that a MAX FUTURE has excluded from the operations so far. */
+  public long getSkippedRowCount() {
+    return workspace.getSkippedRowCount();
+  }
+
   /** Records that an earlier run of the same operations had another {@code now()}. */
   public void markNowVolatile() {
     workspace.markNowVolatile();

@@ -40,8 +40,7 @@ class ArrowReplayTest extends WarehouseTestBase {
     long version =
         commitRows(key, rows.findFormat3Source().orElseThrow(), comparedWrites).version();
 
-    assertThat(commitRows(key, rows, comparesWrites))
-        .isEqualTo(new CommitResult(version, true, List.of()));
+    assertThat(commitRows(key, rows, comparesWrites)).isEqualTo(CommitResult.ofReplay(version));
     RowSource otherRows = openFile("range-index.feather");
     assertThatThrownBy(() -> commitRows(key, otherRows, comparesWrites))
         .isInstanceOf(KeyReusedException.class);

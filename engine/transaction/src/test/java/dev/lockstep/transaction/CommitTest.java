@@ -62,7 +62,7 @@ class CommitTest extends WarehouseTestBase {
     CommitResult second = warehouse.getManager().commit(request);
 
     assertThat(first.replayed()).isFalse();
-    assertThat(second).isEqualTo(new CommitResult(first.version(), true, List.of()));
+    assertThat(second).isEqualTo(CommitResult.ofReplay(first.version()));
     warehouse.assertRefused(
         ErrorCode.IDEMPOTENCY_KEY_REUSED,
         () -> warehouse.getManager().commit(createSqlRequest("key", "not even SQL")));

@@ -64,8 +64,7 @@ class ExternalFilesTest extends WarehouseTestBase {
     long version = warehouse.getManager().commit(request).version();
 
     assertThat(readTable(VEHICLES)).contains("2|null|null");
-    assertThat(warehouse.getManager().commit(request))
-        .isEqualTo(new CommitResult(version, true, List.of()));
+    assertThat(warehouse.getManager().commit(request)).isEqualTo(CommitResult.ofReplay(version));
   }
 
   @ParameterizedTest

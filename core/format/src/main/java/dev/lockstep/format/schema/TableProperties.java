@@ -9,11 +9,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param latestByColumnId the column of {@code LATEST BY}, or 0
  */
-public record TableProperties(int latestByColumnId, @Nullable Ttl ttl) {
-  public static final TableProperties NONE = new TableProperties(0, null);
+public record TableProperties(
+    int latestByColumnId, @Nullable Ttl ttl, @Nullable MaxFuture maxFuture) {
+  public static final TableProperties NONE = new TableProperties(0, null, null);
 
   public TableProperties withTtl(@Nullable Ttl newTtl) {
-    return new TableProperties(latestByColumnId, newTtl);
+    return new TableProperties(latestByColumnId, newTtl, maxFuture);
+  }
+
+  public TableProperties withMaxFuture(@Nullable MaxFuture newMaxFuture) {
+    return new TableProperties(latestByColumnId, ttl, newMaxFuture);
   }
 
   public FeatureSet getRequiredFeatures() {

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -136,11 +137,16 @@ public record TableSchema(
         properties);
   }
 
-  /** Returns the next schema, which differs only in its properties. Writers stay compatible. */
+  /**
+   * Returns the next schema, which differs only in its properties. Writers stay compatible unless
+   * they would apply another MAX FUTURE.
+   */
   public TableSchema replaceProperties(TableProperties newProperties) {
     return new TableSchema(
         id + 1,
-        minCompatibleId,
+        Objects.equals(properties.maxFuture(), newProperties.maxFuture())
+            ? minCompatibleId
+            : id + 1,
         lastColumnId,
         columns,
         primaryKey,
@@ -184,10 +190,15 @@ public record TableSchema(
     return Optional.ofNullable(properties.ttl());
   }
 
+  public Optional<MaxFuture> findMaxFuture() {
+    return Optional.ofNullable(properties.maxFuture());
+  }
+
   /** Returns the properties that are set, by the names under which users see them. */
   public Map<String, String> describeProperties() {
     Map<String, String> values = new LinkedHashMap<>();
     findLatestByColumn().ifPresent(column -> values.put("latest_by", column.name()));
+    findMaxFuture().ifPresent(limit -> values.put("max_future", limit.toSql()));
     findTtl().ifPresent(ttl -> values.put("ttl", ttl.toSql(this)));
     return values;
   }
@@ -248,6 +259,7 @@ public record TableSchema(
   public SchemaProtos.TableSchema toProto() {
     var proto = SchemaProtos.TableSchema.newBuilder();
     findTtl().map(Ttl::toProto).ifPresent(proto::setTtl);
+    findMaxFuture().map(MaxFuture::toProto).ifPresent(proto::setMaxFuture);
     return proto
         .setId(id)
         .setMinCompatibleId(minCompatibleId)
@@ -272,6 +284,8 @@ public record TableSchema(
         proto.getMinClusteredId(),
         Lists.transform(proto.getRollupsList(), Rollup::fromProto),
         new TableProperties(
-            proto.getLatestByColumnId(), proto.hasTtl() ? Ttl.fromProto(proto.getTtl()) : null));
+            proto.getLatestByColumnId(),
+            proto.hasTtl() ? Ttl.fromProto(proto.getTtl()) : null,
+            proto.hasMaxFuture() ? MaxFuture.fromProto(proto.getMaxFuture()) : null));
   }
 }

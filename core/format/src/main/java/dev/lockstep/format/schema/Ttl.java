@@ -27,6 +27,10 @@ public record Ttl(int columnId, int unitCount, Unit unit) {
       this.chronoUnit = chronoUnit;
     }
 
+    ChronoUnit getChronoUnit() {
+      return chronoUnit;
+    }
+
     public int getMaxCount() {
       return Ints.saturatedCast(MAX_DURATION.dividedBy(chronoUnit.getDuration()));
     }

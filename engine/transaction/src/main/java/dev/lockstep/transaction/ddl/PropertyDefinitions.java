@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.MaxFuture;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableProperties;
 import dev.lockstep.format.schema.TableSchema;
@@ -14,10 +15,14 @@ import dev.lockstep.transaction.sql.DdlStatement;
 import dev.lockstep.transaction.sql.DdlStatement.ColumnDefinition;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Validates LATEST BY and TTL, and computes the successors of {@code schema} that have them. */
+/**
+ * Validates LATEST BY, MAX FUTURE and TTL, and computes the successors of {@code schema} that have
+ * them.
+ */
 record PropertyDefinitions(TableName table, TableSchema schema) {
   private static final Set<TypeKind> UNORDERED_KINDS =
       Set.of(TypeKind.FLOAT, TypeKind.DOUBLE, TypeKind.JSON);
@@ -38,7 +43,7 @@ record PropertyDefinitions(TableName table, TableSchema schema) {
     if (column.nullable()) {
       throw createError("LATEST BY column '%s' must be NOT NULL".formatted(name));
     }
-    return schema.replaceProperties(new TableProperties(column.id(), null));
+    return schema.replaceProperties(new TableProperties(column.id(), null, null));
   }
 
   /** CREATE TABLE AS has no syntax for NOT NULL, so LATEST BY implies it there. */
@@ -53,18 +58,39 @@ record PropertyDefinitions(TableName table, TableSchema schema) {
         .toList();
   }
 
-  TableSchema setTtl(DdlStatement.SetTtl statement) {
-    Column column = ColumnNames.resolve(table, schema, statement.column());
+  TableSchema setMaxFuture(@Nullable MaxFuture maxFuture) {
+    if (Objects.equals(maxFuture, schema.properties().maxFuture())) {
+      return schema;
+    }
+    Column column =
+        schema.findLatestByColumn().orElseThrow(() -> createError("MAX FUTURE needs LATEST BY"));
+    checkTemporal("LATEST BY column '%s' of MAX FUTURE".formatted(column.name()), column);
+    if (maxFuture != null) {
+      checkInterval("MAX FUTURE", maxFuture.unitCount(), maxFuture.unit());
+    }
+    return schema.replaceProperties(schema.properties().withMaxFuture(maxFuture));
+  }
+
+  private void checkTemporal(String description, Column column) {
     if (!TEMPORAL_KINDS.contains(column.type().kind())) {
       throw createError(
-          "TTL column '%s' is %s, but must be DATE, TIMESTAMP or TIMESTAMPTZ"
-              .formatted(column.name(), column.type()));
+          "%s is %s, but must be DATE, TIMESTAMP or TIMESTAMPTZ"
+              .formatted(description, column.type()));
     }
-    Ttl.Unit unit = statement.unit();
-    if (statement.unitCount() > unit.getMaxCount()) {
-      throw createError("the TTL exceeds the limit of %d %s".formatted(unit.getMaxCount(), unit));
+  }
+
+  private void checkInterval(String property, int unitCount, Ttl.Unit unit) {
+    if (unitCount > unit.getMaxCount()) {
+      throw createError(
+          "%s exceeds the limit of %d %s".formatted(property, unit.getMaxCount(), unit));
     }
-    return replaceTtl(new Ttl(column.id(), statement.unitCount(), unit));
+  }
+
+  TableSchema setTtl(DdlStatement.SetTtl statement) {
+    Column column = ColumnNames.resolve(table, schema, statement.column());
+    checkTemporal("TTL column '%s'".formatted(column.name()), column);
+    checkInterval("the TTL", statement.unitCount(), statement.unit());
+    return replaceTtl(new Ttl(column.id(), statement.unitCount(), statement.unit()));
   }
 
   TableSchema dropTtl() {

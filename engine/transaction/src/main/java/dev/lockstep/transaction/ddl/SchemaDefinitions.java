@@ -18,6 +18,7 @@ import dev.lockstep.transaction.sql.DdlStatement.DropTtl;
 import dev.lockstep.transaction.sql.DdlStatement.RenameColumn;
 import dev.lockstep.transaction.sql.DdlStatement.SetClustering;
 import dev.lockstep.transaction.sql.DdlStatement.SetColumnType;
+import dev.lockstep.transaction.sql.DdlStatement.SetMaxFuture;
 import dev.lockstep.transaction.sql.DdlStatement.SetTtl;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -72,13 +73,16 @@ record SchemaDefinitions(TableName table) {
                 schema,
                 new Column(column.id(), column.name(), column.type(), true, column.maxLength()));
           }
-          case SetClustering _, SetTtl _, DropTtl _ -> schema.columns();
+          case SetClustering _, SetTtl _, DropTtl _, SetMaxFuture _ -> schema.columns();
         };
     checkColumns(columns);
     PropertyDefinitions properties = new PropertyDefinitions(table, schema);
     properties.checkColumnsKept(columns);
     if (alteration instanceof SetTtl ttl) {
       return properties.setTtl(ttl);
+    }
+    if (alteration instanceof SetMaxFuture(var maxFuture)) {
+      return properties.setMaxFuture(maxFuture);
     }
     if (alteration instanceof DropTtl) {
       return properties.dropTtl();

@@ -11,6 +11,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.staging.StagedFile;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.TableSession;
 import dev.lockstep.transaction.workspace.Workspace;
@@ -254,8 +255,9 @@ final class ChangeApplier {
 
   private void stageAdditions() {
     if (additionCount > 0) {
-      workspace.addRows(
-          table.toTarget(), session.stageRelation(addedRows, table.schema().columns()));
+      List<StagedFile> files = session.stageRelation(addedRows, table.schema().columns());
+      workspace.checkFutureLimit(table, files);
+      workspace.addRows(table.toTarget(), files);
     }
   }
 

@@ -14,6 +14,7 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.query.sql.name.Scan;
 import dev.lockstep.sql.ResultColumn;
+import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.transaction.sql.DmlStatement.CopySourceRow;
 import dev.lockstep.transaction.sql.DmlStatement.DoNothing;
 import dev.lockstep.transaction.sql.DmlStatement.Insert;
@@ -27,6 +28,7 @@ import dev.lockstep.transaction.sql.WithClause;
 import dev.lockstep.transaction.workspace.TableSession;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes one INSERT, with or without ON CONFLICT. */
 final class InsertExecutor {
+  private static final String PROPOSED = "lockstep_proposed";
   private static final String INPUT = "lockstep_input";
   private static final String EXCLUDED = "excluded";
 
@@ -74,7 +77,16 @@ final class InsertExecutor {
             query.findWithClause(),
             insert.source().listFragments(),
             onConflict == null ? List.of() : onConflict.action().listFragments(onConflict.where()));
-    Input input = bindInput(insert, with);
+    Input proposed = bindInput(insert, with);
+    String futureCondition =
+        workspace
+            .findFutureLimit(query.table())
+            .filter(_ -> onConflict != null)
+            .map(
+                limit ->
+                    limit.column().getPhysicalName() + " > " + SqlLiterals.render(limit.maxValue()))
+            .orElse(null);
+    Input input = futureCondition == null ? proposed : skipRows(proposed, futureCondition);
     String changes =
         onConflict == null
             ? "(SELECT %s FROM %s)"
@@ -85,9 +97,38 @@ final class InsertExecutor {
     workspace.getReads().recordScans(session.getScans());
     ChangeApplier applier = new ChangeApplier(workspace, session, changes);
     if (outcomeListener != null && onConflict != null) {
-      listOutcomes(onConflict, applier.bindWrittenKeys()).forEach(outcomeListener);
+      List<RowOutcome> outcomes = listOutcomes(onConflict, applier.bindWrittenKeys());
+      (futureCondition == null ? outcomes : addSkippedOutcomes(outcomes, futureCondition))
+          .forEach(outcomeListener);
     }
     return applier.applyInsert();
+  }
+
+  /** Evaluates {@code proposed} once, and returns its rows for which {@code condition} fails. */
+  private Input skipRows(Input proposed, String condition) {
+    createInputTable(PROPOSED, proposed);
+    workspace.recordSkippedRows(
+        session.countRows("(FROM %s WHERE %s)".formatted(PROPOSED, condition)));
+    return new Input(
+        "(FROM %s WHERE (%s) IS NOT TRUE ORDER BY rowid)".formatted(PROPOSED, condition),
+        proposed.listedColumns());
+  }
+
+  private List<RowOutcome> addSkippedOutcomes(List<RowOutcome> outcomes, String condition) {
+    Iterator<RowOutcome> remaining = outcomes.iterator();
+    return session
+        .readTexts(
+            "SELECT ((%s) IS TRUE)::VARCHAR FROM %s ORDER BY rowid".formatted(condition, PROPOSED))
+        .stream()
+        .map(isSkipped -> Boolean.parseBoolean(isSkipped) ? RowOutcome.SKIPPED : remaining.next())
+        .toList();
+  }
+
+  private void createInputTable(String name, Input input) {
+    session.createTypedTable(
+        name,
+        schema.columns().stream().collect(toImmutableMap(Column::getPhysicalName, Column::type)),
+        input.relation());
   }
 
   private List<RowOutcome> listOutcomes(OnConflict onConflict, String writtenKeys) {
@@ -169,10 +210,7 @@ final class InsertExecutor {
   private String bindUpsert(Input input, OnConflict onConflict, @Nullable WithClause with) {
     checkConflictTarget(onConflict);
     List<Column> keyColumns = schema.getKeyColumns();
-    session.createTypedTable(
-        INPUT,
-        schema.columns().stream().collect(toImmutableMap(Column::getPhysicalName, Column::type)),
-        input.relation());
+    createInputTable(INPUT, input);
     String target = session.exposeTable(session.computeValueFilter(INPUT, keyColumns));
     String rowName = chooseRowName(onConflict);
     String source = exposeInput(renderDeduplication(onConflict), rowName);

@@ -200,6 +200,7 @@ final class DdlParser {
     List<String> clustering = cursor.accept("CLUSTER BY") ? cursor.readColumnList() : List.of();
     parseLatestBy();
     cursor.rejectUnsupported("use ALTER TABLE ... SET TTL", "TTL");
+    cursor.rejectUnsupported("use ALTER TABLE ... SET MAX FUTURE", "MAX FUTURE");
     return clustering;
   }
 
@@ -304,7 +305,13 @@ final class DdlParser {
         "SET LATEST BY",
         "DROP LATEST BY");
     if (cursor.accept("SET TTL")) {
-      return TtlParser.parseTtl(cursor);
+      return PropertyParser.parseTtl(cursor);
+    }
+    if (cursor.accept("SET MAX FUTURE")) {
+      return new DdlStatement.SetMaxFuture(PropertyParser.parseMaxFuture(cursor));
+    }
+    if (cursor.accept("DROP MAX FUTURE")) {
+      return new DdlStatement.SetMaxFuture(null);
     }
     if (cursor.accept("DROP TTL")) {
       return new DdlStatement.DropTtl();
@@ -332,7 +339,8 @@ final class DdlParser {
     if (acceptColumnAction("ALTER")) {
       return parseColumnAlteration(cursor.readColumnName());
     }
-    throw cursor.createSyntaxError("ADD, DROP, RENAME, ALTER, SET TTL or CLUSTER BY");
+    throw cursor.createSyntaxError(
+        "ADD, DROP, RENAME, ALTER, SET TTL, SET MAX FUTURE or CLUSTER BY");
   }
 
   private boolean acceptColumnAction(String keyword) {

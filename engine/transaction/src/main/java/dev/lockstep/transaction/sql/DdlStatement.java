@@ -1,6 +1,7 @@
 package dev.lockstep.transaction.sql;
 
 import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.MaxFuture;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.Ttl;
 import java.util.List;
@@ -101,4 +102,7 @@ public sealed interface DdlStatement extends Statement {
   record SetTtl(String column, int unitCount, Ttl.Unit unit) implements Alteration {}
 
   record DropTtl() implements Alteration {}
+
+  /** A null {@code maxFuture} drops the limit. */
+  record SetMaxFuture(@Nullable MaxFuture maxFuture) implements Alteration {}
 }

@@ -26,6 +26,7 @@ import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.TableScan;
+import dev.lockstep.staging.FutureLimit;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.staging.Stager;
 import java.io.UncheckedIOException;
@@ -79,6 +80,7 @@ public final class Workspace {
   private Cancellation cancellation = new Cancellation();
   private @Nullable Stager stager;
   private Instant now;
+  private long skippedRowCount;
   private boolean isNowVolatile;
 
   /** Whether an operation since the last rollback has failed without recording its reads. */
@@ -311,6 +313,33 @@ public final class Workspace {
           ErrorCode.TABLE_NOT_FOUND, "dataset '%s' does not exist".formatted(move.dataset()));
     }
     changes.add(move);
+  }
+
+  public Optional<FutureLimit> findFutureLimit(BoundTable table) {
+    return FutureLimit.find(table.schema(), now);
+  }
+
+  /** Refuses {@code files} unless their bounds show that no row exceeds the MAX FUTURE. */
+  public void checkFutureLimit(BoundTable table, List<StagedFile> files) {
+    FutureLimit limit = findFutureLimit(table).orElse(null);
+    if (limit != null
+        && files.stream()
+            .map(StagedFile::file)
+            .anyMatch(file -> file.rowCount() > 0 && limit.mayBeExceeded(file.bounds()))) {
+      throw new LockstepException(
+          ErrorCode.INVALID_DATA,
+          "table %s: column '%s' has a value after %s, which MAX FUTURE excludes; delete or omit that row"
+              .formatted(table.name(), limit.column().name(), limit.maxValue()));
+    }
+  }
+
+  public void recordSkippedRows(long rowCount) {
+    skippedRowCount += rowCount;
+  }
+
+  /** Returns the number of rows that a MAX FUTURE has excluded from the writes so far. */
+  public long getSkippedRowCount() {
+    return skippedRowCount;
   }
 
   public void addRows(TableTarget target, List<StagedFile> files) {

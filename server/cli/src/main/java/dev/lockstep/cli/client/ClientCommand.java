@@ -82,7 +82,10 @@ abstract class ClientCommand implements Callable<Integer> {
       printLine(
           (response.path("replayed").asBoolean() ? "Already committed as" : "Committed")
               + " version "
-              + response.path("version"));
+              + response.path("version")
+              + (response.has("skipped_row_count")
+                  ? "; rows skipped for MAX FUTURE: " + response.path("skipped_row_count")
+                  : ""));
     } else {
       printObject(response);
     }

@@ -197,6 +197,30 @@ class JavaClientTest extends JavaClientTestBase {
   }
 
   @Test
+  void skipsRowsBeyondMaxFutureWhileStaging() {
+    String table = createTable(KEYED);
+    try (Transaction transaction = beginTransaction("max future")) {
+      transaction.executeSql(
+          "CREATE OR REPLACE TABLE %s (id BIGINT PRIMARY KEY, seen DATE NOT NULL) LATEST BY (seen)"
+              .formatted(table));
+      transaction.executeSql("ALTER TABLE %s SET MAX FUTURE INTERVAL 1 DAY".formatted(table));
+      transaction.commit();
+    }
+    LocalDate validDay = LocalDate.of(1990, 1, 1);
+
+    try (Transaction transaction = beginTransaction("future rows")) {
+      transaction.upsert(
+          table,
+          MemoryRows.of(
+              List.of(Map.of("id", 1, "seen", validDay), Map.of("id", 1, "seen", "2999-01-01"))));
+      assertThat(transaction.getSkippedRowCount()).isOne();
+      transaction.commit();
+    }
+
+    assertThat(readRows(table)).containsExactly(List.of(1L, validDay));
+  }
+
+  @Test
   void commitsOnlyTheStagedRowsThatItIsGiven() throws Exception {
     String table = createTable(KEYED);
     try (Transaction transaction = beginTransaction("tasks");

@@ -1,5 +1,6 @@
 package dev.lockstep.server.api;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.common.net.HttpHeaders;
@@ -99,8 +100,12 @@ final class CommitApi {
           e,
           Json.createObject().set("outcome", OutcomeJson.formatOutcome(e.getOutcome(), principal)));
     }
-    exchange.sendJson(
-        Json.createObject().put("version", result.version()).put("replayed", result.replayed()));
+    ObjectNode response =
+        Json.createObject().put("version", result.version()).put("replayed", result.replayed());
+    if (result.skippedRowCount() > 0) {
+      response.put("skipped_row_count", result.skippedRowCount());
+    }
+    exchange.sendJson(response);
   }
 
   /** Returns the operations that can run a query, as SQL. */

@@ -95,6 +95,7 @@ paths:
                 properties:
                   version: {type: integer}
                   replayed: {type: boolean}
+                  skipped_row_count: {type: integer, description: "The rows that a MAX FUTURE has excluded. Absent if none, and in a replay."}
         default: {$ref: "#/components/responses/Error"}
   /v1/commits/{key}:
     get:

@@ -247,7 +247,13 @@ record CopyReceiver(
     // An upsert that adds one row for each input row has replaced none. The counts are not recorded
     // as reads, because the upsert already conflicts with concurrent changes to its keys.
     long previousRowCount = countRows(name, context);
+    long previousSkippedCount = transaction.getSkippedRowCount();
     transaction.apply(operation, context.cancellation());
+    if (transaction.getSkippedRowCount() > previousSkippedCount) {
+      throw SqlState.DATA_EXCEPTION.createError(
+          "table %s: %d rows exceed its MAX FUTURE; to skip them, add the COPY option UPSERT",
+          name, transaction.getSkippedRowCount() - previousSkippedCount);
+    }
     long duplicateCount = previousRowCount + rows.getRowCount() - countRows(name, context);
     if (duplicateCount > 0) {
       throw SqlState.UNIQUE_VIOLATION.createError(

@@ -74,7 +74,8 @@ final class DirectBatch {
   }
 
   private Optional<Resolution> resolveRows(List<@Nullable Object[]> rows) {
-    if (!hasSupportedClause()) {
+    // SQL reports which rows a MAX FUTURE skips.
+    if (!hasSupportedClause() || schema.findMaxFuture().isPresent()) {
       return Optional.empty();
     }
     if (!schema.hasPrimaryKey() || (replacesWholeRow() && !schema.hasLatestBy())) {

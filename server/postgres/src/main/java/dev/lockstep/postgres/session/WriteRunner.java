@@ -199,7 +199,7 @@ record WriteRunner(
           || recorded.equals(RequestFingerprints.computeForWrites(List.of(write.operation())))
           || recorded.equals(RequestFingerprints.compute(request))) {
         return switch (e.getOutcome()) {
-          case Outcome.Committed(long version) -> new CommitResult(version, true, List.of());
+          case Outcome.Committed(long version) -> CommitResult.ofReplay(version);
           case Outcome.Refused(var code, String reason) ->
               throw new LockstepException(code, request.rights().redactRefusal(reason));
         };

@@ -237,7 +237,9 @@ public final class DdlParser {
       acceptColumnTest(table);
       return cursor.copyFrom(start) + readColumn();
     }
-    if (!cursor.isAt("drop", "ttl") && cursor.accept("drop")) {
+    if (!cursor.isAt("drop", "ttl")
+        && !cursor.isAt("drop", "max", "future")
+        && cursor.accept("drop")) {
       cursor.accept("column");
       acceptColumnTest(table);
       context.checkNoDependentView(table, Optional.of(cursor.readName()), List.of());
