@@ -1,5 +1,7 @@
 package dev.lockstep.staging;
 
+import dev.lockstep.parquet.write.RowOrder;
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -69,21 +71,23 @@ final class PrimaryKey {
     return Value.of(requireNonNull(latestBy).type(), requireNonNull(row[latestByIndex]));
   }
 
-  /** Like {@link #deduplicate}, for a table with a primary key. */
-  List<ColumnBuffer> deduplicateColumns(List<ColumnBuffer> buffers) {
+  /** Returns the rows that {@link #deduplicate} would keep, in the order of their keys. */
+  int[] selectLastRows(List<ColumnBuffer> buffers) {
     int rowCount = buffers.getFirst().getRowCount();
-    Map<List<Value>, Integer> rowsByKey = LinkedHashMap.newLinkedHashMap(rowCount);
+    RowOrder order = new RowOrder(rowCount);
+    order.sortRows(IntStream.of(indexes).mapToObj(buffers::get).toList());
     ColumnBuffer values = latestBy == null ? null : buffers.get(latestByIndex);
-    BinaryOperator<Integer> chooseRow =
-        (earlier, later) ->
-            values != null && values.getValue(earlier).compareTo(values.getValue(later)) > 0
-                ? earlier
-                : later;
-    for (int row = 0; row < rowCount; row++) {
-      rowsByKey.merge(extractKey(buffers, row), row, chooseRow);
+    int[] rows = order.getRows();
+    int keptCount = 0;
+    for (int index = 0; index < rowCount; index++) {
+      if (!order.equalsPrevious(index)) {
+        rows[keptCount++] = rows[index];
+      } else if (values == null
+          || values.getValue(rows[keptCount - 1]).compareTo(values.getValue(rows[index])) <= 0) {
+        rows[keptCount - 1] = rows[index];
+      }
     }
-    int[] rowIndexes = Ints.toArray(rowsByKey.values());
-    return buffers.stream().map(buffer -> buffer.selectRows(rowIndexes)).toList();
+    return Arrays.copyOf(rows, keptCount);
   }
 
   Optional<KeyHashes> hashColumns(List<ColumnBuffer> buffers) {

@@ -1,5 +1,8 @@
 package dev.lockstep.staging;
 
+import java.util.stream.IntStream;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.parquet.write.RowOrder;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableMap;
@@ -67,6 +70,12 @@ public final class Stager {
 
   /** More values would often exceed the size of a packed file without compression. */
   private static final int MAX_FAST_VALUE_COUNT = ParquetTail.MAX_WHOLE_FILE_BYTES / 5;
+
+  /** A query reads a smaller file whole in any order. */
+  private static final int MIN_SORTED_ROW_COUNT = 2_048;
+
+  /** A smaller file saves less in that profile than its rewrite for an Iceberg export costs. */
+  private static final int MIN_INTERMEDIATE_ROW_COUNT = 8_192;
 
   /** A packed file is held by itself, in the pack and in the sealed pack. */
   private static final int PACKED_COPY_COUNT = 3;
@@ -199,10 +208,38 @@ public final class Stager {
     // Distinct hashes prove distinct keys.
     boolean isUnique =
         !schema.hasPrimaryKey()
-            || keyHashes.filter(hashes -> hashes.stream().count() == rowCount).isPresent();
-    List<ColumnBuffer> rows = isUnique ? buffers : primaryKey.deduplicateColumns(buffers);
-    return new StagedFile(
-        stageFile(schema, rowCount, encoder -> encoder.writeColumns(rows)), keyHashes);
+            || keyHashes.filter(hashes -> hashes.countHashes() == rowCount).isPresent();
+    Consumer<ParquetEncoder> writer = encoder -> encoder.writeColumns(buffers);
+    if (!isUnique || isSorted(schema, rowCount)) {
+      RowOrder order =
+          isUnique ? new RowOrder(rowCount) : new RowOrder(primaryKey.selectLastRows(buffers));
+      order.sortRows(
+          schema.getSortColumns().stream().map(schema.columns()::indexOf).map(buffers::get).toList());
+      writer =
+          encoder ->
+              encoder.writeRows(buffers, order.getRows(), ParquetEncoder.MAX_ROW_GROUP_ROW_COUNT);
+    }
+    return new StagedFile(stageFile(schema, rowCount, /* isFinal= */ false, writer), keyHashes);
+  }
+
+  /** Returns whether a file of one row group is stored in the order of the table's sort columns. */
+  private static boolean isSorted(TableSchema schema, int rowCount) {
+    return rowCount >= MIN_SORTED_ROW_COUNT
+        && (schema.hasPrimaryKey() || !schema.clustering().isEmpty());
+  }
+
+  private static List<@Nullable Object[]> sortRows(
+      TableSchema schema, List<@Nullable Object[]> rows) {
+    List<ColumnBuffer> keys = new ArrayList<>();
+    for (Column column : schema.getSortColumns()) {
+      int index = schema.columns().indexOf(column);
+      ColumnBuffer values = new ColumnBuffer(column, rows.size());
+      rows.forEach(row -> values.addObject(row[index]));
+      keys.add(values);
+    }
+    RowOrder order = new RowOrder(rows.size());
+    order.sortRows(keys);
+    return IntStream.of(order.getRows()).mapToObj(rows::get).toList();
   }
 
   private List<StagedFile> stageColumns(TableSchema schema, ColumnPipeline rowGroups)
@@ -284,8 +321,9 @@ public final class Stager {
 
   private StagedFile stageRowGroup(TableSchema schema, List<@Nullable Object[]> rows) {
     Optional<KeyHashes> keyHashes = new PrimaryKey(schema).hashKeys(rows);
+    List<@Nullable Object[]> ordered = isSorted(schema, rows.size()) ? sortRows(schema, rows) : rows;
     return new StagedFile(
-        stageFile(schema, rows.size(), encoder -> encoder.writeRowGroup(rows)), keyHashes);
+        stageFile(schema, rows.size(), encoder -> encoder.writeRowGroup(ordered)), keyHashes);
   }
 
   /** Stages the next row groups as one file, of which only one row group is on the heap. */
@@ -309,6 +347,12 @@ public final class Stager {
    * @param writer writes the rows, and is called again if they do not fit in the pack
    */
   public DataFile stageFile(TableSchema schema, int rowCount, Consumer<ParquetEncoder> writer) {
+    return stageFile(schema, rowCount, /* isFinal= */ true, writer);
+  }
+
+  /** Unless {@code isFinal}, compaction is expected to merge the file again. */
+  public DataFile stageFile(
+      TableSchema schema, int rowCount, boolean isFinal, Consumer<ParquetEncoder> writer) {
     if (maxPackBytes > 0 && (long) rowCount * schema.columns().size() <= MAX_FAST_VALUE_COUNT) {
       // Only Lockstep reads a packed file: an Iceberg export rewrites it.
       ParquetEncoder encoder = new ParquetEncoder(schema.columns(), EncodingProfile.FAST);
@@ -318,7 +362,12 @@ public final class Stager {
         return describeFile(schema, encoder, location.get());
       }
     }
-    ParquetEncoder encoder = new ParquetEncoder(schema.columns());
+    ParquetEncoder encoder =
+        new ParquetEncoder(
+            schema.columns(),
+            isFinal || rowCount < MIN_INTERMEDIATE_ROW_COUNT
+                ? EncodingProfile.PORTABLE
+                : EncodingProfile.INTERMEDIATE);
     writer.accept(encoder);
     return finishFile(schema, encoder);
   }
@@ -421,16 +470,9 @@ public final class Stager {
   }
 
   FileLocation uploadContent(byte[] content) {
-    try {
-      Path file = createScratchFile();
-      try {
-        return uploadFile(LocalFile.write(file, content));
-      } finally {
-        Files.delete(file);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot write to scratchDirectory=" + scratchDirectory, e);
-    }
+    ParquetTail.Sealed sealed = ParquetTail.seal(content, generateFileKey());
+    store.putIfAbsent(sealed.location().objectKey(), sealed.content());
+    return sealed.location();
   }
 
   private FileLocation uploadFile(LocalFile file) throws IOException {

@@ -169,7 +169,7 @@ class ArrowColumnsTest {
           make_timestamp(-1) AS f, 'a longer tëxt' AS g, 'x'::BLOB AS h, 1.50 AS i
         """;
 
-    assertThat(hashRows(row, 1).asLong()).isEqualTo(8_076_322_606_363_611_012L);
+    assertThat(hashRows(row, 1).asLong()).isEqualTo(1555022364728999889L);
   }
 
   /** The Java client's content digest holds it. */

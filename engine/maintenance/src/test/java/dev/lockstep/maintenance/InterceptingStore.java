@@ -48,7 +48,9 @@ public final class InterceptingStore extends ForwardingObjectStore {
 
   @Override
   public void putIfAbsent(String key, byte[] content) {
-    if (key.startsWith(StagingPrefix.ROOT)) {
+    if (key.startsWith(StagingPrefix.ROOT) && key.endsWith(".parquet")) {
+      uploadAction.run();
+    } else if (key.startsWith(StagingPrefix.ROOT)) {
       reach(Point.BEFORE_DATA_PUT);
     }
     super.putIfAbsent(key, content);

@@ -1,5 +1,6 @@
 package dev.lockstep.format.data;
 
+import java.util.Arrays;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -151,6 +152,39 @@ public final class ParquetTail {
           (int) fileChecksum.getValue(),
           new FileLocation.Tail(tailBytes.length, Checksums.compute(tailBytes)));
     }
+  }
+
+  /** The content and the location of a standalone object. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Sealed(byte[] content, FileLocation location) {}
+
+  /** Like {@link #seal(LocalFile, String)}, for a {@code file} in memory. */
+  public static Sealed seal(byte[] file, String objectKey) {
+    if (file.length <= MAX_WHOLE_FILE_BYTES) {
+      return new Sealed(file, new FileLocation(objectKey, 0, file.length, Checksums.compute(file), null));
+    }
+    int footerLength =
+        Integer.reverseBytes(ByteBuffer.wrap(file).getInt(file.length - FOOTER_SUFFIX_BYTES))
+            + FOOTER_SUFFIX_BYTES;
+    int bodyLength = file.length - footerLength;
+    int blockBytes = findBlockBytes(bodyLength, TARGET_BLOCK_COUNT);
+    byte[] content =
+        Arrays.copyOf(file, file.length + Math.ceilDiv(bodyLength, blockBytes) * Integer.BYTES);
+    ByteBuffer tail = ByteBuffer.wrap(content).slice(bodyLength, content.length - bodyLength);
+    for (int offset = 0; offset < bodyLength; offset += blockBytes) {
+      tail.putInt(
+          Checksums.compute(
+              ByteBuffer.wrap(file, offset, Math.min(blockBytes, bodyLength - offset))));
+    }
+    tail.put(file, bodyLength, footerLength).flip();
+    return new Sealed(
+        content,
+        new FileLocation(
+            objectKey,
+            0,
+            content.length,
+            Checksums.compute(content),
+            new FileLocation.Tail(tail.remaining(), Checksums.compute(tail))));
   }
 
   /**

@@ -55,6 +55,18 @@ public final class ByteSink extends OutputStream {
     size += length;
   }
 
+  /** Like {@link #write(byte[], int, int)}, but faster for short values. */
+  public void copyFrom(byte[] source, int offset, int length) {
+    int wordBytes = 2 * Long.BYTES;
+    if (length > wordBytes || source.length - offset < wordBytes || bytes.length - size < wordBytes) {
+      write(source, offset, length);
+      return;
+    }
+    LONG.set(bytes, size, (long) LONG.get(source, offset));
+    LONG.set(bytes, size + Long.BYTES, (long) LONG.get(source, offset + Long.BYTES));
+    size += length;
+  }
+
   /** Appends a range of the little-endian {@code source}, and returns true only if it is ASCII. */
   public boolean copyFrom(ByteBuffer source, int offset, int length) {
     if (length > MAX_WORDWISE_BYTES || source.limit() - offset < length + Long.BYTES) {

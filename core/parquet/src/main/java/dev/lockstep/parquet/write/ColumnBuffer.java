@@ -36,7 +36,9 @@ public final class ColumnBuffer {
   private final ByteSink bytes;
 
   /** Each value's bits, sign-extended; for a binary type, its end offset in {@link #bytes}. */
-  private final long[] numbers;
+  private long[] numbers;
+
+  private @Nullable ValueIndexes valueIndexes;
 
   private int valueCount;
   private int nullCount;
@@ -45,13 +47,13 @@ public final class ColumnBuffer {
    * The buffer is full at {@code maxRowCount} rows, or once binary values take {@code maxBytes}.
    */
   public ColumnBuffer(Column column, int maxRowCount, int maxBytes) {
-    this(column, new long[maxRowCount], new ByteSink(0), maxBytes);
+    this(column, maxRowCount, new long[maxRowCount], new ByteSink(0), maxBytes);
   }
 
-  private ColumnBuffer(Column column, long[] numbers, ByteSink bytes, int maxBytes) {
+  private ColumnBuffer(Column column, int maxRowCount, long[] numbers, ByteSink bytes, int maxBytes) {
     this.column = column;
     this.isBinary = ParquetTypes.isBinary(column);
-    this.maxRowCount = numbers.length;
+    this.maxRowCount = maxRowCount;
     this.maxBytes = maxBytes;
     this.numbers = numbers;
     this.bytes = bytes;
@@ -66,10 +68,35 @@ public final class ColumnBuffer {
    */
   ColumnBuffer reuseMemory(Column nextColumn) {
     bytes.clear();
-    return new ColumnBuffer(nextColumn, numbers, bytes, maxBytes);
+    return new ColumnBuffer(nextColumn, maxRowCount, numbers, bytes, maxBytes);
+  }
+
+  /** Returns a buffer without limits, in which {@link #reserveValues} must make room for values. */
+  public static ColumnBuffer createGrowing(Column column) {
+    return new ColumnBuffer(
+        column, Integer.MAX_VALUE, new long[0], new ByteSink(0), Integer.MAX_VALUE);
+  }
+
+  /**
+   * Makes room for {@code count} more values, and for as many as {@code expectedRowCount} rows have
+   * if the share of NULLs stays.
+   */
+  public void reserveValues(int count, int addedRowCount, int expectedRowCount) {
+    int minCapacity = Math.addExact(valueCount, count);
+    if (minCapacity > numbers.length) {
+      long rowCount = getRowCount() + (long) addedRowCount;
+      long expectedCount = (long) minCapacity * expectedRowCount / rowCount;
+      long maxCount = minCapacity + Math.max(0, expectedRowCount - rowCount);
+      long capacity = Math.max(expectedCount, minCapacity) * 5 / 4;
+      numbers =
+          Arrays.copyOf(
+              numbers,
+              Math.toIntExact(rowCount > expectedRowCount ? capacity : Math.min(capacity, maxCount)));
+    }
   }
 
   public Column getColumn() {
+
     return column;
   }
 
@@ -119,14 +146,6 @@ public final class ColumnBuffer {
     numbers[valueCount++] = value;
   }
 
-  /** Like {@link #addLong}, for the values of {@code source} at {@code indexes}. */
-  public void addLongs(long[] source, int[] indexes) {
-    for (int i = 0; i < indexes.length; i++) {
-      numbers[valueCount + i] = source[indexes[i]];
-    }
-    valueCount += indexes.length;
-  }
-
   /** Like {@link #addLong}, for {@code count} values of {@code source} from {@code offset} on. */
   public void addLongs(long[] source, int offset, int count) {
     System.arraycopy(source, offset, numbers, valueCount, count);
@@ -145,6 +164,14 @@ public final class ColumnBuffer {
     addLong(Double.doubleToLongBits(value));
   }
 
+  /** Like {@link #addDouble}, for {@code count} values of {@code source} from {@code offset} on. */
+  public void addDoubles(double[] source, int offset, int count) {
+    for (int i = 0; i < count; i++) {
+      numbers[valueCount + i] = Double.doubleToLongBits(source[offset + i]);
+    }
+    valueCount += count;
+  }
+
   public void addBytes(byte[] source, int offset, int length) {
     bytes.write(source, offset, length);
     addLong(bytes.getSize());
@@ -160,6 +187,10 @@ public final class ColumnBuffer {
 
   private void addBytes(byte[] value) {
     addBytes(value, 0, value.length);
+  }
+
+  public void repeatLastValue() {
+    addValueOf(this, valueCount - 1);
   }
 
   public void addString(String value) {
@@ -242,7 +273,8 @@ public final class ColumnBuffer {
   /** Adds the value at {@code index} of {@code source}, which has the same type. */
   void addValueOf(ColumnBuffer source, int index) {
     if (isBinary) {
-      addBytes(source.getBytes(), source.getOffset(index), source.getLength(index));
+      bytes.copyFrom(source.getBytes(), source.getOffset(index), source.getLength(index));
+      addLong(bytes.getSize());
     } else {
       addLong(source.numbers[index]);
     }
@@ -250,6 +282,7 @@ public final class ColumnBuffer {
 
   /** Keeps the first {@code rowCount} rows, and returns a buffer that holds the others. */
   ColumnBuffer splitOff(int rowCount) {
+    valueIndexes = null;
     ColumnBuffer rest = new ColumnBuffer(column, maxRowCount, maxBytes);
     int keptNullCount = nullRows.get(0, rowCount).cardinality();
     int index = rowCount - keptNullCount;
@@ -266,21 +299,60 @@ public final class ColumnBuffer {
     return rest;
   }
 
-  /** Returns a buffer with the rows at {@code rowIndexes}. */
-  public ColumnBuffer selectRows(int[] rowIndexes) {
-    int[] valueIndexes = new int[getRowCount()];
-    for (int row = 1; row < valueIndexes.length; row++) {
-      valueIndexes[row] = valueIndexes[row - 1] + (nullRows.get(row - 1) ? 0 : 1);
+  /** Adds the rows of {@code source} whose indexes are in {@code rows}, from start to end. */
+  void addRows(ColumnBuffer source, int[] rows, int start, int end) {
+    if (source.nullCount > 0) {
+      addRowsWithNulls(source, rows, start, end);
+    } else if (isBinary) {
+      for (int i = start; i < end; i++) {
+        addValueOf(source, rows[i]);
+      }
+    } else {
+      long[] sourceNumbers = source.numbers;
+      for (int i = start, offset = valueCount - start; i < end; i++) {
+        numbers[offset + i] = sourceNumbers[rows[i]];
+      }
+      valueCount += end - start;
     }
-    ColumnBuffer selected = new ColumnBuffer(column, rowIndexes.length);
-    for (int row : rowIndexes) {
-      if (nullRows.get(row)) {
-        selected.addNulls(1);
-      } else {
-        selected.addValueOf(this, valueIndexes[row]);
+  }
+
+  private void addRowsWithNulls(ColumnBuffer source, int[] rows, int start, int end) {
+    ValueIndexes indexes = source.getValueIndexes();
+    int firstRow = getRowCount();
+    // Clearing single bits of a set that ends with a set bit takes no search for its length.
+    nullRows.set(firstRow, firstRow + end - start + 1);
+    for (int blockStart = start; blockStart < end; blockStart += Long.SIZE) {
+      long bits = indexes.testRows(rows, blockStart, Math.min(end, blockStart + Long.SIZE));
+      for (; bits != 0; bits &= bits - 1) {
+        int i = blockStart + Long.numberOfTrailingZeros(bits);
+        nullRows.clear(firstRow + i - start);
+        addValueOf(source, indexes.findIndex(rows[i]));
       }
     }
-    return selected;
+    nullRows.clear(firstRow + end - start);
+    nullCount = firstRow + end - start - valueCount;
+  }
+
+  /** Returns the index of the value of {@code row}, which is not NULL. */
+  int findValueIndex(int row) {
+    return nullCount == 0 ? row : getValueIndexes().findIndex(row);
+  }
+
+  private ValueIndexes getValueIndexes() {
+    if (valueIndexes == null || valueIndexes.getRowCount() != getRowCount()) {
+      valueIndexes = new ValueIndexes(nullRows, getRowCount());
+    }
+    return valueIndexes;
+  }
+
+  /** Returns the length of the binary value of {@code row}, or zero for a NULL. */
+  int getRowLength(int row) {
+    return nullCount > 0 && nullRows.get(row) ? 0 : getLength(findValueIndex(row));
+  }
+
+  /** Returns up to 8 bytes of {@link #getBytes} as a little-endian number. */
+  long readWord(int offset, int length) {
+    return bytes.readWord(offset, length);
   }
 
   /** Returns the non-null value at {@code index} in the form of bounds and keys. */
@@ -337,6 +409,10 @@ public final class ColumnBuffer {
     return (int) numbers[index] - getOffset(index);
   }
 
+  int getByteCount() {
+    return bytes.getSize();
+  }
+
   public int getMaxLength() {
     return isBinary ? IntStream.range(0, valueCount).map(this::getLength).max().orElse(0) : 0;
   }
@@ -363,6 +439,19 @@ public final class ColumnBuffer {
               Integer.SIZE);
     }
     return (hash ^ bytes.readWord(lastOffset, Long.BYTES)) | Long.MIN_VALUE;
+  }
+
+  /** Returns whether two binary values of at least 8 bytes are equal. */
+  boolean hasEqualBytes(int leftIndex, int rightIndex) {
+    int length = getLength(leftIndex);
+    if (length > 2 * Long.BYTES || length != getLength(rightIndex)) {
+      return compareBytes(leftIndex, rightIndex) == 0;
+    }
+    int left = getOffset(leftIndex);
+    int right = getOffset(rightIndex);
+    int last = length - Long.BYTES;
+    return readWord(left, Long.BYTES) == readWord(right, Long.BYTES)
+        && readWord(left + last, Long.BYTES) == readWord(right + last, Long.BYTES);
   }
 
   /** Compares two binary values as unsigned bytes. */

@@ -85,22 +85,23 @@ public final class ColumnChunkEncoder {
   }
 
   EncodedChunk writeChunk(PageWriter writer) {
-    if (profile == EncodingProfile.FAST
-        && !(values.isBinary() && entries.getDecodedBytes() >= MIN_FAST_COMPRESSED_BYTES)) {
+    Encoding encoding = chooseEncoding();
+    if (encoding == Encoding.DELTA_BINARY_PACKED
+        || (profile == EncodingProfile.FAST
+            && !(values.isBinary() && entries.getDecodedBytes() >= MIN_FAST_COMPRESSED_BYTES))) {
       writer.skipCompression();
     }
     if (entryIndexes != null) {
       PlainEncoder.writeValues(entries, 0, entries.getValueCount(), writer.getPage());
       writer.writeDictionaryPage(entries.getValueCount());
     }
-    Encoding encoding = chooseEncoding();
     writeDataPages(encoding, writer);
     return new EncodedChunk(
         column,
         values.getRowCount(),
         encoding,
         writer.finishChunk(),
-        profile == EncodingProfile.PORTABLE ? statistics.toParquet() : null,
+        profile == EncodingProfile.FAST ? null : statistics.toParquet(),
         statistics.computeBounds(),
         values.getDecodedBytes());
   }
@@ -116,7 +117,7 @@ public final class ColumnChunkEncoder {
           case INT64 -> 55;
           default -> -1;
         };
-    return profile == EncodingProfile.FAST
+    return profile != EncodingProfile.PORTABLE
             && values.getValueCount() >= MIN_FAST_VALUE_COUNT
             && statistics.getSpanBits() <= maxSpanBits
         ? Encoding.DELTA_BINARY_PACKED

@@ -13,10 +13,17 @@ final class Dictionary {
 
   static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
+  /** After this many entries, too few repetitions show that the entries will not fit. */
+  private static final int SAMPLE_SIZE = 1_024;
+
+  /** Integers within a range of this many times the entry limit index the slots directly. */
+  private static final int MAX_DIRECT_SLOTS_PER_ENTRY = 8;
+
   private final ColumnBuffer values;
+  private final boolean keepsIndexes;
 
   /** Starts short, because a column of mostly distinct values ends the attempt early. */
-  private int[] entryIndexes;
+  private int[] entryIndexes = {};
 
   /** For each entry, the index of its first occurrence in {@link #values}. */
   private final int[] firstIndexes;
@@ -24,43 +31,89 @@ final class Dictionary {
   /** For each entry, the result of {@link ColumnBuffer#computeKey}. */
   private final long[] keys;
 
-  /** An open-addressing table of entry indexes plus one. Zero marks a free slot. */
-  private final int[] slots;
+  /** A table of entry indexes plus one. Zero marks a free slot. */
+  private int[] slots = {};
 
+  private int shift;
   private int size;
 
   private Dictionary(ColumnBuffer values, int maxSize, boolean keepsIndexes) {
     this.values = values;
-    this.entryIndexes =
-        new int[keepsIndexes ? Math.min(values.getValueCount(), maxSize + maxSize / 4) : 0];
+    this.keepsIndexes = keepsIndexes;
     this.firstIndexes = new int[maxSize];
     this.keys = new long[maxSize];
-    this.slots = new int[IntMath.ceilingPowerOfTwo(SLOTS_PER_ENTRY * maxSize)];
   }
 
-  /** Returns empty if {@code values} has more than {@code maxSize} distinct values. */
+  /** Returns empty if {@code values} has, or seems to have, more than {@code maxSize} values. */
   static Optional<Dictionary> build(ColumnBuffer values, int maxSize, boolean keepsIndexes) {
     Dictionary dictionary = new Dictionary(values, maxSize, keepsIndexes);
     return dictionary.tryAddValues() ? Optional.of(dictionary) : Optional.empty();
   }
 
   private boolean tryAddValues() {
-    int shift = Long.numberOfLeadingZeros(slots.length - 1L);
     int valueCount = values.getValueCount();
-    int entryIndex = -1;
-    for (int index = 0; index < valueCount; index++) {
-      long key = values.computeKey(index);
-      // Sorted columns repeat each value.
-      if (entryIndex < 0 || !isEntry(entryIndex, key, index)) {
-        entryIndex = findOrAddEntry(key, index, shift);
+    if (keepsIndexes && !values.isBinary()) {
+      long[] numbers = values.getNumbers();
+      long maxSpan = (long) MAX_DIRECT_SLOTS_PER_ENTRY * keys.length;
+      long min = numbers[0];
+      long max = min;
+      for (int i = 0; i < valueCount && Long.compareUnsigned(max - min, maxSpan) < 0; ) {
+        for (int end = Math.min(valueCount, i + SAMPLE_SIZE); i < end; i++) {
+          min = Math.min(min, numbers[i]);
+          max = Math.max(max, numbers[i]);
+        }
+      }
+      if (Long.compareUnsigned(max - min, maxSpan) < 0) {
+        return tryAddCloseNumbers(min, (int) (max - min));
+      }
+    }
+    slots = new int[IntMath.ceilingPowerOfTwo(SLOTS_PER_ENTRY * keys.length)];
+    shift = Long.numberOfLeadingZeros(slots.length - 1L);
+    for (int start = 0, end; start < valueCount; start = end) {
+      end = start == 0 ? Math.min(valueCount, 2 * SAMPLE_SIZE) : valueCount;
+      entryIndexes = keepsIndexes ? Arrays.copyOf(entryIndexes, end) : entryIndexes;
+      if (!tryAddRange(start, end)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean tryAddCloseNumbers(long min, int span) {
+    long[] numbers = values.getNumbers();
+    int[] table = new int[span + 1];
+    int[] indexes = new int[values.getValueCount()];
+    for (int index = 0; index < indexes.length; index++) {
+      int slot = (int) (numbers[index] - min);
+      if (table[slot] == 0) {
+        if (size == keys.length) {
+          return false;
+        }
+        firstIndexes[size] = index;
+        table[slot] = ++size;
+      }
+      indexes[index] = table[slot] - 1;
+    }
+    entryIndexes = indexes;
+    return true;
+  }
+
+  private boolean tryAddRange(int start, int end) {
+    boolean isBinary = values.isBinary();
+    long[] numbers = values.getNumbers();
+    for (int index = start; index < end; index++) {
+      long key = isBinary ? values.computeKey(index) : numbers[index];
+      int slot = findFirstSlot(key);
+      int entryIndex = slots[slot] - 1;
+      if (entryIndex < 0
+          || keys[entryIndex] != key
+          || (isBinary && !isEntry(entryIndex, key, index))) {
+        entryIndex = findOrAddEntry(key, index, slot);
         if (entryIndex < 0) {
           return false;
         }
       }
-      if (entryIndexes.length > 0) {
-        if (index == entryIndexes.length) {
-          entryIndexes = Arrays.copyOf(entryIndexes, valueCount);
-        }
+      if (keepsIndexes) {
         entryIndexes[index] = entryIndex;
       }
     }
@@ -68,16 +121,15 @@ final class Dictionary {
   }
 
   /** Returns the entry of the value at {@code index}, or -1 if the dictionary cannot hold it. */
-  private int findOrAddEntry(long key, int index, int shift) {
-    long product = key * HASH_MULTIPLIER;
-    int slot = (int) (((product ^ (product >>> Integer.SIZE)) * HASH_MULTIPLIER) >>> shift);
+  private int findOrAddEntry(long key, int index, int firstSlot) {
+    int slot = firstSlot;
     for (int probeCount = 0; slots[slot] != 0 && !isEntry(slots[slot] - 1, key, index); ) {
       if (++probeCount == MAX_PROBE_COUNT) {
         return -1;
       }
       slot = (slot + 1) & (slots.length - 1);
     }
-    if (slots[slot] == 0 && size < keys.length) {
+    if (slots[slot] == 0 && !isFull(index)) {
       keys[size] = key;
       firstIndexes[size] = index;
       slots[slot] = ++size;
@@ -85,11 +137,35 @@ final class Dictionary {
     return slots[slot] - 1;
   }
 
+  private int findFirstSlot(long key) {
+    long product = key * HASH_MULTIPLIER;
+    return (int) (((product ^ (product >>> Integer.SIZE)) * HASH_MULTIPLIER) >>> shift);
+  }
+
+  /** Returns whether the value at {@code index} gets no new entry. */
+  private boolean isFull(int index) {
+    return size == keys.length
+        || (size == SAMPLE_SIZE && index < size + size / 4 && !hasLaterRepetitions(index));
+  }
+
+  /**
+   * Looks up scattered values after {@code start}. If all values fitted, at least {@code size /
+   * keys.length} of them would be expected to have an entry already.
+   */
+  private boolean hasLaterRepetitions(int start) {
+    int hitCount = 0;
+    for (int probe = 0; probe < SAMPLE_SIZE; probe++) {
+      int index = start + (int) ((probe * HASH_MULTIPLIER >>> 1) % (values.getValueCount() - start));
+      long key = values.computeKey(index);
+      int entryIndex = slots[findFirstSlot(key)] - 1;
+      hitCount += entryIndex >= 0 && keys[entryIndex] == key ? 1 : 0;
+    }
+    return 2L * hitCount * keys.length >= (long) SAMPLE_SIZE * size;
+  }
+
   private boolean isEntry(int entryIndex, long key, int index) {
     return keys[entryIndex] == key
-        && (!values.isBinary()
-            || key >= 0
-            || values.compareBytes(firstIndexes[entryIndex], index) == 0);
+        && (!values.isBinary() || key >= 0 || values.hasEqualBytes(firstIndexes[entryIndex], index));
   }
 
   ColumnBuffer copyEntries() {

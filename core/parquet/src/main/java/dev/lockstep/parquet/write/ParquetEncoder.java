@@ -1,5 +1,6 @@
 package dev.lockstep.parquet.write;
 
+import dev.lockstep.format.table.DataFile;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -123,15 +124,35 @@ public final class ParquetEncoder {
     addRowGroup(chunks, offset);
   }
 
+  /**
+   * Writes the rows of {@code buffers} whose indexes are {@code rows}. A row group ends at {@code
+   * maxGroupRowCount} rows, or at {@link RowGroupLimits#TARGET_BYTES}.
+   */
+  public void writeRows(List<ColumnBuffer> buffers, int[] rows, int maxGroupRowCount) {
+    reserveRows(rows.length);
+    RowSizes sizes = new RowSizes(buffers);
+    for (int end = 0; end < rows.length; ) {
+      int start = end;
+      int maxEnd = start + Math.min(rows.length - start, maxGroupRowCount);
+      int groupEnd = sizes.findEnd(rows, start, maxEnd, RowGroupLimits.TARGET_BYTES);
+      writeRowGroup(
+          groupEnd - start,
+          (target, index) -> target.addRows(buffers.get(index), rows, start, groupEnd));
+      end = groupEnd;
+    }
+  }
+
   /** Allocates the output for about {@code addedRowCount} more rows at once. */
-  public void reserveRows(int addedRowCount) {
+  private void reserveRows(int addedRowCount) {
     long expectedBytes =
         columns.size() * (TYPICAL_CHUNK_METADATA_BYTES + TYPICAL_VALUE_BYTES * addedRowCount);
     output.reserve((int) Math.min(expectedBytes, MAX_RESERVED_BYTES));
   }
 
   private PageWriter startRowGroup(int groupRowCount) {
-    reserveRows(groupRowCount);
+    if (rowCount == 0) {
+      reserveRows(groupRowCount);
+    }
     return new PageWriter(output);
   }
 

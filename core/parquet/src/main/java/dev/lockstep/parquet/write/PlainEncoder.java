@@ -21,7 +21,7 @@ final class PlainEncoder {
       case BYTE_ARRAY -> {
         for (int i = start; i < end; i++) {
           output.writeInt(values.getLength(i));
-          output.write(values.getBytes(), values.getOffset(i), values.getLength(i));
+          output.copyFrom(values.getBytes(), values.getOffset(i), values.getLength(i));
         }
       }
       case FIXED_LEN_BYTE_ARRAY, INT96 -> {

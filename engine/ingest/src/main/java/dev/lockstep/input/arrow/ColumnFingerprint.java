@@ -161,7 +161,7 @@ final class ColumnFingerprint {
   }
 
   private long hashWord(long word, int rowInBatch) {
-    return mixBits(mixBits(word) + (rowCount + rowInBatch) * ROW_MULTIPLIER);
+    return mixBits(word + (rowCount + rowInBatch) * ROW_MULTIPLIER);
   }
 
   private static long toWord(Object value) {
@@ -187,7 +187,7 @@ final class ColumnFingerprint {
 
   private static long hashBytes(ByteBuffer bytes, int offset, int length) {
     checkState(length >= 0, "a value has the length %s", length);
-    long hash = length * ROW_MULTIPLIER;
+    long hash = length * BYTES_SEED;
     int end = offset + length;
     int index = offset;
     for (; end - index >= Long.BYTES; index += Long.BYTES) {

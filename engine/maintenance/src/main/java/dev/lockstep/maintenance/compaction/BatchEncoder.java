@@ -1,5 +1,8 @@
 package dev.lockstep.maintenance.compaction;
 
+import dev.lockstep.parquet.write.RowSizes;
+import dev.lockstep.parquet.metadata.ParquetTypes;
+import dev.lockstep.parquet.write.RowOrder;
 import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.schema.Column;
@@ -17,52 +20,100 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Sorts the batches of a scan in memory and encodes them as Parquet, with no object per row. */
+/**
+ * Sorts the batches of a scan in memory and encodes them as Parquet. It holds no object per row,
+ * and one bit for a NULL.
+ */
 final class BatchEncoder {
+  /** The strings of a column share one array. */
+  static final long MAX_DECODED_BYTES = 1 << 30;
 
-  private static final int SORT_BYTES_PER_ROW = 24;
-  private static final int BYTES_PER_OBJECT = 48;
-  private static final int MAX_LONG_PRECISION = 18;
+  /** That array doubles when it is full. */
+  private static final int BINARY_COPY_COUNT = 3;
 
   private final List<Column> columns;
-  private final List<Vector> vectors;
+  private final List<ColumnBuffer> buffers;
+  private final int expectedRowCount;
   private int rowCount;
-  private long maxObjectBytes;
 
   BatchEncoder(List<Column> columns, int expectedRowCount) {
     this.columns = columns;
-    this.vectors = columns.stream().map(column -> createVector(column, expectedRowCount)).toList();
-  }
-
-  private static Vector createVector(Column column, int capacity) {
-    Vector vector = new Vector(Layout.of(column.type().kind()));
-    vector.ensureCapacity(capacity);
-    return vector;
+    this.buffers = columns.stream().map(ColumnBuffer::createGrowing).toList();
+    this.expectedRowCount = expectedRowCount;
   }
 
   /** Returns about the peak heap of a merge, with its sort and its encoded output. */
   static long estimateHeapBytes(
       List<Column> columns, long rowCount, long decodedBytes, long storedBytes) {
-    long objectCount = columns.stream().filter(BatchEncoder::hasObjects).count();
-    return decodedBytes
+    long slotBytes = rowCount * columns.size() * DataFile.BYTES_PER_VALUE;
+    long fixedBinaryCount =
+        columns.stream().filter(ParquetTypes::isBinary).count()
+            - FileWeights.listStringColumns(columns).size();
+    long binaryBytes =
+        Math.max(0, decodedBytes - slotBytes) + rowCount * fixedBinaryCount * 2 * Long.BYTES;
+    return slotBytes
+        + BINARY_COPY_COUNT * binaryBytes
         + 3 * storedBytes
-        + rowCount * (SORT_BYTES_PER_ROW + BYTES_PER_OBJECT * objectCount);
-  }
-
-  static boolean hasObjects(Column column) {
-    return Layout.of(column.type().kind()) == Layout.OBJECTS
-        || column.type().precision() > MAX_LONG_PRECISION;
+        + rowCount * RowOrder.BYTES_PER_ROW;
   }
 
   void addBatch(Batch batch) {
-    for (int index = 0; index < vectors.size(); index++) {
-      Vector source = batch.getVector(index);
-      if (source.getLayout() == Layout.OBJECTS) {
-        maxObjectBytes += estimateObjectBytes(source, batch.rowCount());
-      }
-      vectors.get(index).appendRange(source, 0, batch.rowCount());
+    for (int index = 0; index < buffers.size(); index++) {
+      addVector(batch.getVector(index), batch.rowCount(), buffers.get(index));
     }
     rowCount += batch.rowCount();
+  }
+
+  private void addVector(Vector source, int count, ColumnBuffer target) {
+    if (!source.mayHaveNulls()) {
+      target.reserveValues(count, count, expectedRowCount);
+      addValues(source, 0, count, target);
+      return;
+    }
+    boolean[] nulls = source.getNulls();
+    int valueCount = 0;
+    for (int row = 0; row < count; row++) {
+      valueCount += nulls[row] ? 0 : 1;
+    }
+    target.reserveValues(valueCount, count, expectedRowCount);
+    for (int end = 0; valueCount > 0; ) {
+      int start = end;
+      while (nulls[start]) {
+        start++;
+      }
+      end = start + 1;
+      while (end < count && !nulls[end]) {
+        end++;
+      }
+      target.padWithNulls(rowCount + start);
+      addValues(source, start, end, target);
+      valueCount -= end - start;
+    }
+    target.padWithNulls(rowCount + count);
+  }
+
+  /** Adds the rows from {@code start} to before {@code end}, of which none is NULL. */
+  private static void addValues(Vector source, int start, int end, ColumnBuffer target) {
+    ColumnType type = target.getColumn().type();
+    if (source.getLayout() == Layout.LONGS && !target.isBinary()) {
+      target.addLongs(source.getLongs(), start, end - start);
+    } else if (type.kind() == TypeKind.DOUBLE) {
+      target.addDoubles(source.getDoubles(), start, end - start);
+    } else if (type.kind() == TypeKind.VARCHAR) {
+      Object[] strings = source.getObjects();
+      for (int row = start; row < end; row++) {
+        // A dictionary gives equal values the same object.
+        if (row > start && strings[row] == strings[row - 1]) {
+          target.repeatLastValue();
+        } else {
+          target.addString((String) strings[row]);
+        }
+      }
+    } else {
+      for (int row = start; row < end; row++) {
+        target.addObject(CanonicalValues.readValue(source, row, type));
+      }
+    }
   }
 
   int getRowCount() {
@@ -70,119 +121,33 @@ final class BatchEncoder {
   }
 
   /**
-   * Divides the rows into {@code rangeCount} ranges of {@code rangeColumns}, and returns the
+   * Divides the rows into up to {@code rangeCount} equally large ranges of {@code rangeColumns}, and returns the
    * indexes of each range in the order of {@code sortColumns}.
    */
   List<int[]> sortRows(List<Column> rangeColumns, int rangeCount, List<Column> sortColumns) {
-    RowSorter sorter = new RowSorter(rowCount);
-    int rangeRowCount = Math.ceilDiv(rowCount, Math.max(1, rangeCount));
-    if (rangeCount <= 1 || rangeColumns.equals(sortColumns)) {
-      sortByColumns(sorter, sortColumns);
-    } else {
-      sortByColumns(sorter, rangeColumns);
-      Vector ranges = sorter.divideRows(rangeRowCount);
-      sortByColumns(sorter, sortColumns);
-      sorter.sortByColumn(ranges, ColumnType.of(TypeKind.BIGINT));
-    }
-    if (rowCount > 0 && rangeRowCount == rowCount) {
-      return List.of(sorter.getRowIndexes());
+    RowOrder order = new RowOrder(rowCount);
+    RowSizes sizes = new RowSizes(buffers);
+    long rangeBytes = Math.ceilDiv(sizes.getTotalBytes(rowCount), Math.max(1, rangeCount));
+    if (rangeCount > 1) {
+      order.sortRows(selectBuffers(rangeColumns));
     }
     List<int[]> ranges = new ArrayList<>();
-    for (int start = 0; start < rowCount; start += rangeRowCount) {
+    for (int start = 0, end; start < rowCount; start = end) {
+      end = rangeCount > 1 ? sizes.findEnd(order.getRows(), start, rowCount, rangeBytes) : rowCount;
+      order.sortRange(selectBuffers(sortColumns), start, end);
       ranges.add(
-          Arrays.copyOfRange(
-              sorter.getRowIndexes(), start, Math.min(rowCount, start + rangeRowCount)));
+          end - start == rowCount
+              ? order.getRows()
+              : Arrays.copyOfRange(order.getRows(), start, end));
     }
     return ranges;
   }
 
-  private void sortByColumns(RowSorter sorter, List<Column> keys) {
-    keys.reversed()
-        .forEach(key -> sorter.sortByColumn(vectors.get(columns.indexOf(key)), key.type()));
+  private List<ColumnBuffer> selectBuffers(List<Column> keys) {
+    return keys.stream().map(columns::indexOf).map(buffers::get).toList();
   }
 
   void writeRows(int[] range, int maxRowGroupRowCount, ParquetEncoder encoder) {
-    encoder.reserveRows(range.length);
-    Vector[] objectVectors =
-        vectors.stream()
-            .filter(vector -> vector.getLayout() == Layout.OBJECTS)
-            .toArray(Vector[]::new);
-    for (int end = 0; end < range.length; ) {
-      int start = end;
-      end =
-          findRowGroupEnd(
-              objectVectors,
-              range,
-              start,
-              Math.min(range.length - start, maxRowGroupRowCount) + start);
-      int[] rowIndexes =
-          end - start == range.length ? range : Arrays.copyOfRange(range, start, end);
-      encoder.writeRowGroup(
-          rowIndexes.length, (target, index) -> copyValues(vectors.get(index), rowIndexes, target));
-    }
-  }
-
-  private int findRowGroupEnd(Vector[] objectVectors, int[] range, int start, int maxEnd) {
-    long fixedRowBytes = (long) vectors.size() * DataFile.BYTES_PER_VALUE;
-    if (maxObjectBytes + fixedRowBytes * (maxEnd - start) < RowGroupLimits.TARGET_BYTES) {
-      return maxEnd;
-    }
-    int end = start;
-    for (long byteCount = 0; end < maxEnd && byteCount < RowGroupLimits.TARGET_BYTES; end++) {
-      byteCount += fixedRowBytes;
-      for (Vector vector : objectVectors) {
-        byteCount += measureValue(vector, range[end]);
-      }
-    }
-    return end;
-  }
-
-  /**
-   * Returns at least the size of the first {@code count} values, from the dictionary if that is
-   * shorter.
-   */
-  private static long estimateObjectBytes(Vector vector, int count) {
-    Vector dictionary = vector.getDictionary();
-    long byteCount = 0;
-    if (dictionary != null && dictionary.getSize() < count) {
-      for (int index = 0; index < dictionary.getSize(); index++) {
-        byteCount = Math.max(byteCount, (long) count * measureValue(dictionary, index));
-      }
-    } else {
-      for (int row = 0; row < count; row++) {
-        byteCount += measureValue(vector, row);
-      }
-    }
-    return byteCount;
-  }
-
-  private static int measureValue(Vector vector, int row) {
-    return switch (vector.isNull(row) ? null : vector.getObjects()[row]) {
-      case String text -> Utf8.encodedLength(text);
-      case ByteString bytes -> bytes.size();
-      case null, default -> 0;
-    };
-  }
-
-  private static void copyValues(Vector source, int[] rowIndexes, ColumnBuffer target) {
-    ColumnType type = target.getColumn().type();
-    boolean hasLongs = source.getLayout() == Layout.LONGS && !target.isBinary();
-    if (hasLongs && !source.mayHaveNulls()) {
-      target.addLongs(source.getLongs(), rowIndexes);
-      return;
-    }
-    for (int row : rowIndexes) {
-      if (source.isNull(row)) {
-        target.addNulls(1);
-      } else if (hasLongs) {
-        target.addLong(source.getLongs()[row]);
-      } else if (type.kind() == TypeKind.DOUBLE) {
-        target.addDouble(source.getDoubles()[row]);
-      } else if (type.kind() == TypeKind.VARCHAR) {
-        target.addString((String) source.getObjects()[row]);
-      } else {
-        target.addObject(CanonicalValues.readValue(source, row, type));
-      }
-    }
+    encoder.writeRows(buffers, range, maxRowGroupRowCount);
   }
 }

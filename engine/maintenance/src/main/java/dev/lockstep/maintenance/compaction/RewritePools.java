@@ -73,6 +73,13 @@ final class RewritePools {
   static ObjectStore wrapUploads(ObjectStore store) {
     return new ForwardingObjectStore(store) {
       @Override
+      public void putIfAbsent(String key, byte[] content) {
+        Futures.await(
+            CompletableFuture.runAsync(
+                () -> store.putIfAbsent(key, content), Thread::startVirtualThread));
+      }
+
+      @Override
       public void putFileIfAbsent(String key, Path file) {
         Futures.await(
             CompletableFuture.runAsync(

@@ -133,11 +133,8 @@ final class TableRewriter {
                 inputRowCount,
                 inputDecodedBytes,
                 Math.min(inputWeight, weights.getMaxOutputWeight()));
-    // DuckDB can spill, and sorts many distinct strings faster.
-    boolean sortsObjects =
-        Stream.concat(sortColumns.stream(), OutputRanges.listRangeColumns(schema).stream())
-            .anyMatch(BatchEncoder::hasObjects);
-    return !sortsObjects && memory.canHold(heapBytes)
+    // DuckDB can spill.
+    return inputDecodedBytes <= BatchEncoder.MAX_DECODED_BYTES && memory.canHold(heapBytes)
         ? memory.runWithReservation(heapBytes, this::writeInMemory)
         : memory.runWithReservation(
             weights.estimateScanBytes(merge.inputs(), inputDecodedBytes), this::writeWithDuckDb);
@@ -282,7 +279,7 @@ final class TableRewriter {
     Stager target =
         merge.output() == CompactionPlan.Output.PACKED ? stager : stager.withoutPacking();
     return target.stageFile(
-        schema, rows.length, encoder -> batches.writeRows(rows, ROW_GROUP_ROW_COUNT, encoder));
+        schema, rows.length, /* isFinal= */ merge.level() > 0 || inputWeight >= weights.getLargeWeight(), encoder -> batches.writeRows(rows, ROW_GROUP_ROW_COUNT, encoder));
   }
 
   /** DuckDB needs a row count. A row group that long values make too large is split afterwards. */

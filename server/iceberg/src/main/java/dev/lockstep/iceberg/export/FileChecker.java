@@ -1,5 +1,6 @@
 package dev.lockstep.iceberg.export;
 
+import org.apache.parquet.format.Encoding;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
@@ -73,6 +74,7 @@ final class FileChecker {
       ParquetFooter footer = StoredTail.read(store, file.location()).parseFooter();
       isMisread =
           hasForeignColumn(schema, file, footer)
+              || hasDeltaEncoding(footer)
               || WidenedColumns.isAffected(schema, file, footer)
               || hidesNegativeZero(schema, file, footer);
       results.put(check, isMisread);
@@ -105,6 +107,14 @@ final class FileChecker {
     return INTEGER_KINDS.stream()
         .map(kind -> new Column(column.id(), column.name(), ColumnType.of(kind), column.nullable()))
         .anyMatch(fileColumn::hasTypeOf);
+  }
+
+  /** Spark's Iceberg reader fails on it before Iceberg 1.10. */
+  private static boolean hasDeltaEncoding(ParquetFooter footer) {
+    return footer.getRowGroups().stream()
+        .flatMap(rowGroup -> rowGroup.getColumns().stream())
+        .anyMatch(
+            chunk -> chunk.getMeta_data().getEncodings().contains(Encoding.DELTA_BINARY_PACKED));
   }
 
   private boolean hidesNegativeZero(TableSchema schema, DataFile file, ParquetFooter footer) {
