@@ -131,7 +131,7 @@ class ArrowColumnsTest {
   @Test
   void hashesColumnsInAnyOrderAndLetterCase() throws Exception {
     assertThat(hashRows("SELECT 1 AS a, 'x' AS b", 1))
-        .isEqualTo(hashRows("SELECT 'x' AS B, NULL::DOUBLE AS c, 1 AS A", 1));
+        .isEqualTo(hashRows("SELECT 'x' AS B, NULL::DOUBLE AS c, NULL::INT[] AS d, 1 AS A", 1));
   }
 
   @Test
@@ -166,10 +166,10 @@ class ArrowColumnsTest {
     String row =
         """
         SELECT -1 AS a, 1.5::DOUBLE AS b, -2.5::FLOAT AS c, true AS d, DATE '2027-01-07' AS e,
-          make_timestamp(-1) AS f, 'a longer tëxt' AS g, 'x'::BLOB AS h, 1.50 AS i
+          make_timestamp(-1) AS f, 'a longer tëxt' AS g, 'x'::BLOB AS h, 1.50 AS i, [1] AS j
         """;
 
-    assertThat(hashRows(row, 1).asLong()).isEqualTo(1555022364728999889L);
+    assertThat(hashRows(row, 1).asLong()).isEqualTo(8015538449203864204L);
   }
 
   /** The Java client's content digest holds it. */

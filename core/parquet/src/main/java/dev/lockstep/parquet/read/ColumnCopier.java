@@ -1,5 +1,6 @@
 package dev.lockstep.parquet.read;
 
+import dev.lockstep.parquet.codec.DeltaDecoder;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -202,6 +203,17 @@ public final class ColumnCopier {
     }
     if (page.encoding() == Encoding.PLAIN && needsNoConversion()) {
       return openPlainValues(input);
+    }
+    Type type = fileColumn.getElement().getType();
+    if (page.encoding() == Encoding.DELTA_BINARY_PACKED
+        && (type == Type.INT32 || type == Type.INT64)
+        && needsNoConversion()) {
+      DeltaDecoder integers = new DeltaDecoder(input, page.valueCount());
+      return (target, count) -> {
+        for (int i = 0; i < count; i++) {
+          target.addLong(type == Type.INT32 ? (int) integers.readLong() : integers.readLong());
+        }
+      };
     }
     Supplier<Object> stored =
         ValueDecoders.create(page.encoding(), fileColumn.getElement(), input, page.valueCount());

@@ -201,7 +201,7 @@ public final class ArrowFileRows implements RowSource {
       BatchTotals totals =
           stream.visitBatches(
               batch -> {
-                if (hashesByRow || batch.hasNestedColumns()) {
+                if (hashesByRow) {
                   ArrowFingerprints.addRows(batch, batch.getRowCount(), rows);
                 } else {
                   addColumns(batch, columns);
@@ -214,8 +214,9 @@ public final class ArrowFileRows implements RowSource {
     } catch (IOException e) {
       throw InputFailures.describeFailure(e).withPosition(stream.describePosition());
     }
-    rows.finish();
-    if (!hashesByRow) {
+    if (hashesByRow) {
+      rows.finish();
+    } else {
       columns.finish(hasher);
     }
     index.ifPresent(

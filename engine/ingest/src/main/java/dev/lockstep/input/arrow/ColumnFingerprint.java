@@ -1,5 +1,8 @@
 package dev.lockstep.input.arrow;
 
+import com.google.common.hash.Hashing;
+import dev.lockstep.input.reader.RowFingerprint;
+import dev.lockstep.parquet.read.NestedValue;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.lockstep.input.arrow.VectorWords.BLOCK_ROW_COUNT;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -31,7 +34,7 @@ import org.apache.arrow.vector.TinyIntVector;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 
 /**
- * Hashes record batches without nested columns, column by column. Each column has the sum of the
+ * Hashes record batches column by column. Each column has the sum of the
  * hashes of its values and their row indexes. So the result depends on no batch boundary, column
  * order, dictionary, integer width, timestamp unit or column of NULLs.
  *
@@ -112,7 +115,7 @@ final class ColumnFingerprint {
           vector, start, end, (from, to) -> sums[column] += sumWords(seed, start, from, to));
     } else {
       for (int row = start; row < end; row++) {
-        Object value = batch.decodeValue(column, row);
+        Object value = batch.decodeNamedValue(column, row);
         sums[column] += value == null ? 0 : hashWord(toWord(value), row);
       }
     }
@@ -177,8 +180,17 @@ final class ColumnFingerprint {
       case byte[] bytes -> hashBytes(bytes) + BYTES_SEED;
       case ArrowUuid uuid -> toWord(uuid.bytes().toByteArray());
       case ExtensionNumber number -> toWord(number.storedValue());
+      case NestedValue nested -> hashNestedValue(nested);
       default -> hashBytes(value.toString().getBytes(UTF_8)) + OTHER_SEED;
     };
+  }
+
+  private static long hashNestedValue(NestedValue value) {
+    Hasher hasher = Hashing.murmur3_128().newHasher();
+    RowFingerprint encoder = new RowFingerprint(hasher);
+    encoder.writeValue(value);
+    encoder.flush();
+    return hasher.hash().asLong();
   }
 
   private static long hashBytes(byte[] bytes) {
