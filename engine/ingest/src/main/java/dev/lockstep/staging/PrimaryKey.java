@@ -1,21 +1,19 @@
 package dev.lockstep.staging;
 
-import dev.lockstep.parquet.write.RowOrder;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Ints;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.parquet.write.ColumnBuffer;
+import dev.lockstep.parquet.write.RowOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -71,23 +69,25 @@ final class PrimaryKey {
     return Value.of(requireNonNull(latestBy).type(), requireNonNull(row[latestByIndex]));
   }
 
-  /** Returns the rows that {@link #deduplicate} would keep, in the order of their keys. */
+  /** Returns the rows that {@link #deduplicate} would keep, in its order. */
   int[] selectLastRows(List<ColumnBuffer> buffers) {
     int rowCount = buffers.getFirst().getRowCount();
     RowOrder order = new RowOrder(rowCount);
     order.sortRows(IntStream.of(indexes).mapToObj(buffers::get).toList());
     ColumnBuffer values = latestBy == null ? null : buffers.get(latestByIndex);
     int[] rows = order.getRows();
-    int keptCount = 0;
-    for (int index = 0; index < rowCount; index++) {
-      if (!order.equalsPrevious(index)) {
-        rows[keptCount++] = rows[index];
-      } else if (values == null
-          || values.getValue(rows[keptCount - 1]).compareTo(values.getValue(rows[index])) <= 0) {
-        rows[keptCount - 1] = rows[index];
+    int[] keptByFirstRow = new int[rowCount];
+    Arrays.fill(keptByFirstRow, -1);
+    for (int index = 0, firstRow = 0; index < rowCount; index++) {
+      firstRow = order.equalsPrevious(index) ? firstRow : rows[index];
+      int kept = keptByFirstRow[firstRow];
+      if (kept < 0
+          || values == null
+          || values.getValue(kept).compareTo(values.getValue(rows[index])) <= 0) {
+        keptByFirstRow[firstRow] = rows[index];
       }
     }
-    return Arrays.copyOf(rows, keptCount);
+    return IntStream.of(keptByFirstRow).filter(row -> row >= 0).toArray();
   }
 
   Optional<KeyHashes> hashColumns(List<ColumnBuffer> buffers) {

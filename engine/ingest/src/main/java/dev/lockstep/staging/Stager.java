@@ -1,8 +1,5 @@
 package dev.lockstep.staging;
 
-import java.util.stream.IntStream;
-import dev.lockstep.format.schema.Column;
-import dev.lockstep.parquet.write.RowOrder;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableMap;
@@ -16,6 +13,7 @@ import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.data.ParquetTail;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.filter.KeyHashes;
+import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
@@ -26,6 +24,7 @@ import dev.lockstep.parquet.write.ColumnPipeline;
 import dev.lockstep.parquet.write.ColumnReader;
 import dev.lockstep.parquet.write.EncodingProfile;
 import dev.lockstep.parquet.write.ParquetEncoder;
+import dev.lockstep.parquet.write.RowOrder;
 import dev.lockstep.storage.ObjectStore;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -43,6 +42,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -213,8 +213,13 @@ public final class Stager {
     if (!isUnique || isSorted(schema, rowCount)) {
       RowOrder order =
           isUnique ? new RowOrder(rowCount) : new RowOrder(primaryKey.selectLastRows(buffers));
-      order.sortRows(
-          schema.getSortColumns().stream().map(schema.columns()::indexOf).map(buffers::get).toList());
+      if (isSorted(schema, order.getRows().length)) {
+        order.sortRows(
+            schema.getSortColumns().stream()
+                .map(schema.columns()::indexOf)
+                .map(buffers::get)
+                .toList());
+      }
       writer =
           encoder ->
               encoder.writeRows(buffers, order.getRows(), ParquetEncoder.MAX_ROW_GROUP_ROW_COUNT);
@@ -321,7 +326,8 @@ public final class Stager {
 
   private StagedFile stageRowGroup(TableSchema schema, List<@Nullable Object[]> rows) {
     Optional<KeyHashes> keyHashes = new PrimaryKey(schema).hashKeys(rows);
-    List<@Nullable Object[]> ordered = isSorted(schema, rows.size()) ? sortRows(schema, rows) : rows;
+    List<@Nullable Object[]> ordered =
+        isSorted(schema, rows.size()) ? sortRows(schema, rows) : rows;
     return new StagedFile(
         stageFile(schema, rows.size(), encoder -> encoder.writeRowGroup(ordered)), keyHashes);
   }

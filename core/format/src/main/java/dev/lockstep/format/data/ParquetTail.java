@@ -1,6 +1,5 @@
 package dev.lockstep.format.data;
 
-import java.util.Arrays;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
@@ -161,7 +161,8 @@ public final class ParquetTail {
   /** Like {@link #seal(LocalFile, String)}, for a {@code file} in memory. */
   public static Sealed seal(byte[] file, String objectKey) {
     if (file.length <= MAX_WHOLE_FILE_BYTES) {
-      return new Sealed(file, new FileLocation(objectKey, 0, file.length, Checksums.compute(file), null));
+      return new Sealed(
+          file, new FileLocation(objectKey, 0, file.length, Checksums.compute(file), null));
     }
     int footerLength =
         Integer.reverseBytes(ByteBuffer.wrap(file).getInt(file.length - FOOTER_SUFFIX_BYTES))

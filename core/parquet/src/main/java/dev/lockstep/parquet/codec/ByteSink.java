@@ -58,7 +58,9 @@ public final class ByteSink extends OutputStream {
   /** Like {@link #write(byte[], int, int)}, but faster for short values. */
   public void copyFrom(byte[] source, int offset, int length) {
     int wordBytes = 2 * Long.BYTES;
-    if (length > wordBytes || source.length - offset < wordBytes || bytes.length - size < wordBytes) {
+    if (length > wordBytes
+        || source.length - offset < wordBytes
+        || bytes.length - size < wordBytes) {
       write(source, offset, length);
       return;
     }

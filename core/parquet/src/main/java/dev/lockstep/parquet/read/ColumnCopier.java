@@ -1,6 +1,5 @@
 package dev.lockstep.parquet.read;
 
-import dev.lockstep.parquet.codec.DeltaDecoder;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.parquet.ByteSource;
 import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.parquet.codec.DeltaDecoder;
 import dev.lockstep.parquet.codec.HybridDecoder;
 import dev.lockstep.parquet.codec.PageBytes;
 import dev.lockstep.parquet.codec.Utf8;

@@ -50,7 +50,8 @@ public final class ColumnBuffer {
     this(column, maxRowCount, new long[maxRowCount], new ByteSink(0), maxBytes);
   }
 
-  private ColumnBuffer(Column column, int maxRowCount, long[] numbers, ByteSink bytes, int maxBytes) {
+  private ColumnBuffer(
+      Column column, int maxRowCount, long[] numbers, ByteSink bytes, int maxBytes) {
     this.column = column;
     this.isBinary = ParquetTypes.isBinary(column);
     this.maxRowCount = maxRowCount;
@@ -91,7 +92,8 @@ public final class ColumnBuffer {
       numbers =
           Arrays.copyOf(
               numbers,
-              Math.toIntExact(rowCount > expectedRowCount ? capacity : Math.min(capacity, maxCount)));
+              Math.toIntExact(
+                  rowCount > expectedRowCount ? capacity : Math.min(capacity, maxCount)));
     }
   }
 
@@ -187,10 +189,6 @@ public final class ColumnBuffer {
 
   private void addBytes(byte[] value) {
     addBytes(value, 0, value.length);
-  }
-
-  public void repeatLastValue() {
-    addValueOf(this, valueCount - 1);
   }
 
   public void addString(String value) {

@@ -155,7 +155,8 @@ final class Dictionary {
   private boolean hasLaterRepetitions(int start) {
     int hitCount = 0;
     for (int probe = 0; probe < SAMPLE_SIZE; probe++) {
-      int index = start + (int) ((probe * HASH_MULTIPLIER >>> 1) % (values.getValueCount() - start));
+      int index =
+          start + (int) (((probe * HASH_MULTIPLIER) >>> 1) % (values.getValueCount() - start));
       long key = values.computeKey(index);
       int entryIndex = slots[findFirstSlot(key)] - 1;
       hitCount += entryIndex >= 0 && keys[entryIndex] == key ? 1 : 0;
@@ -165,7 +166,9 @@ final class Dictionary {
 
   private boolean isEntry(int entryIndex, long key, int index) {
     return keys[entryIndex] == key
-        && (!values.isBinary() || key >= 0 || values.hasEqualBytes(firstIndexes[entryIndex], index));
+        && (!values.isBinary()
+            || key >= 0
+            || values.hasEqualBytes(firstIndexes[entryIndex], index));
   }
 
   ColumnBuffer copyEntries() {

@@ -155,6 +155,7 @@ final class KeySorter {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // The arrays tell the two sides apart.
   private void copyBack(Side sorted, int start, int length) {
     if (sorted.keys() != keys) {
       System.arraycopy(sorted.keys(), 0, keys, start, length);

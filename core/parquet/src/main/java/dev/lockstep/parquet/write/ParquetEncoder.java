@@ -1,6 +1,5 @@
 package dev.lockstep.parquet.write;
 
-import dev.lockstep.format.table.DataFile;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 

@@ -87,7 +87,8 @@ public final class RowOrder {
     tasks[taskEnd++] = start;
     tasks[taskEnd++] = end;
     tasks[taskEnd++] = columnIndex;
-    tasks[taskEnd++] = step == NULLS_STEP && columns.get(columnIndex).getNullCount() == 0 ? 0 : step;
+    tasks[taskEnd++] =
+        step == NULLS_STEP && columns.get(columnIndex).getNullCount() == 0 ? 0 : step;
   }
 
   private void runTask(int start, int end, int columnIndex, int step) {
@@ -106,7 +107,9 @@ public final class RowOrder {
       if (i == end || keys[i] != keys[tieStart]) {
         if (step == NULLS_STEP && keys[tieStart] == 0) {
           addTask(tieStart, i, columnIndex, 0);
-        } else if (step != NULLS_STEP && column.isBinary() && (byte) keys[tieStart] > PREFIX_BYTES) {
+        } else if (step != NULLS_STEP
+            && column.isBinary()
+            && (byte) keys[tieStart] > PREFIX_BYTES) {
           addTask(tieStart, i, columnIndex, step + PREFIX_BYTES);
         } else {
           addTask(tieStart, i, columnIndex + 1, NULLS_STEP);

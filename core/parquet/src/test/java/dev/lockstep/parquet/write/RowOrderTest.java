@@ -35,14 +35,23 @@ class RowOrderTest {
           Domain.of(ColumnType.of(TypeKind.FLOAT), Float.NaN, -2.5f, -0.0f, 0.0f, 1f),
           Domain.of(
               ColumnType.of(TypeKind.DOUBLE),
-              Double.NaN, Double.NEGATIVE_INFINITY, -2.5, -0.0, 0.0, 1e300, null),
+              Double.NaN,
+              Double.NEGATIVE_INFINITY,
+              -2.5,
+              -0.0,
+              0.0,
+              1e300,
+              null),
           Domain.of(VARCHAR, "", "\0", "a", "Z", "\uFFFD", "😀", null),
           new Domain(
               VARCHAR,
               random -> "a".repeat(random.nextInt(17)) + "\0b".substring(random.nextInt(3))),
           Domain.of(
               ColumnType.ofDecimal(38, 0),
-              BigDecimal.TEN.pow(30), BigDecimal.valueOf(-5), BigDecimal.TWO, null));
+              BigDecimal.TEN.pow(30),
+              BigDecimal.valueOf(-5),
+              BigDecimal.TWO,
+              null));
 
   @Test
   void sortsStablyInSqlOrderWithNullsLast() {
@@ -78,7 +87,8 @@ class RowOrderTest {
   void sortsStringsThatShareLongPrefixes() {
     int rowCount = 2_000;
     ColumnBuffer strings = new ColumnBuffer(new Column(1, "c", VARCHAR, false), rowCount);
-    IntStream.range(0, rowCount).forEach(row -> strings.addString("a".repeat(8 * (rowCount - row))));
+    IntStream.range(0, rowCount)
+        .forEach(row -> strings.addString("a".repeat(8 * (rowCount - row))));
     RowOrder order = new RowOrder(rowCount);
 
     order.sortRows(List.of(strings));

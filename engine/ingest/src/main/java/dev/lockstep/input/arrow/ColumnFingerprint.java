@@ -1,16 +1,16 @@
 package dev.lockstep.input.arrow;
 
-import com.google.common.hash.Hashing;
-import dev.lockstep.input.reader.RowFingerprint;
-import dev.lockstep.parquet.read.NestedValue;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.lockstep.input.arrow.VectorWords.BLOCK_ROW_COUNT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.input.reader.RowFingerprint;
 import dev.lockstep.input.value.ArrowUuid;
 import dev.lockstep.input.value.ExtensionNumber;
+import dev.lockstep.parquet.read.NestedValue;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Instant;
@@ -34,9 +34,9 @@ import org.apache.arrow.vector.TinyIntVector;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 
 /**
- * Hashes record batches column by column. Each column has the sum of the
- * hashes of its values and their row indexes. So the result depends on no batch boundary, column
- * order, dictionary, integer width, timestamp unit or column of NULLs.
+ * Hashes record batches column by column. Each column has the sum of the hashes of its values and
+ * their row indexes. So the result depends on no batch boundary, column order, dictionary, integer
+ * width, timestamp unit or column of NULLs.
  *
  * <p>Outcomes outlive upgrades: the result must not change. See journal/row-cost.md.
  */

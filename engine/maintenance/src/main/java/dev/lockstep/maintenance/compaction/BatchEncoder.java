@@ -1,17 +1,14 @@
 package dev.lockstep.maintenance.compaction;
 
-import dev.lockstep.parquet.write.RowSizes;
-import dev.lockstep.parquet.metadata.ParquetTypes;
-import dev.lockstep.parquet.write.RowOrder;
-import com.google.common.base.Utf8;
-import com.google.protobuf.ByteString;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.parquet.metadata.ParquetTypes;
 import dev.lockstep.parquet.write.ColumnBuffer;
 import dev.lockstep.parquet.write.ParquetEncoder;
-import dev.lockstep.parquet.write.RowGroupLimits;
+import dev.lockstep.parquet.write.RowOrder;
+import dev.lockstep.parquet.write.RowSizes;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.CanonicalValues;
 import dev.lockstep.scan.vector.Layout;
@@ -102,12 +99,7 @@ final class BatchEncoder {
     } else if (type.kind() == TypeKind.VARCHAR) {
       Object[] strings = source.getObjects();
       for (int row = start; row < end; row++) {
-        // A dictionary gives equal values the same object.
-        if (row > start && strings[row] == strings[row - 1]) {
-          target.repeatLastValue();
-        } else {
-          target.addString((String) strings[row]);
-        }
+        target.addString((String) strings[row]);
       }
     } else {
       for (int row = start; row < end; row++) {
@@ -121,8 +113,8 @@ final class BatchEncoder {
   }
 
   /**
-   * Divides the rows into up to {@code rangeCount} equally large ranges of {@code rangeColumns}, and returns the
-   * indexes of each range in the order of {@code sortColumns}.
+   * Divides the rows into up to {@code rangeCount} equally large ranges of {@code rangeColumns},
+   * and returns the indexes of each range in the order of {@code sortColumns}.
    */
   List<int[]> sortRows(List<Column> rangeColumns, int rangeCount, List<Column> sortColumns) {
     RowOrder order = new RowOrder(rowCount);

@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Stages the outputs of one merge of a {@link CompactionPlan}. */
 final class TableRewriter {
@@ -279,7 +278,10 @@ final class TableRewriter {
     Stager target =
         merge.output() == CompactionPlan.Output.PACKED ? stager : stager.withoutPacking();
     return target.stageFile(
-        schema, rows.length, /* isFinal= */ merge.level() > 0 || inputWeight >= weights.getLargeWeight(), encoder -> batches.writeRows(rows, ROW_GROUP_ROW_COUNT, encoder));
+        schema,
+        rows.length,
+        /* isFinal= */ merge.level() > 0 || inputWeight >= weights.getLargeWeight(),
+        encoder -> batches.writeRows(rows, ROW_GROUP_ROW_COUNT, encoder));
   }
 
   /** DuckDB needs a row count. A row group that long values make too large is split afterwards. */

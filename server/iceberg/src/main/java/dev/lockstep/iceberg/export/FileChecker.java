@@ -1,6 +1,7 @@
 package dev.lockstep.iceberg.export;
 
-import org.apache.parquet.format.Encoding;
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
@@ -21,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.parquet.format.Encoding;
 
 /**
  * Finds the warehouse's standalone files that Iceberg readers would misread. Blocking and
@@ -112,9 +114,9 @@ final class FileChecker {
   /** Spark's Iceberg reader fails on it before Iceberg 1.10. */
   private static boolean hasDeltaEncoding(ParquetFooter footer) {
     return footer.getRowGroups().stream()
-        .flatMap(rowGroup -> rowGroup.getColumns().stream())
+        .flatMap(rowGroup -> footer.getColumns().stream().map(column -> column.getChunk(rowGroup)))
         .anyMatch(
-            chunk -> chunk.getMeta_data().getEncodings().contains(Encoding.DELTA_BINARY_PACKED));
+            chunk -> requireNonNull(chunk.getEncodings()).contains(Encoding.DELTA_BINARY_PACKED));
   }
 
   private boolean hidesNegativeZero(TableSchema schema, DataFile file, ParquetFooter footer) {
