@@ -1,5 +1,7 @@
 package dev.lockstep.common;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -28,6 +30,13 @@ public final class MemoryBudget {
 
   public static final long CHANGE_HISTORY_BYTES = HEAP_BYTES / 32;
   public static final long SEGMENT_CACHE_BYTES = HEAP_BYTES / 3;
+
+  /**
+   * The native memory of resident tables: as much as the heap, but at most a third of what the heap
+   * leaves. The other two thirds are for DuckDB, the small files and the operating system.
+   */
+  public static final long RESIDENT_BYTES =
+      Math.clamp((getPhysicalBytes() - HEAP_BYTES) / 3, 0, HEAP_BYTES);
 
   /** A lease up to this size is never refused. */
   static final long MAX_FREE_BYTES = 64 << 10;
@@ -65,6 +74,12 @@ public final class MemoryBudget {
   MemoryBudget(long heapBytes, int maxLargeLoadCount, MonotonicClock clock) {
     this.heapBytes = heapBytes;
     this.loadQueue = new LoadQueue(this, heapBytes, maxLargeLoadCount, clock);
+  }
+
+  /** Returns the memory of the machine, or the limit of its container. */
+  private static long getPhysicalBytes() {
+    return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+        .getTotalMemorySize();
   }
 
   public static MemoryBudget createForHeap() {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.common.MemoryBudget;
+import dev.lockstep.scan.resident.ResidentLimits;
 import java.nio.file.Path;
 import java.time.Duration;
 
@@ -14,6 +15,8 @@ import java.time.Duration;
  * @param threadCount the cores that statements may use
  * @param memoryLimitBytes DuckDB's memory; larger operators spill
  * @param decodedFileBytes heap for small files and for everything decoded from files
+ * @param residentLimits native memory for the recent rows of tables that are queried and written;
+ *     unused if {@code decodedFileBytes} is 0
  * @param executorMemoryBytes the most heap for one statement of the Java executor; 0 leaves all
  *     statements to DuckDB
  * @param rowsPerWorker the fewest rows for which an operator starts a further thread
@@ -27,6 +30,7 @@ public record QueryConfig(
     long memoryLimitBytes,
     long diskCacheBytes,
     long decodedFileBytes,
+    ResidentLimits residentLimits,
     long executorMemoryBytes,
     int rowsPerWorker,
     long maxSerialRows,
@@ -56,6 +60,7 @@ public record QueryConfig(
         .setMemoryLimitBytes(memoryLimitBytes)
         .setDiskCacheBytes(diskCacheBytes)
         .setDecodedFileBytes(decodedFileBytes)
+        .setResidentLimits(residentLimits)
         .setExecutorMemoryBytes(executorMemoryBytes)
         .setRowsPerWorker(rowsPerWorker)
         .setMaxSerialRows(maxSerialRows)
@@ -70,6 +75,8 @@ public record QueryConfig(
     private long memoryLimitBytes = 2L << 30;
     private long diskCacheBytes = 8L << 30;
     private long decodedFileBytes = MemoryBudget.SEGMENT_CACHE_BYTES;
+    private ResidentLimits residentLimits =
+        new ResidentLimits(MemoryBudget.RESIDENT_BYTES, /* isEager= */ false);
     private long executorMemoryBytes = Runtime.getRuntime().maxMemory() / 12;
     private int rowsPerWorker = 65_536;
     private long maxSerialRows = 2_000_000;
@@ -101,6 +108,12 @@ public record QueryConfig(
     @CanIgnoreReturnValue
     public Builder setDecodedFileBytes(long decodedFileBytes) {
       this.decodedFileBytes = decodedFileBytes;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setResidentLimits(ResidentLimits residentLimits) {
+      this.residentLimits = residentLimits;
       return this;
     }
 
@@ -141,6 +154,7 @@ public record QueryConfig(
           memoryLimitBytes,
           diskCacheBytes,
           decodedFileBytes,
+          residentLimits,
           executorMemoryBytes,
           rowsPerWorker,
           maxSerialRows,

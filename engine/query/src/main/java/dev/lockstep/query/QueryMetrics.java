@@ -9,8 +9,11 @@ public record QueryMetrics(
     long duckDbRequestCount,
     long scanCount,
     long coldScanCount,
+    long residentScanCount,
+    long residentLoadCount,
     long cacheHitCount,
     long cacheMissCount,
     long fetchedBytes,
     long memoryCacheBytes,
+    long residentBytes,
     long diskCacheBytes) {}

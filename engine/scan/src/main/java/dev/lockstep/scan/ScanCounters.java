@@ -26,7 +26,11 @@ public final class ScanCounters {
     /** Scans of whole tables, as opposed to those of selected entries. */
     SCANS,
     /** Those of the {@link #SCANS} that waited for the object store or for a large decoding. */
-    COLD_SCANS
+    COLD_SCANS,
+    /** Those of the {@link #SCANS} that read resident rows instead of files. */
+    RESIDENT_SCANS,
+    /** How often the resident rows of a table were loaded from its files. */
+    RESIDENT_LOADS
   }
 
   private static final int COUNTER_COUNT = Counter.values().length;

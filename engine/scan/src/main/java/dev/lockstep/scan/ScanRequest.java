@@ -35,6 +35,10 @@ public record ScanRequest(
     return new ScanRequest(table, columns, filter, new OrderHint(columnId, descending), entries);
   }
 
+  public ScanRequest withAddedFilter(Filter added) {
+    return new ScanRequest(table, columns, Filter.and(List.of(filter, added)), orderHint, entries);
+  }
+
   public ScanRequest withEntries(Collection<FileEntry> selectedEntries) {
     return new ScanRequest(table, columns, filter, orderHint, List.copyOf(selectedEntries));
   }

@@ -8,6 +8,7 @@ import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.scan.ScanCounters.Counter;
+import dev.lockstep.scan.resident.ResidentLimits;
 import dev.lockstep.scan.service.ScanService;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectStore;
@@ -87,6 +88,7 @@ class CommitFollowerTest extends ScanTestBase {
             directory.resolve("slow"),
             LARGE_CACHE_BYTES,
             LARGE_CACHE_BYTES,
+            ResidentLimits.NONE,
             () -> nanos.addAndGet(Duration.ofMillis(10).toNanos()))) {
       scanner = slowScanner;
       assertThat(scanRows(Filter.all(), 2)).hasSize(60_000);

@@ -17,10 +17,13 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.scan.ScanCounters.Counter;
+import dev.lockstep.scan.resident.ResidentLimits;
 import dev.lockstep.scan.service.ScanService;
 import dev.lockstep.scan.vector.BatchSource;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -29,6 +32,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -83,6 +87,7 @@ class RandomScanTest extends ScanTestBase {
 
   private record Version(Table table, List<Object[]> rows) {}
 
+  private final AtomicLong nanos = new AtomicLong();
   private Random random;
   private int keyCount;
   private int vectorCount;
@@ -102,8 +107,13 @@ class RandomScanTest extends ScanTestBase {
     random = new Random(seed);
     keyCount = keyColumnCount;
     history.createTable(keyCount, TYPES);
+    ScanService resident = openEagerScanner("resident", LARGE_CACHE_BYTES);
     List<ScanService> scanners =
-        List.of(scanner, openScanner(store, "small", hasLargeFiles ? 1_000 : 200_000, 100_000));
+        List.of(
+            scanner,
+            openScanner(store, "small", hasLargeFiles ? 1_000 : 200_000, 100_000),
+            resident,
+            openEagerScanner("small-resident", 300_000));
     List<Object[]> model = new ArrayList<>();
     List<Version> versions = new ArrayList<>();
     Change compaction = null;
@@ -120,6 +130,9 @@ class RandomScanTest extends ScanTestBase {
       versions.add(new Version(history.getTable(), List.copyOf(model)));
       if (random.nextInt(3) == 0) {
         followCommits();
+        followCommits(resident);
+        nanos.addAndGet(Duration.ofSeconds(1).toNanos());
+        scanners.forEach(ScanService::maintainResidentTables);
       }
       for (ScanService reader : scanners) {
         if (random.nextBoolean()) {
@@ -132,6 +145,12 @@ class RandomScanTest extends ScanTestBase {
       }
     }
     assertThat(vectorCount).isPositive();
+    assertThat(resident.getTotals().get(Counter.RESIDENT_SCANS)).isGreaterThan(STEP_COUNT / 4);
+  }
+
+  private ScanService openEagerScanner(String cacheName, long capacityBytes) {
+    return openResidentScanner(
+        cacheName, new ResidentLimits(capacityBytes, /* isEager= */ true), nanos::get);
   }
 
   /** Other readers see later manifests with the same content version as the transaction's base. */
@@ -179,6 +198,7 @@ class RandomScanTest extends ScanTestBase {
   void matchesModelWithLongListsOfCompositeKeys(long seed) {
     random = new Random(seed);
     history.createTable(0, TYPES);
+    ScanService resident = openEagerScanner("resident", LARGE_CACHE_BYTES);
     List<Object[]> model = new ArrayList<>();
     for (int columnId = 2; columnId <= TYPES.size(); columnId++) {
       List<Object[]> rows = createRandomRows(300);
@@ -188,11 +208,14 @@ class RandomScanTest extends ScanTestBase {
       long matchCount = model.stream().filter(row -> matches(filter, row)).count();
       assertThat(matchCount).isBetween(1L, model.size() - 1L);
       assertThat(scanRows(filter, 1)).hasSize((int) matchCount);
+      assertThat(readRows(resident.openScan(this, createRequest(filter, 1))))
+          .hasSize((int) matchCount);
 
       history.writeEntries(history.createDelete(filter));
 
       model.removeIf(row -> matches(filter, row));
       checkScan(scanner, new Version(history.getTable(), model));
+      checkScan(resident, new Version(history.getTable(), model));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.lockstep.scan;
 
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.filter.Value;
@@ -8,6 +9,7 @@ import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.scan.resident.ResidentLimits;
 import dev.lockstep.scan.service.ScanService;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
@@ -50,8 +52,16 @@ abstract class ScanTestBase implements ScanContext {
   }
 
   ScanService openScanner(ObjectStore source, String cacheName, long memoryBytes, long diskBytes) {
+    Path cache = directory.resolve(cacheName);
     scanners.add(
-        new ScanService(source, directory.resolve(cacheName), memoryBytes, diskBytes, () -> 0));
+        new ScanService(source, cache, memoryBytes, diskBytes, ResidentLimits.NONE, () -> 0));
+    return scanners.getLast();
+  }
+
+  ScanService openResidentScanner(String cacheName, ResidentLimits limits, MonotonicClock clock) {
+    Path cache = directory.resolve(cacheName);
+    scanners.add(
+        new ScanService(store, cache, LARGE_CACHE_BYTES, LARGE_CACHE_BYTES, limits, clock));
     return scanners.getLast();
   }
 
@@ -84,8 +94,16 @@ abstract class ScanTestBase implements ScanContext {
   }
 
   void followCommits() {
-    scanner.followDataset(history.getSnapshot(), TableHistory.NAME.dataset());
-    while (scanner.hasBackgroundWork()) {
+    followCommits(scanner);
+  }
+
+  void followCommits(ScanService follower) {
+    follower.followDataset(history.getSnapshot(), TableHistory.NAME.dataset());
+    awaitBackgroundWork(follower);
+  }
+
+  static void awaitBackgroundWork(ScanService service) {
+    while (service.hasBackgroundWork()) {
       LockSupport.parkNanos(100_000);
     }
   }

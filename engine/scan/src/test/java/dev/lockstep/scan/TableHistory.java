@@ -63,10 +63,12 @@ final class TableHistory {
             .mapToObj(id -> new Column(id, "column" + id, types.get(id - 1), id > keyCount))
             .toList();
     List<Integer> key = IntStream.rangeClosed(1, keyCount).boxed().toList();
+    createTable(TableSchema.create(columns, key, List.of()));
+  }
+
+  void createTable(TableSchema schema) {
     storeHead();
-    commit(
-        new Change.CreateDataset(NAME.dataset()),
-        new Change.CreateTable(NAME, 1, TableSchema.create(columns, key, List.of())));
+    commit(new Change.CreateDataset(NAME.dataset()), new Change.CreateTable(NAME, 1, schema));
   }
 
   Snapshot getSnapshot() {

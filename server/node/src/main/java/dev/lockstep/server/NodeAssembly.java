@@ -58,6 +58,7 @@ import dev.lockstep.maintenance.throttle.UpsertThrottle;
 import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.engine.DuckDbQueryEngine;
+import dev.lockstep.scan.resident.ResidentLimits;
 import dev.lockstep.server.auth.AccessLog;
 import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.metrics.ComponentMetrics;
@@ -450,6 +451,9 @@ final class NodeAssembly {
       queryConfig.setDecodedFileBytes(0);
     } else if (resources.memoryCacheBytes() != null) {
       queryConfig.setDecodedFileBytes(resources.memoryCacheBytes());
+    }
+    if (!isEnabled(Optimization.RESIDENT_TABLES)) {
+      queryConfig.setResidentLimits(ResidentLimits.NONE);
     }
     return queryConfig.build();
   }

@@ -13,6 +13,8 @@ public enum Optimization {
   FILE_PUSH,
   /** Keeps small files and decoded columns on the heap between statements. */
   MEMORY_CACHE,
+  /** Keeps the recent rows of tables that are both queried and written in native memory. */
+  RESIDENT_TABLES,
   /** Runs statements on cached plans in Java instead of in DuckDB. */
   JAVA_EXECUTOR,
   /** Compiles code and fills caches before a starting node gets its share of the queries. */

@@ -7,6 +7,7 @@ import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.bind.StatementCaches;
 import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.resident.ResidentLimits;
 import dev.lockstep.scan.service.ScanService;
 import dev.lockstep.storage.ObjectStore;
 import java.nio.file.Path;
@@ -38,6 +39,7 @@ record Components(
             directory.resolveSibling("data-cache"),
             config.decodedFileBytes(),
             config.diskCacheBytes(),
+            config.decodedFileBytes() == 0 ? ResidentLimits.NONE : config.residentLimits(),
             clock);
     return new Components(
         config,

@@ -381,10 +381,13 @@ public final class DuckDbQueryEngine implements QueryEngine {
         components.database().getRequestCount(),
         totals.get(ScanCounters.Counter.SCANS),
         totals.get(ScanCounters.Counter.COLD_SCANS),
+        totals.get(ScanCounters.Counter.RESIDENT_SCANS),
+        totals.get(ScanCounters.Counter.RESIDENT_LOADS),
         totals.get(ScanCounters.Counter.CACHE_HITS),
         totals.get(ScanCounters.Counter.CACHE_MISSES),
         totals.get(ScanCounters.Counter.FETCHED_BYTES),
         components.scanner().getMemoryCacheBytes(),
+        components.scanner().getResidentBytes(),
         components.scanner().getDiskCacheBytes());
   }
 

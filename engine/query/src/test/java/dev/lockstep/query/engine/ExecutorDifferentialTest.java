@@ -12,11 +12,14 @@ import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
+import dev.lockstep.query.QueryMetrics;
 import dev.lockstep.query.QueryResult;
+import dev.lockstep.scan.resident.ResidentLimits;
 import dev.lockstep.sql.SqlLiterals;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -118,6 +121,9 @@ final class ExecutorDifferentialTest {
   /** Starts workers and partitions rows even for the smallest tables. */
   private QueryEngine parallelEngine;
 
+  /** Reads resident rows wherever it can. Its clock stands still, so no version expires. */
+  private QueryEngine residentEngine;
+
   private final AtomicLong workerCheckpointCount = new AtomicLong();
   private final Multiset<String> parallelOutcomes = TreeMultiset.create();
 
@@ -147,7 +153,11 @@ final class ExecutorDifferentialTest {
         Path.of(System.getProperty("executor.references", directory.toString()))
             .resolve(seed + "-" + GeneratedTables.LARGE_KEY_COUNT + (isTenant ? "-tenant" : ""));
     TestWarehouse warehouse = new TestWarehouse();
-    QueryConfig config = QueryConfig.builder(directory).setThreadCount(3).build();
+    QueryConfig config =
+        QueryConfig.builder(directory)
+            .setThreadCount(3)
+            .setResidentLimits(ResidentLimits.NONE)
+            .build();
     try (var openedEngine =
             new DuckDbQueryEngine(
                 seed % 4 == 1 ? config.toBuilder().setRowsPerWorker(500).build() : config,
@@ -167,10 +177,12 @@ final class ExecutorDifferentialTest {
                     .setRowsPerWorker(1 << Math.floorMod(seed - 1, 4))
                     .build(),
                 warehouse.store);
+        var openedResidentEngine = openResidentEngine(warehouse);
         var openedReference = new ReferenceResults(fingerprintFile)) {
       engine = openedEngine;
       parquetEngine = openedParquetEngine;
       parallelEngine = openedParallelEngine;
+      residentEngine = openedResidentEngine;
       reference = openedReference;
       Random random = new Random(seed);
       tables = new GeneratedTables(warehouse, engine, reference, random);
@@ -187,7 +199,10 @@ final class ExecutorDifferentialTest {
                     .setDefaultDataset(context.defaultDataset())
                     .build();
       }
+      loadFirstVersion();
       runRound(random, shapeCount);
+      QueryMetrics metrics = residentEngine.getMetrics();
+      assertThat(metrics.residentScanCount()).isGreaterThan(metrics.scanCount() / 3);
     }
     System.out.printf(
         "seed=%d executions=%d shapes=%d differences=%d outcomes=%s forcedOutcomes=%s parallelOutcomes=%s%n",
@@ -207,6 +222,25 @@ final class ExecutorDifferentialTest {
     assertThat(outcomes.count(REFUSED_JSON_ORDER)).isLessThan(outcomes.size() / 50);
     assertThat(forcedOutcomes.count(REFUSED_JSON_ORDER)).isLessThan(forcedOutcomes.size() / 10);
     assertThat(forcedOutcomes.count(EQUAL_IN_DUCKDB)).isGreaterThan(forcedOutcomes.size() * 3 / 4);
+  }
+
+  private QueryEngine openResidentEngine(TestWarehouse warehouse) {
+    QueryConfig config =
+        QueryConfig.builder(directory.resolve("resident"))
+            .setThreadCount(3)
+            .setRowsPerWorker(500)
+            .setResidentLimits(new ResidentLimits(1L << 32, /* isEager= */ true))
+            .build();
+    return new DuckDbQueryEngine(config, warehouse.store, () -> 0, InstantSource.system());
+  }
+
+  /** The later versions then become resident by their commits, and not by a load. */
+  private void loadFirstVersion() {
+    for (QueryContext context : tables.listContexts(0)) {
+      for (String table : List.of("large", "small", "tiny", "unkeyed")) {
+        var _ = residentEngine.execute(context, "FROM " + table, List.of()).readAllRows();
+      }
+    }
   }
 
   private void runRound(Random seeds, int shapeCount) {
@@ -270,6 +304,7 @@ final class ExecutorDifferentialTest {
         if (context.equals(contexts.get(Math.floorMod(formSeed + run, contexts.size())))) {
           parallelOutcomes.add(
               runStatement("parallel", statement, context, version, this::executeInParallel));
+          var _ = runStatement("resident", statement, context, version, residentEngine::execute);
         }
       }
       if (run == 0) {

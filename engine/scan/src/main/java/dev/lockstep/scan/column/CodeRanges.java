@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Disjoint closed ranges of codes, in ascending order. Immutable once it is returned. */
@@ -38,6 +39,27 @@ public final class CodeRanges {
       addRange(range, locator);
     }
     bitmap = createBitmap();
+  }
+
+  private CodeRanges(long min, long max, LongPredicate matches) {
+    lowers = new long[min > max ? 0 : (int) (max - min) / 2 + 1];
+    uppers = new long[lowers.length];
+    for (long code = min; code <= max; code++) {
+      if (matches.test(code)) {
+        if (count == 0 || uppers[count - 1] != code - 1) {
+          lowers[count++] = code;
+        }
+        uppers[count - 1] = code;
+      }
+    }
+    bitmap = createBitmap();
+  }
+
+  /**
+   * Returns those of the few codes from {@code min} to {@code max} that {@code matches} accepts.
+   */
+  public static CodeRanges ofMatchingCodes(long min, long max, LongPredicate matches) {
+    return new CodeRanges(min, max, matches);
   }
 
   private long @Nullable [] createBitmap() {
@@ -133,6 +155,33 @@ public final class CodeRanges {
       }
     }
     return low < count && lowers[low] <= max && min <= max ? low : -1;
+  }
+
+  public boolean overlaps(long min, long max) {
+    return findOverlap(min, max) >= 0;
+  }
+
+  /** Returns whether {@code min} to {@code max} is not empty, and within one range. */
+  public boolean containsAll(long min, long max) {
+    int index = findOverlap(min, max);
+    return index >= 0 && lowers[index] <= min && max <= uppers[index];
+  }
+
+  /** Returns a bit for each of up to 64 {@code codes} from {@code start} on that is in a range. */
+  public long matchCodes(long[] codes, int start, int length) {
+    long matches = 0;
+    if (count == 1) {
+      long lower = lowers[0];
+      long span = uppers[0] - lower;
+      for (int i = 0; i < length; i++) {
+        matches |= (Long.compareUnsigned(codes[start + i] - lower, span) <= 0 ? 1L : 0L) << i;
+      }
+      return matches;
+    }
+    for (int i = 0; i < length; i++) {
+      matches |= (contains(codes[start + i]) ? 1L : 0L) << i;
+    }
+    return matches;
   }
 
   boolean contains(long code) {

@@ -111,7 +111,8 @@ public abstract sealed class DecodedColumn permits LongColumn, DoubleColumn, Dic
     return encodeValue(getKey(row));
   }
 
-  static Value encodeValue(Object value) {
+  /** Encodes a result of {@link Vector#getValue}. */
+  public static Value encodeValue(Object value) {
     return switch (value) {
       case String text -> Value.ofString(text);
       case ByteString bytes -> new Value(bytes);

@@ -4,7 +4,7 @@ import dev.lockstep.scan.vector.Vector;
 import java.util.BitSet;
 
 /** A floating-point column. Its codes keep every bit, and are ordered as SQL orders the values. */
-final class DoubleColumn extends DecodedColumn {
+public final class DoubleColumn extends DecodedColumn {
   /** Subtracting this wraps the NaNs that have a sign bit around to the greatest codes. */
   private static final long NEGATIVE_NAN_COUNT = (1L << 52) - 1;
 
@@ -19,7 +19,7 @@ final class DoubleColumn extends DecodedColumn {
     return new DoubleColumn(new PackedCodes(bits, nulls));
   }
 
-  static long encode(double value) {
+  public static long encode(double value) {
     return invertIfNegative(Double.doubleToRawLongBits(value)) - NEGATIVE_NAN_COUNT;
   }
 
@@ -31,7 +31,7 @@ final class DoubleColumn extends DecodedColumn {
     return decode(codes.getCode(row));
   }
 
-  private static double decode(long code) {
+  public static double decode(long code) {
     return Double.longBitsToDouble(invertIfNegative(code + NEGATIVE_NAN_COUNT));
   }
 

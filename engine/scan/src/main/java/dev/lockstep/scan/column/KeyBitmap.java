@@ -50,7 +50,7 @@ public final class KeyBitmap {
   }
 
   /** Returns 1 if {@code key} may be one of the keys, or else 0. */
-  long testKey(long key) {
+  public long testKey(long key) {
     return (!isExact && (key < min || key > max))
         ? 0
         : CodeRanges.testBit(words, ((key - min) * multiplier) >>> shift, maxIndex);

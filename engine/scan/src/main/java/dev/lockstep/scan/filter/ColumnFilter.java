@@ -179,6 +179,18 @@ final class ColumnFilter implements CompiledFilter {
         + ranges.size() * (ranges instanceof SortedValues ? Integer.BYTES : BYTES_PER_RANGE);
   }
 
+  CodeRanges getPlainCodes() {
+    return plainCodes;
+  }
+
+  boolean matchesNull() {
+    return matchesNull;
+  }
+
+  boolean containsValue(Value value) {
+    return findOverlap(value, value) != null;
+  }
+
   int getColumnId() {
     return column.id();
   }

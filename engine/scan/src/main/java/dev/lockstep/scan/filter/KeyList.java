@@ -101,6 +101,16 @@ final class KeyList implements CompiledFilter {
     return Lists.transform(getRanges(key), range -> requireNonNull(range.lower()));
   }
 
+  CompiledFilter getEnvelope() {
+    return envelope;
+  }
+
+  /** {@code values} returns a row's value, which is not NULL, by the id of its column. */
+  boolean containsKey(IntFunction<Value> values) {
+    List<Value> key = columns.stream().map(column -> values.apply(column.id())).toList();
+    return Collections.binarySearch(keys, key, KEY_ORDER) >= 0;
+  }
+
   @Override
   public @Nullable CompiledFilter findLookup() {
     return null;

@@ -1,6 +1,7 @@
 package dev.lockstep.scan.service;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.lockstep.common.MonotonicClock;
@@ -22,6 +23,8 @@ import dev.lockstep.scan.cache.DiskCache;
 import dev.lockstep.scan.file.FileRange;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.file.SmallFileCache;
+import dev.lockstep.scan.resident.ResidentLimits;
+import dev.lockstep.scan.resident.ResidentTables;
 import dev.lockstep.scan.table.CachedPartials;
 import dev.lockstep.scan.table.ChangeScan;
 import dev.lockstep.scan.table.DeletedPositions;
@@ -35,6 +38,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +50,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.LoggerFactory;
 
@@ -65,6 +70,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
   private final FileStore store;
   private final IndexCache index;
   private final CachedPartials cachedPartials;
+  private final ResidentTables residentTables;
   private final WatchedPredicates watchedPredicates;
   private final LookupColumns lookupColumns = new LookupColumns();
   private final Map<String, CommitFollower> followers = new ConcurrentHashMap<>();
@@ -79,6 +85,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
       Path directory,
       long memoryBytes,
       long diskBytes,
+      ResidentLimits residentLimits,
       MonotonicClock clock) {
     this.clock = clock;
     this.offHeapBytes = memoryBytes / 4;
@@ -89,18 +96,36 @@ public final class ScanService implements TableScanner, AutoCloseable {
     this.index = new IndexCache(store);
     this.cachedPartials =
         new CachedPartials(index, this::createBackgroundContext, this::runInBackground);
+    this.residentTables =
+        new ResidentTables(
+            residentLimits,
+            store,
+            clock,
+            this::createBackgroundContext,
+            this::runInBackground,
+            this::openWatchedScan,
+            this::openInternalScan);
     this.watchedPredicates = new WatchedPredicates(memoryBytes / 8, this::removeWatch);
     disk.recoverFiles(Instant.now().minus(MAX_UNUSED_TIME));
-    long seconds = SWEEP_INTERVAL.toSeconds();
-    var _ = sweeper.scheduleAtFixedRate(this::runSweep, seconds, seconds, TimeUnit.SECONDS);
+    scheduleSweep(this::evictIdleState, SWEEP_INTERVAL);
+    scheduleSweep(this::maintainResidentTables, ResidentTables.TICK_INTERVAL);
   }
 
-  private void runSweep() {
+  private void scheduleSweep(Runnable sweep, Duration interval) {
+    long millis = interval.toMillis();
+    var _ =
+        sweeper.scheduleWithFixedDelay(
+            () -> runSweep(sweep), millis, millis, TimeUnit.MILLISECONDS);
+  }
+
+  private void runSweep(Runnable sweep) {
     try {
-      evictIdleState();
+      sweep.run();
     } catch (RuntimeException e) {
       // The executor would cancel all later sweeps.
-      LoggerFactory.getLogger(ScanService.class).error("evicting idle data failed", e);
+      if (!sweeper.isShutdown()) {
+        LoggerFactory.getLogger(ScanService.class).error("evicting idle data failed", e);
+      }
     }
   }
 
@@ -114,11 +139,19 @@ public final class ScanService implements TableScanner, AutoCloseable {
     evictIdleValues((int) MAX_UNUSED_TIME.dividedBy(SWEEP_INTERVAL));
   }
 
+  /** Runs every {@link ResidentTables#TICK_INTERVAL}. */
+  @VisibleForTesting
+  public void maintainResidentTables() {
+    residentTables.runTick();
+  }
+
   public void clearCaches() {
+    residentTables.evictTables();
     evictIdleValues(0);
   }
 
   private void evictIdleValues(int sweepCount) {
+    residentTables.discardBuffers();
     memory.evictIdleValues(sweepCount);
     smallFiles.eraseOldFiles(sweepCount);
     disk.getBudget().evictIdleValues(sweepCount);
@@ -130,9 +163,15 @@ public final class ScanService implements TableScanner, AutoCloseable {
     if (table.isProvisional() || request.entries() != null) {
       return openInternalScan(context, request);
     }
+    lookupColumns.recordScan(table, request.filter());
+    return residentTables.openScan(context, request);
+  }
+
+  /** Scans the files of a committed table, and prepares its next files for similar scans. */
+  private Scan openWatchedScan(ScanContext context, ScanRequest request) {
+    Table table = request.table();
     TableWatch watch = watchTable(table);
     watch.recordScan(request);
-    lookupColumns.recordScan(table, request.filter());
     TableView view = watch.openView(index, table);
     view.reservePredicates(context);
     LiveRowScan scan = new LiveRowScan(context, view, request);
@@ -245,7 +284,21 @@ public final class ScanService implements TableScanner, AutoCloseable {
 
   public boolean isFollowed(TableName name) {
     CommitFollower follower = followers.get(Identifiers.normalize(name.dataset()));
-    return follower != null && follower.getWatches().containsKey(name);
+    return (follower != null && follower.getWatches().containsKey(name))
+        || residentTables.isResident(name);
+  }
+
+  /** Returns whether scans are likely to read the files that commits and compaction add next. */
+  public boolean needsNewFiles(TableName name) {
+    return findPreparedWatch(name) != null;
+  }
+
+  private @Nullable TableWatch findPreparedWatch(TableName name) {
+    CommitFollower follower = followers.get(Identifiers.normalize(name.dataset()));
+    TableWatch watch = follower == null ? null : follower.getWatches().get(name);
+    return watch != null && (watch.readsNewFiles() || !residentTables.isResident(name))
+        ? watch
+        : null;
   }
 
   /** Fetches the first packed files of several scans, with one request for those of one pack. */
@@ -288,8 +341,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
    * table}.
    */
   public void preloadFiles(TableName table, List<DataFile> files) {
-    CommitFollower follower = followers.get(Identifiers.normalize(table.dataset()));
-    TableWatch watch = follower == null ? null : follower.getWatches().get(table);
+    TableWatch watch = findPreparedWatch(table);
     if (watch != null) {
       new TablePreparer(createBackgroundContext(), store, watch, watch.getPrepared().view())
           .decodeFiles(
@@ -302,24 +354,27 @@ public final class ScanService implements TableScanner, AutoCloseable {
    * once.
    */
   public void followTables(Snapshot snapshot, Collection<TableName> tables) {
-    Multimaps.index(tables, TableName::dataset)
+    if (snapshot.isProvisional()) {
+      return;
+    }
+    residentTables.followTables(snapshot, tables);
+    Multimaps.index(Iterables.filter(tables, this::needsNewFiles), TableName::dataset)
         .asMap()
         .forEach(
             (dataset, names) ->
-                findFollower(snapshot, dataset)
+                findFollower(dataset)
                     .ifPresent(follower -> follower.followTables(snapshot, names)));
   }
 
   /** Like {@link #followTables}, for every table of {@code dataset}. */
   public void followDataset(Snapshot snapshot, String dataset) {
-    findFollower(snapshot, dataset)
-        .ifPresent(follower -> follower.followTables(snapshot, follower.getWatches().keySet()));
+    Set<TableName> tables = new HashSet<>(residentTables.listTables(dataset));
+    findFollower(dataset).ifPresent(follower -> tables.addAll(follower.getWatches().keySet()));
+    followTables(snapshot, tables);
   }
 
-  private Optional<CommitFollower> findFollower(Snapshot snapshot, String dataset) {
-    return snapshot.isProvisional()
-        ? Optional.empty()
-        : Optional.ofNullable(followers.get(Identifiers.normalize(dataset)));
+  private Optional<CommitFollower> findFollower(String dataset) {
+    return Optional.ofNullable(followers.get(Identifiers.normalize(dataset)));
   }
 
   public OptionalInt findLookupColumn(long tableId) {
@@ -344,6 +399,10 @@ public final class ScanService implements TableScanner, AutoCloseable {
     return memory.getUsedBytes() + smallFiles.getUsedBytes();
   }
 
+  public long getResidentBytes() {
+    return residentTables.getUsedBytes();
+  }
+
   public long getDiskCacheBytes() {
     return disk.getBudget().getUsedBytes();
   }
@@ -351,6 +410,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
   @Override
   public void close() {
     sweeper.shutdownNow();
+    residentTables.evictTables();
     disk.close();
   }
 }

@@ -30,6 +30,8 @@ final class TableWatch {
 
   private static final int SAMPLED_FILE_COUNT = 4;
 
+  private static final Duration NEW_FILE_READ_PERIOD = Duration.ofSeconds(15);
+
   /**
    * A view whose new files have been decoded, and a version at which it was current.
    *
@@ -56,6 +58,7 @@ final class TableWatch {
   private final Map<Integer, ColumnUse> columnUses = new ConcurrentHashMap<>();
   private final Map<Long, RollupUse> rollupUses = new ConcurrentHashMap<>();
   private volatile long lastUseNanos;
+  private volatile long lastNewFileReadNanos;
   private final AtomicInteger sampleCount = new AtomicInteger(2);
   private volatile double selectivity = 0.5;
   private volatile TableView latest;
@@ -65,6 +68,7 @@ final class TableWatch {
     this.predicates = predicates;
     this.clock = clock;
     this.lastUseNanos = clock.getNanos();
+    this.lastNewFileReadNanos = lastUseNanos;
     this.latest = view;
     this.prepared = new Prepared(view, view.getTable().getContentVersion(), List.of());
   }
@@ -89,9 +93,18 @@ final class TableWatch {
     double estimate = selectivity;
     for (DataFile file : latest.listNewestFiles(SAMPLED_FILE_COUNT)) {
       int count = sampleCount.updateAndGet(previous -> Math.min(previous + 1, MAX_SAMPLE_COUNT));
-      estimate += ((request.filter().mayMatch(file.bounds()) ? 1 : 0) - estimate) / count;
+      boolean isRead = request.filter().mayMatch(file.bounds());
+      estimate += ((isRead ? 1 : 0) - estimate) / count;
+      if (isRead) {
+        lastNewFileReadNanos = now;
+      }
     }
     selectivity = estimate;
+  }
+
+  /** Returns whether a recent scan of the files may have read one of the newest. */
+  boolean readsNewFiles() {
+    return !clock.hasElapsed(lastNewFileReadNanos, NEW_FILE_READ_PERIOD);
   }
 
   void recordRollup(RollupRequest rollup) {

@@ -6,12 +6,12 @@ import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of several sources. It takes the next source only when the previous one has ended. */
-final class ConcatenatedSource implements BatchSource {
+public final class ConcatenatedSource implements BatchSource {
   private final Iterator<? extends BatchSource> sources;
   private BatchSource current;
 
   /** {@code sources} must not be empty. */
-  ConcatenatedSource(Iterator<? extends BatchSource> sources) {
+  public ConcatenatedSource(Iterator<? extends BatchSource> sources) {
     this.sources = sources;
     this.current = sources.next();
   }

@@ -77,6 +77,18 @@ public final class ComponentMetrics {
         "cold_scans",
         "Scans that waited for the store or decoded 50,000 values",
         () -> engine.getMetrics().coldScanCount());
+    metrics.addCounter(
+        "resident_scans",
+        "Scans that read resident rows instead of files",
+        () -> engine.getMetrics().residentScanCount());
+    metrics.addCounter(
+        "resident_loads",
+        "Loads of a table's resident rows from its files",
+        () -> engine.getMetrics().residentLoadCount());
+    metrics.addGauge(
+        "resident.bytes",
+        "Native memory for resident rows",
+        () -> engine.getMetrics().residentBytes());
     metrics.addGauge(
         "memory_cache.bytes",
         "Heap for files and decoded columns",

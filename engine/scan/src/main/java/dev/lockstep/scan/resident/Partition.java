@@ -1,0 +1,108 @@
+package dev.lockstep.scan.resident;
+
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The runs of the lookup keys with one hash, in the order in which their rows arrived. It holds a
+ * reference to each. One thread at a time changes it, and needs no lock to read it.
+ */
+final class Partition {
+  /** Runs of the lower tiers are merged with their neighbors. */
+  static final int FINAL_TIER = 2;
+
+  private static final int[] TIER_ROW_LIMITS = {24, 192};
+  private static final int MAX_MERGED_RUN_BYTES = 64 << 10;
+  private static final int MIN_SWEEP_RUN_COUNT = 8;
+
+  /** An address has at most 48 bits, and the run's tier is above them. */
+  private static final int TIER_SHIFT = 56;
+
+  /** Null without a primary key. Partitions share one if a key can move between them. */
+  final @Nullable PrimaryKeyIndex keyIndex;
+
+  /** The partition's index among those that the current buffer has rows for, or any number. */
+  int groupIndex;
+
+  /** Whether a row may have an end version. */
+  boolean hasEndedRows;
+
+  /** For each run, its address and tier, and its greatest time. */
+  private long[] directory = new long[4];
+
+  private int runCount;
+  private int sweepRunCount = MIN_SWEEP_RUN_COUNT;
+
+  Partition(@Nullable PrimaryKeyIndex keyIndex) {
+    this.keyIndex = keyIndex;
+  }
+
+  int getRunCount() {
+    return runCount;
+  }
+
+  long getRun(int index) {
+    return directory[2 * index] & ((1L << TIER_SHIFT) - 1);
+  }
+
+  int getTier(int index) {
+    return (int) (directory[2 * index] >>> TIER_SHIFT);
+  }
+
+  /** Returns {@link Long#MIN_VALUE} if the run has no time. */
+  long getMaxTime(int index) {
+    return directory[2 * index + 1];
+  }
+
+  /** Returns whether the runs have doubled since {@link #recordSweep}. */
+  boolean isSweepDue() {
+    return runCount >= sweepRunCount;
+  }
+
+  void recordSweep() {
+    sweepRunCount = MIN_SWEEP_RUN_COUNT + 2 * runCount;
+  }
+
+  /** Replaces the runs from {@code start} to before {@code end}, whose references it gives up. */
+  synchronized void replaceRuns(int start, int end, RunList runs, int timeColumn) {
+    int newCount = runCount - (end - start) + runs.getSize();
+    if (2 * newCount > directory.length) {
+      directory = Arrays.copyOf(directory, 2 * (newCount + newCount / 2));
+    }
+    System.arraycopy(
+        directory, 2 * end, directory, 2 * (start + runs.getSize()), 2 * (runCount - end));
+    for (int i = 0; i < runs.getSize(); i++) {
+      long run = runs.getRun(i);
+      directory[2 * (start + i)] = run | (long) computeTier(run) << TIER_SHIFT;
+      directory[2 * (start + i) + 1] =
+          timeColumn == RowLayout.NONE ? Long.MIN_VALUE : Runs.getMaxCode(run, timeColumn);
+    }
+    runCount = newCount;
+    if (directory.length > 8 * (runCount + MIN_SWEEP_RUN_COUNT)) {
+      directory = Arrays.copyOf(directory, 4 * runCount);
+    }
+  }
+
+  private static int computeTier(long run) {
+    int tier = Runs.getByteCount(run) > MAX_MERGED_RUN_BYTES ? FINAL_TIER : 0;
+    while (tier < FINAL_TIER && Runs.getRowCount(run) >= TIER_ROW_LIMITS[tier]) {
+      tier++;
+    }
+    return tier;
+  }
+
+  /**
+   * Passes each run that may have a row in {@code times} to {@code visitor}, which must retain it
+   * to use it later. Any thread may call it.
+   */
+  synchronized void visitRuns(TimeRange times, int timeColumn, LongConsumer visitor) {
+    for (int index = 0; index < runCount; index++) {
+      if (getMaxTime(index) >= times.min()
+          && (times.max() == Long.MAX_VALUE
+              || Runs.getMinCode(getRun(index), timeColumn) <= times.max())) {
+        visitor.accept(getRun(index));
+      }
+    }
+  }
+}

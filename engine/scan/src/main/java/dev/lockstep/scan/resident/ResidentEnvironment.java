@@ -1,0 +1,33 @@
+package dev.lockstep.scan.resident;
+
+import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.scan.Scan;
+import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.ScanRequest;
+import dev.lockstep.scan.file.FileStore;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/**
+ * What the resident tables of one node share.
+ *
+ * @param contexts supplies a context for each task that no statement waits for
+ * @param executor runs such tasks
+ * @param internalScanner reads the files without affecting what the node follows
+ * @param usedBytes the native memory of all tables, those that only scans still hold included
+ */
+record ResidentEnvironment(
+    ResidentLimits limits,
+    FileStore store,
+    MonotonicClock clock,
+    Supplier<ScanContext> contexts,
+    Executor executor,
+    BiFunction<ScanContext, ScanRequest, Scan> internalScanner,
+    AtomicLong usedBytes) {
+  /** Returns whether the tables use more than {@code fraction} of the capacity. */
+  boolean exceedsCapacity(double fraction) {
+    return usedBytes.get() > fraction * limits.capacityBytes();
+  }
+}

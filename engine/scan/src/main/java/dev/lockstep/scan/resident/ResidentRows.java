@@ -1,0 +1,355 @@
+package dev.lockstep.scan.resident;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.scan.filter.CompiledFilter;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one table from a time floor on, at several versions, which are small integers here.
+ * One thread at a time changes it, and any thread may call {@link #visitRuns}.
+ *
+ * <p>A reader does not block the writer. Instead it checks {@link #canRead} after it has retained
+ * its runs: the floor and the oldest version rise before any row is dropped for them.
+ */
+final class ResidentRows {
+  /** The floor of a table that has all rows, those without a time included. */
+  static final long NO_FLOOR = Long.MIN_VALUE;
+
+  private static final int PAGE_BITS = 8;
+
+  /** A multiple of a partition's heap, so that the native budget bounds the heap too. */
+  private static final int CHARGED_BYTES_PER_PARTITION = 512;
+
+  private final RowLayout layout;
+  private final NativeMemory memory;
+  private final @Nullable PrimaryKeyIndex sharedKeyIndex;
+
+  /**
+   * Two partitions for each of the layout's. The second has the rows far in the future, which would
+   * otherwise keep a run in every later scan. A page is allocated with its first partition.
+   */
+  private final @Nullable Partition[] @Nullable [] pages;
+
+  private long partitionCount;
+  private volatile long floor;
+  private volatile int oldestVersion;
+
+  ResidentRows(RowLayout layout, NativeMemory memory, long floor) {
+    this.layout = layout;
+    this.memory = memory;
+    this.floor = floor;
+    this.sharedKeyIndex =
+        layout.hasPrimaryKey() && !layout.hasLocalKeys() ? new PrimaryKeyIndex(memory) : null;
+    this.pages = new Partition[Math.ceilDiv(2 * layout.getPartitionCount(), 1 << PAGE_BITS)][];
+  }
+
+  RowLayout getLayout() {
+    return layout;
+  }
+
+  NativeMemory getMemory() {
+    return memory;
+  }
+
+  long getFloor() {
+    return floor;
+  }
+
+  synchronized void raiseFloor(long newFloor) {
+    floor = Math.max(floor, newFloor);
+  }
+
+  synchronized void raiseOldestVersion(int version) {
+    oldestVersion = Math.max(oldestVersion, version);
+  }
+
+  /** Returns whether no row has been dropped that is visible at an applied {@code version}. */
+  boolean canRead(int version, TimeRange times) {
+    return retainsVersion(version) && times.min() >= floor;
+  }
+
+  boolean retainsVersion(int version) {
+    return version >= oldestVersion;
+  }
+
+  /** Visits the runs that may have rows in {@code times}, of all partitions if those are null. */
+  void visitRuns(int @Nullable [] partitionNumbers, TimeRange times, LongConsumer visitor) {
+    visitPartitions(
+        partitionNumbers, partition -> partition.visitRuns(times, layout.getTimeColumn(), visitor));
+  }
+
+  private void visitPartitions(int @Nullable [] numbers, Consumer<Partition> visitor) {
+    if (numbers == null) {
+      for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
+        visitPage(pageIndex, visitor);
+      }
+      return;
+    }
+    for (int number : numbers) {
+      @Nullable Partition[] page = pages[(2 * number) >>> PAGE_BITS];
+      for (int index = 2 * number; page != null && index < 2 * number + 2; index++) {
+        Partition partition = page[index & (page.length - 1)];
+        if (partition != null) {
+          visitor.accept(partition);
+        }
+      }
+    }
+  }
+
+  private void visitPage(int pageIndex, Consumer<Partition> visitor) {
+    @Nullable Partition[] page = pages[pageIndex];
+    for (int index = 0; page != null && index < page.length; index++) {
+      Partition partition = page[index];
+      if (partition != null) {
+        visitor.accept(partition);
+      }
+    }
+  }
+
+  private Partition getOrCreatePartition(int index) {
+    @Nullable Partition[] page = pages[index >>> PAGE_BITS];
+    if (page == null) {
+      page = new Partition[Math.min(1 << PAGE_BITS, 2 * layout.getPartitionCount())];
+      pages[index >>> PAGE_BITS] = page;
+    }
+    Partition partition = page[index & (page.length - 1)];
+    if (partition == null) {
+      boolean needsIndex = layout.hasPrimaryKey() && sharedKeyIndex == null;
+      partition = new Partition(needsIndex ? new PrimaryKeyIndex(memory) : sharedKeyIndex);
+      page[index & (page.length - 1)] = partition;
+      partitionCount++;
+      memory.addUsedBytes(CHARGED_BYTES_PER_PARTITION);
+    }
+    return partition;
+  }
+
+  /**
+   * Adds the workspace's input rows. On a keyed table they have distinct keys, and replace others.
+   *
+   * @param isConditional whether a row is skipped if its key has a greater {@code LATEST BY} value
+   * @param ceiling a time above which rows are rare
+   */
+  void appendRows(Workspace workspace, int version, boolean isConditional, long ceiling) {
+    RowBuffer buffer = workspace.input;
+    RowGrouper grouper = workspace.grouper;
+    int[] numbers = numberPartitions(workspace);
+    if (!layout.hasPrimaryKey() && layout.getTimeColumn() != RowLayout.NONE) {
+      separateByTime(buffer, numbers, ceiling);
+    }
+    grouper.groupRows(buffer.getRowCount(), this::getOrCreatePartition);
+    RunCompactor compactor = createCompactor(workspace);
+    for (int group = 0; group < grouper.getPartitions().size(); group++) {
+      Partition partition = grouper.getPartitions().get(group);
+      int start = grouper.getStart(group);
+      int end =
+          partition.keyIndex == null
+              ? grouper.getEnd(group)
+              : endPredecessors(workspace, group, version, isConditional);
+      appendRuns(workspace, partition, start, end);
+      compactor.mergeLastRuns(partition);
+      if (partition.hasEndedRows && partition.isSweepDue()) {
+        compactor.sweepPartition(partition);
+      }
+    }
+  }
+
+  private int[] numberPartitions(Workspace workspace) {
+    RowBuffer buffer = workspace.input;
+    int[] numbers = workspace.grouper.prepareNumbers(buffer.getRowCount());
+    int column = layout.getLookupColumn();
+    if (column == RowLayout.NONE) {
+      Arrays.fill(numbers, 0, buffer.getRowCount(), 0);
+      return numbers;
+    }
+    long[] codes = buffer.getCodes(column);
+    boolean[] nulls = buffer.findNulls(column);
+    boolean hasEntries = layout.getKind(column) == CodeKind.BYTES;
+    for (int row = 0; row < buffer.getRowCount(); row++) {
+      boolean isNull = nulls != null && nulls[row];
+      long key =
+          isNull ? 0 : hasEntries ? buffer.getEntries().getHash((int) codes[row]) : codes[row];
+      numbers[row] = 2 * layout.computePartition(key);
+    }
+    return numbers;
+  }
+
+  private void separateByTime(RowBuffer buffer, int[] numbers, long ceiling) {
+    long[] times = buffer.getCodes(layout.getTimeColumn());
+    boolean[] nulls = buffer.findNulls(layout.getTimeColumn());
+    long minTime = floor;
+    for (int row = 0; row < buffer.getRowCount(); row++) {
+      long time = nulls != null && nulls[row] ? NO_FLOOR : times[row];
+      numbers[row] = time < minTime ? RowGrouper.OMITTED : numbers[row] + (time > ceiling ? 1 : 0);
+    }
+  }
+
+  private boolean isBelowFloor(RowBuffer buffer, int row) {
+    if (floor == NO_FLOOR) {
+      return false;
+    }
+    boolean[] nulls = buffer.findNulls(layout.getTimeColumn());
+    return (nulls != null && nulls[row]) || buffer.getCodes(layout.getTimeColumn())[row] < floor;
+  }
+
+  /**
+   * Ends the rows that those of {@code group} replace. It moves the rows that are to be stored to
+   * the start of the group, and returns their end.
+   */
+  private int endPredecessors(Workspace workspace, int group, int version, boolean isConditional) {
+    RowGrouper grouper = workspace.grouper;
+    Partition partition = grouper.getPartitions().get(group);
+    int[] rows = grouper.getRows();
+    int end = grouper.getStart(group);
+    for (int index = end; index < grouper.getEnd(group); index++) {
+      if (tryEndPredecessor(partition, workspace.input, rows[index], version, isConditional)
+          && !isBelowFloor(workspace.input, rows[index])) {
+        rows[end++] = rows[index];
+      }
+    }
+    return end;
+  }
+
+  /** Returns false if the live row of the key rejects {@code row}. */
+  private boolean tryEndPredecessor(
+      Partition partition, RowBuffer buffer, int row, int version, boolean isConditional) {
+    PrimaryKeyIndex index = requireNonNull(partition.keyIndex);
+    int slot = index.findKey(layout, buffer, row);
+    if (slot == PrimaryKeyIndex.NO_SLOT) {
+      return true;
+    }
+    long run = index.getRun(slot);
+    int runRow = index.getRow(slot);
+    if (isConditional
+        && buffer.compareValue(layout, layout.getLatestByColumn(), row, run, runRow) < 0) {
+      return false;
+    }
+    index.removeSlot(slot);
+    Runs.endRow(memory, run, runRow, version);
+    partition.hasEndedRows = true;
+    return true;
+  }
+
+  private void appendRuns(Workspace workspace, Partition partition, int groupStart, int groupEnd) {
+    RowBuffer buffer = workspace.input;
+    int[] rows = workspace.grouper.getRows();
+    workspace.newRuns.clearRuns();
+    for (int start = groupStart; start < groupEnd; start += Runs.MAX_ROW_COUNT) {
+      int count = Math.min(Runs.MAX_ROW_COUNT, groupEnd - start);
+      long run = workspace.writer.writeRun(memory, layout, buffer, rows, start, count);
+      workspace.newRuns.addRun(run);
+      for (int row = 0; partition.keyIndex != null && row < count; row++) {
+        partition.keyIndex.addRow(
+            (int) buffer.getCodes(layout.getKeyHashColumn())[rows[start + row]],
+            PrimaryKeyIndex.encodeLocation(run, row));
+      }
+    }
+    int runCount = partition.getRunCount();
+    partition.replaceRuns(runCount, runCount, workspace.newRuns, layout.getTimeColumn());
+  }
+
+  /** Ends the rows with the primary keys of the workspace's input rows. */
+  void deleteKeys(Workspace workspace, int version) {
+    RowBuffer buffer = workspace.input;
+    int[] numbers = sharedKeyIndex == null ? numberPartitions(workspace) : null;
+    for (int row = 0; row < buffer.getRowCount(); row++) {
+      Partition partition = getOrCreatePartition(numbers == null ? 0 : numbers[row]);
+      var _ = tryEndPredecessor(partition, buffer, row, version, /* isConditional= */ false);
+    }
+  }
+
+  /** Ends the rows that match {@code filter}, all of whose columns the layout has. */
+  void deleteMatches(Filter filter, int version) {
+    CompiledFilter compiled = layout.compileFilter(filter);
+    TimeRange times = TimeRange.of(filter, layout.getColumnId(layout.getTimeColumn()));
+    RunSelector selector = new RunSelector(layout);
+    visitPartitions(
+        layout.findPartitions(filter),
+        partition -> {
+          // The partition's lock is not held, so that a long delete delays no scan.
+          for (int index = 0; index < partition.getRunCount(); index++) {
+            long run = partition.getRun(index);
+            if (partition.getMaxTime(index) >= times.min()) {
+              endRows(
+                  partition, run, selector, selector.selectRows(run, version, compiled), version);
+            }
+          }
+        });
+  }
+
+  private void endRows(
+      Partition partition, long run, RunSelector selector, int count, int version) {
+    if (count == 0) {
+      return;
+    }
+    partition.hasEndedRows = true;
+    if (partition.keyIndex == null && count == Runs.getLiveCount(run)) {
+      Runs.endRun(run, version);
+      return;
+    }
+    int[] rows = selector.listRows();
+    for (int i = 0; i < count; i++) {
+      if (partition.keyIndex != null) {
+        partition.keyIndex.removeRow(layout, run, rows[i]);
+      }
+      Runs.endRow(memory, run, rows[i], version);
+    }
+  }
+
+  private RunCompactor createCompactor(Workspace workspace) {
+    return new RunCompactor(layout, memory, workspace, oldestVersion, floor);
+  }
+
+  int getPageCount() {
+    return pages.length;
+  }
+
+  boolean hasPage(int pageIndex) {
+    return pages[pageIndex] != null;
+  }
+
+  /** Frees most rows that are below the floor or have ended, in one page of partitions. */
+  void sweepPage(int pageIndex) {
+    try (Workspace workspace = Workspace.open()) {
+      visitPage(pageIndex, createCompactor(workspace)::sweepPartition);
+    }
+  }
+
+  /** Returns a floor below which about {@code fraction} of the runs would be. */
+  long findTimeQuantile(double fraction) {
+    LongStream.Builder maxTimes = LongStream.builder();
+    visitPartitions(
+        null,
+        partition -> {
+          for (int index = 0; index < partition.getRunCount(); index++) {
+            maxTimes.add(partition.getMaxTime(index));
+          }
+        });
+    long[] sorted = maxTimes.build().sorted().toArray();
+    return sorted.length == 0 ? floor : sorted[(int) (fraction * sorted.length)];
+  }
+
+  /** Frees all rows, except those that scans have retained. Nothing can be read afterwards. */
+  void freeRows() {
+    raiseOldestVersion(Runs.LIVE);
+    RunList runs = new RunList();
+    RunList noRuns = new RunList();
+    visitPartitions(
+        null,
+        partition -> {
+          partition.visitRuns(TimeRange.ALL, RowLayout.NONE, runs::addRun);
+          partition.replaceRuns(0, partition.getRunCount(), noRuns, RowLayout.NONE);
+          runs.releaseRuns(memory, 0);
+          if (partition.keyIndex != null) {
+            partition.keyIndex.freeSlots();
+          }
+        });
+    memory.addUsedBytes(-partitionCount * CHARGED_BYTES_PER_PARTITION);
+    partitionCount = 0;
+  }
+}

@@ -1,0 +1,272 @@
+package dev.lockstep.scan.resident;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.format.table.TableChange;
+import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.file.ColumnRef;
+import dev.lockstep.scan.file.FileHandle;
+import dev.lockstep.scan.file.FileRange;
+import dev.lockstep.scan.file.FileStore;
+import dev.lockstep.scan.file.Segment;
+import dev.lockstep.scan.vector.BatchSource;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The resident rows of a table, and the content versions that they cover. After the load it applies
+ * the chain of users' commits, which skips maintenance. Thread-safe.
+ */
+final class ResidentTable {
+  /** A version stays readable for at least this many calls of {@link #expireVersions}. */
+  private static final int RETAINED_TICK_COUNT = 3;
+
+  /** The files of this many commits are fetched together. */
+  private static final int COMMITS_PER_FETCH = 32;
+
+  /** Limits the commits that a caller applies. */
+  record GapLimit(int commitCount, long rowCount, Duration lockTimeout) {}
+
+  private final FileStore store;
+  private final ResidentRows rows;
+  private final RecentTime recentTime;
+  private final ChangeApplier applier;
+  private final long baseVersion;
+  private final ReentrantLock writerLock = new ReentrantLock();
+  private final Deque<Integer> tickVersions = new ArrayDeque<>();
+  private volatile long appliedVersion;
+  private volatile @Nullable RuntimeException failure;
+
+  /** The rows are empty until {@link #loadRows} has added those of {@code baseVersion}. */
+  ResidentTable(FileStore store, ResidentRows rows, RecentTime recentTime, long baseVersion) {
+    this.store = store;
+    this.rows = rows;
+    this.recentTime = recentTime;
+    this.applier = new ChangeApplier(store, rows, recentTime);
+    this.baseVersion = baseVersion;
+    this.appliedVersion = baseVersion;
+  }
+
+  ResidentRows getRows() {
+    return rows;
+  }
+
+  RowLayout getLayout() {
+    return rows.getLayout();
+  }
+
+  long getUsedBytes() {
+    return rows.getMemory().getUsedBytes();
+  }
+
+  RecentTime getRecentTime() {
+    return recentTime;
+  }
+
+  /** Returns why this table applies no further commit, or null. */
+  @Nullable RuntimeException findFailure() {
+    return failure;
+  }
+
+  /** Returns the number of {@code table}'s version in the rows, which is negative if too old. */
+  int getRowVersion(Table table) {
+    return Ints.saturatedCast(table.getContentVersion() - baseVersion);
+  }
+
+  boolean hasApplied(Table table) {
+    return table.getContentVersion() <= appliedVersion;
+  }
+
+  /** Call it before other threads have this table. {@code listener} runs after each buffer. */
+  void loadRows(ScanContext context, BatchSource source, Runnable listener) {
+    applier.bufferRows(
+        context,
+        source,
+        getLayout().getColumns(),
+        0,
+        workspace -> {
+          rows.appendRows(workspace, 0, /* isConditional= */ false, recentTime.getCeiling());
+          listener.run();
+        });
+  }
+
+  /** Returns the commits up to that of {@code table}, or empty if they exceed {@code limit}. */
+  Optional<List<TableChange>> listMissingChanges(Table table, GapLimit limit) {
+    return table
+        .listChangesSince(appliedVersion, limit.commitCount)
+        .filter(
+            changes -> {
+              long rowCount = 0;
+              for (DataFile file : listFiles(changes)) {
+                rowCount += file.rowCount();
+              }
+              return rowCount <= limit.rowCount;
+            });
+  }
+
+  private List<DataFile> listFiles(List<TableChange> changes) {
+    List<DataFile> files = new ArrayList<>();
+    for (TableChange change : changes) {
+      for (FileEntry entry : change.entries()) {
+        if (applier.readsFile(entry)) {
+          files.add(entry.content().findFile().orElseThrow());
+        }
+      }
+    }
+    return files;
+  }
+
+  boolean areFilesCached(List<TableChange> changes) {
+    return Iterables.all(listFiles(changes), file -> store.containsWholeFile(file.location()));
+  }
+
+  /**
+   * Applies a result of {@link #listMissingChanges}, and returns whether all of it is now applied.
+   *
+   * @param fetchContext waits for the store, and may abort that without harm
+   * @param applyContext any failure of it ends this table
+   */
+  boolean applyChanges(
+      ScanContext fetchContext,
+      ScanContext applyContext,
+      List<TableChange> changes,
+      GapLimit limit) {
+    for (List<TableChange> batch : Lists.partition(changes, COMMITS_PER_FETCH)) {
+      if (failure != null) {
+        return false;
+      }
+      fetchFiles(fetchContext, listFiles(batch));
+      if (batch.getLast().version() > appliedVersion
+          && Uninterruptibles.tryLockUninterruptibly(writerLock, limit.lockTimeout)) {
+        try {
+          runWriter(() -> batch.forEach(change -> applyChange(applyContext, change)));
+        } finally {
+          writerLock.unlock();
+        }
+      }
+      if (batch.getLast().version() > appliedVersion) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void fetchFiles(ScanContext context, List<DataFile> files) {
+    List<FileHandle> handles = Lists.transform(files, store::createPrivateHandle);
+    List<FileRange> ranges = new ArrayList<>();
+    handles.forEach(handle -> ranges.addAll(handle.listRequiredRanges()));
+    store.loadRanges(context, ranges);
+    ranges.clear();
+    for (FileHandle handle : handles) {
+      if (handle.getFile().location().tail() != null) {
+        List<ColumnRef> columns = ColumnRef.of(getLayout().getColumns());
+        for (Segment segment : handle.loadSegments(context, List.of())) {
+          ranges.addAll(segment.listRequiredRanges(columns));
+        }
+      }
+    }
+    store.loadRanges(context, ranges);
+  }
+
+  private void applyChange(ScanContext context, TableChange change) {
+    if (change.version() <= appliedVersion) {
+      return;
+    }
+    // A restore creates the table anew, and so changes the schema too.
+    checkState(!change.schemaChanged(), "version=%s changed the schema", change.version());
+    int version = Ints.saturatedCast(change.version() - baseVersion);
+    checkState(version < Runs.LIVE, "version=%s is too far from the load", change.version());
+    for (FileEntry entry : change.entries()) {
+      applier.applyEntry(context, entry, version);
+    }
+    appliedVersion = change.version();
+  }
+
+  /** Runs {@code writer} unless an earlier one has failed. The caller has the lock. */
+  private void runWriter(Runnable writer) {
+    if (failure == null) {
+      try {
+        writer.run();
+      } catch (RuntimeException e) {
+        failure = e;
+      } catch (Error e) {
+        failure = new IllegalStateException("the rows are half changed", e);
+        throw e;
+      }
+    }
+  }
+
+  private void runLockedWriter(Runnable writer) {
+    writerLock.lock();
+    try {
+      runWriter(writer);
+    } finally {
+      writerLock.unlock();
+    }
+  }
+
+  /** Gives up the versions that were superseded {@link #RETAINED_TICK_COUNT} calls ago. */
+  synchronized void expireVersions() {
+    tickVersions.add((int) (appliedVersion - baseVersion));
+    if (tickVersions.size() > RETAINED_TICK_COUNT) {
+      rows.raiseOldestVersion(tickVersions.remove());
+    }
+  }
+
+  /** Frees the rows that no scan can read any more. Commits are applied in between. */
+  void sweepRows(ScanContext context) {
+    for (int index = 0; index < rows.getPageCount(); index++) {
+      int pageIndex = index;
+      if (rows.hasPage(pageIndex)) {
+        runLockedWriter(() -> rows.sweepPage(pageIndex));
+        context.checkActive();
+      }
+    }
+  }
+
+  /**
+   * Raises the floor over about {@code fraction} of the rows, and frees them. Returns false if the
+   * floor cannot rise, or would leave not even the present.
+   */
+  boolean tryShrinkRows(ScanContext context, double fraction) {
+    if (!getLayout().allowsFloor()) {
+      return false;
+    }
+    long oldFloor = rows.getFloor();
+    runLockedWriter(
+        () -> {
+          long maxDroppedTime = rows.findTimeQuantile(fraction);
+          if (maxDroppedTime < recentTime.getTime()) {
+            rows.raiseFloor(maxDroppedTime + 1);
+          }
+        });
+    sweepRows(context);
+    return rows.getFloor() > oldFloor;
+  }
+
+  /** Frees the rows. Scans that have started keep theirs, and all others read the files. */
+  void close() {
+    writerLock.lock();
+    try {
+      if (failure == null) {
+        failure = new IllegalStateException("the table is not resident any more");
+      }
+      rows.freeRows();
+    } finally {
+      writerLock.unlock();
+    }
+  }
+}

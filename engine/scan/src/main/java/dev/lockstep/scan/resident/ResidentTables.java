@@ -1,0 +1,271 @@
+package dev.lockstep.scan.resident;
+
+import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.scan.Scan;
+import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.ScanCounters;
+import dev.lockstep.scan.ScanRequest;
+import dev.lockstep.scan.file.FileStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** The resident tables of one node, which it chooses from the scans that it sees. Thread-safe. */
+public final class ResidentTables {
+  /** The interval between the calls of {@link #runTick}. */
+  public static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
+
+  /** Eviction starts at the first of these fractions of the capacity, and ends at the second. */
+  private static final double HIGH_FRACTION = 0.9;
+
+  private static final double LOW_FRACTION = 0.8;
+
+  /** A load mostly waits for the store. */
+  private static final int MAX_CONCURRENT_LOADS = 4;
+
+  /** In a larger table, files find the first rows of all keys sooner than a sort of its runs. */
+  private static final long MAX_SORTED_BYTES = 4 << 20;
+
+  private final ResidentEnvironment environment;
+  private final BiFunction<ScanContext, ScanRequest, Scan> fileScanner;
+  private final Semaphore loadPermits = new Semaphore(MAX_CONCURRENT_LOADS);
+  private final Map<Long, TableResidency> tablesById = new ConcurrentHashMap<>();
+  private final Map<TableName, TableResidency> tablesByName = new ConcurrentHashMap<>();
+  private final AtomicBoolean isEvicting = new AtomicBoolean();
+  private long lastTickNanos;
+
+  /**
+   * Creates the tables of a node.
+   *
+   * @param contexts supplies a context for each task that no statement waits for
+   * @param executor runs such tasks
+   * @param fileScanner reads the files for a statement
+   * @param internalScanner reads the files without affecting what the node follows
+   */
+  public ResidentTables(
+      ResidentLimits limits,
+      FileStore store,
+      MonotonicClock clock,
+      Supplier<ScanContext> contexts,
+      Executor executor,
+      BiFunction<ScanContext, ScanRequest, Scan> fileScanner,
+      BiFunction<ScanContext, ScanRequest, Scan> internalScanner) {
+    this.environment =
+        new ResidentEnvironment(
+            limits, store, clock, contexts, executor, internalScanner, new AtomicLong());
+    this.fileScanner = fileScanner;
+    this.lastTickNanos = clock.getNanos();
+  }
+
+  /** Scans a committed table, in its resident rows as far as they cover {@code request}. */
+  public Scan openScan(ScanContext context, ScanRequest request) {
+    Table table = request.table();
+    if (environment.limits().capacityBytes() == 0 || table.getMaxSequence() != Long.MAX_VALUE) {
+      return fileScanner.apply(context, request);
+    }
+    TableSchema schema = table.getSchema();
+    return schema.rollups().isEmpty()
+        ? openRows(context, request, schema)
+        : new DeferredScan(
+            () -> openRows(context, request, schema), () -> fileScanner.apply(context, request));
+  }
+
+  private Scan openRows(ScanContext context, ScanRequest request, TableSchema schema) {
+    TableResidency residency = getOrCreateResidency(request.table());
+    residency.getDemand().recordScan(request.table(), ScanSample.of(request, schema));
+    Scan scan = tryOpenResidentRows(context, request, residency);
+    if (scan instanceof ResidentScan) {
+      return scan;
+    }
+    residency.requestPlan();
+    if (scan == null && environment.limits().isEager()) {
+      scan = tryOpenResidentRows(context, request, residency);
+    }
+    return scan == null ? fileScanner.apply(context, request) : scan;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private TableResidency getOrCreateResidency(Table table) {
+    TableResidency residency = tablesById.get(table.getId());
+    if (residency == null) {
+      residency =
+          tablesById.computeIfAbsent(
+              table.getId(), _ -> new TableResidency(environment, loadPermits, table));
+    }
+    TableResidency named = tablesByName.get(table.getName());
+    // A read of an old version must not take the name from the table that has it now.
+    if (named != residency
+        && (named == null
+            || named.getDemand().getNewestTable().getContentVersion()
+                <= table.getContentVersion())) {
+      tablesByName.put(table.getName(), residency);
+    }
+    return residency;
+  }
+
+  private @Nullable Scan tryOpenResidentRows(
+      ScanContext context, ScanRequest request, TableResidency residency) {
+    ResidentTable resident = residency.findResident();
+    if (resident == null
+        || !resident.getLayout().containsColumns(request.columns())
+        || !resident.getLayout().containsColumns(request.filter())) {
+      return null;
+    }
+    RowLayout layout = resident.getLayout();
+    ResidentRows rows = resident.getRows();
+    RunRange range = RunRange.of(layout, resident.getRowVersion(request.table()), request.filter());
+    long floor = rows.getFloor();
+    boolean crossesFloor = range.times().min() < floor;
+    boolean isSuitable =
+        range.partitions() == null
+            ? !crossesFloor
+                && (request.orderHint() == null || resident.getUsedBytes() <= MAX_SORTED_BYTES)
+            : !crossesFloor || range.times().max() > floor;
+    if (!isSuitable
+        || !rows.retainsVersion(range.version())
+        || !residency.catchUp(context, resident, request.table())) {
+      return null;
+    }
+    requestEviction();
+    if (!crossesFloor) {
+      return createScan(context, rows, request, range);
+    }
+    ScanRequest recent = request.withAddedFilter(layout.selectTimesFrom(floor));
+    return new UnionScan(
+        createScan(context, rows, recent, RunRange.of(layout, range.version(), recent.filter())),
+        fileScanner.apply(context, request.withAddedFilter(layout.selectTimesBelow(floor))));
+  }
+
+  private Scan createScan(
+      ScanContext context, ResidentRows rows, ScanRequest request, RunRange range) {
+    return new ResidentScan(
+        context,
+        rows,
+        request,
+        range,
+        fileRequest -> fileScanner.apply(context, fileRequest),
+        () -> {
+          environment.store().addCount(context, ScanCounters.Counter.SCANS, 1);
+          environment.store().addCount(context, ScanCounters.Counter.RESIDENT_SCANS, 1);
+        });
+  }
+
+  public boolean isResident(TableName name) {
+    TableResidency residency = tablesByName.get(name);
+    return residency != null && residency.findResident() != null;
+  }
+
+  /** Returns the names under which tables of {@code dataset} have been scanned. */
+  public List<TableName> listTables(String dataset) {
+    return tablesByName.keySet().stream()
+        .filter(
+            name -> Identifiers.normalize(name.dataset()).equals(Identifiers.normalize(dataset)))
+        .toList();
+  }
+
+  /** Applies the commits of the resident ones of {@code names} in the background. */
+  public void followTables(Snapshot snapshot, Collection<TableName> names) {
+    List<TableResidency> changed = new ArrayList<>();
+    for (TableName name : names) {
+      TableResidency residency = tablesByName.get(name);
+      if (residency != null && residency.offerSnapshot(snapshot)) {
+        changed.add(residency);
+      }
+    }
+    if (!changed.isEmpty()) {
+      environment
+          .executor()
+          .execute(
+              () -> {
+                changed.forEach(residency -> residency.followCommits(/* mayWait= */ false));
+                requestEviction();
+              });
+    }
+  }
+
+  private void requestEviction() {
+    if (environment.exceedsCapacity(HIGH_FRACTION) && isEvicting.compareAndSet(false, true)) {
+      environment.executor().execute(this::evictRows);
+    }
+  }
+
+  /** Takes memory from the tables that have the most of it for each scan. */
+  private void evictRows() {
+    try {
+      ScanContext context = environment.contexts().get();
+      while (environment.exceedsCapacity(LOW_FRACTION)) {
+        TableResidency victim = null;
+        double maxScore = -1;
+        for (TableResidency residency : tablesById.values()) {
+          ResidentTable resident = residency.findResident();
+          double scanCount = residency.getDemand().getRecentScanCount();
+          double score = resident == null ? -1 : resident.getUsedBytes() / (1 + scanCount);
+          victim = score > maxScore ? residency : victim;
+          maxScore = Math.max(score, maxScore);
+        }
+        if (victim == null) {
+          return;
+        }
+        victim.releaseMemory(context);
+      }
+    } catch (RuntimeException e) {
+      LoggerFactory.getLogger(ResidentTables.class).debug("evicting resident rows failed", e);
+    } finally {
+      isEvicting.set(false);
+    }
+  }
+
+  /** Expires old versions, raises floors and frees rows. */
+  public synchronized void runTick() {
+    if (!environment.clock().hasElapsed(lastTickNanos, TICK_INTERVAL.dividedBy(2))) {
+      return;
+    }
+    lastTickNanos = environment.clock().getNanos();
+    ScanContext context = environment.contexts().get();
+    for (Map.Entry<Long, TableResidency> entry : tablesById.entrySet()) {
+      TableResidency residency = entry.getValue();
+      if (residency.getDemand().isIdle()) {
+        removeResidency(entry.getKey(), residency);
+      } else {
+        residency.runTick(context);
+      }
+    }
+    requestEviction();
+  }
+
+  private void removeResidency(long tableId, TableResidency residency) {
+    tablesById.remove(tableId, residency);
+    tablesByName.values().removeIf(residency::equals);
+    residency.close();
+  }
+
+  /** Drops the copies of rows that buffers still hold. */
+  public void discardBuffers() {
+    Workspace.discardIdleWorkspaces();
+  }
+
+  public long getUsedBytes() {
+    return environment.usedBytes().get();
+  }
+
+  /** Evicts all tables, and forgets their scans. Later scans start anew. */
+  public void evictTables() {
+    tablesById.forEach(this::removeResidency);
+  }
+}

@@ -1,0 +1,162 @@
+package dev.lockstep.scan.resident;
+
+import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.table.Table;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The recent scans of one table, and when the node may next plan or load it. Thread-safe. */
+final class TableDemand {
+  static final Duration MAX_IDLE_TIME = Duration.ofMinutes(5);
+
+  private static final int MAX_SAMPLE_COUNT = 128;
+
+  /** Files serve a table well unless it is scanned often, and changes between the scans. */
+  private static final int MIN_SCAN_COUNT = 8;
+
+  private static final int MIN_VERSION_COUNT = 3;
+
+  private static final Duration MIN_DELAY = Duration.ofMillis(250);
+  private static final Duration MAX_PLAN_DELAY = Duration.ofSeconds(10);
+  private static final Duration MAX_LOAD_DELAY = Duration.ofMinutes(5);
+
+  /** Loads take at most about the inverse of this as their share of the time. */
+  private static final int MIN_DELAY_PER_LOAD_TIME = 2;
+
+  /** The scan rate is a moving average over about this many ticks. */
+  private static final int RATE_TICK_COUNT = 60;
+
+  private final MonotonicClock clock;
+  private final boolean isEager;
+  private final Deque<ScanSample> samples = new ArrayDeque<>();
+  private final Set<Integer> deleteColumnIds = new HashSet<>();
+  private final Set<Integer> wideColumnIds = new HashSet<>();
+  private Table newestTable;
+  private int versionCount = 1;
+  private double recentScanCount;
+  private long lastScanNanos;
+  private boolean isPlanning;
+  private long nextPlanNanos;
+  private long planDelayNanos;
+  private long nextLoadNanos;
+  private long loadDelayNanos;
+
+  TableDemand(MonotonicClock clock, boolean isEager, Table table) {
+    this.clock = clock;
+    this.isEager = isEager;
+    this.newestTable = table;
+    this.lastScanNanos = clock.getNanos();
+    this.nextPlanNanos = lastScanNanos;
+    this.nextLoadNanos = lastScanNanos;
+  }
+
+  synchronized void recordScan(Table table, ScanSample sample) {
+    if (samples.size() == MAX_SAMPLE_COUNT) {
+      samples.remove();
+    }
+    samples.add(sample);
+    recentScanCount++;
+    lastScanNanos = clock.getNanos();
+    if (table.getContentVersion() > newestTable.getContentVersion()) {
+      versionCount = Math.min(MIN_VERSION_COUNT, versionCount + 1);
+    }
+    recordTable(table);
+  }
+
+  /** A later manifest of the same content is retained for longer. */
+  synchronized void recordTable(Table table) {
+    if (table.getContentVersion() > newestTable.getContentVersion()
+        || table.getManifestRef().pack().sequence()
+            > newestTable.getManifestRef().pack().sequence()) {
+      newestTable = table;
+    }
+  }
+
+  synchronized Table getNewestTable() {
+    return newestTable;
+  }
+
+  synchronized List<ScanSample> listSamples() {
+    return List.copyOf(samples);
+  }
+
+  synchronized void recordTick() {
+    recentScanCount -= recentScanCount / RATE_TICK_COUNT;
+  }
+
+  synchronized double getRecentScanCount() {
+    return recentScanCount;
+  }
+
+  synchronized boolean isIdle() {
+    return clock.hasElapsed(lastScanNanos, MAX_IDLE_TIME);
+  }
+
+  synchronized void recordFailure(RuntimeException failure) {
+    if (failure instanceof UnsuitableLayoutException unsuitable) {
+      deleteColumnIds.addAll(unsuitable.getMissingColumnIds());
+      wideColumnIds.addAll(unsuitable.getWideColumnIds());
+    }
+    planDelayNanos = 0;
+    nextPlanNanos = clock.getNanos();
+  }
+
+  synchronized Set<Integer> getDeleteColumnIds() {
+    return Set.copyOf(deleteColumnIds);
+  }
+
+  synchronized Set<Integer> getWideColumnIds() {
+    return Set.copyOf(wideColumnIds);
+  }
+
+  /** Returns whether the caller is to plan the table, and then to call {@link #finishPlan}. */
+  synchronized boolean tryStartPlan() {
+    boolean isDue =
+        isEager
+            || (samples.size() >= MIN_SCAN_COUNT
+                && versionCount >= MIN_VERSION_COUNT
+                && clock.getNanos() - nextPlanNanos >= 0);
+    if (isPlanning || !isDue) {
+      return false;
+    }
+    isPlanning = true;
+    return true;
+  }
+
+  synchronized void finishPlan() {
+    isPlanning = false;
+    planDelayNanos = doubleDelay(planDelayNanos, MAX_PLAN_DELAY);
+    nextPlanNanos = clock.getNanos() + planDelayNanos;
+  }
+
+  synchronized boolean mayLoad() {
+    return isEager || clock.getNanos() - nextLoadNanos >= 0;
+  }
+
+  /** Delays the next load, for longer with each one that follows the last soon. */
+  synchronized void recordLoad(long startNanos) {
+    boolean wasStable = startNanos - nextLoadNanos > MAX_LOAD_DELAY.toNanos();
+    loadDelayNanos = doubleDelay(wasStable ? 0 : loadDelayNanos, MAX_LOAD_DELAY);
+    long now = clock.getNanos();
+    delayLoads(Math.max(loadDelayNanos, MIN_DELAY_PER_LOAD_TIME * (now - startNanos)));
+    planDelayNanos = 0;
+  }
+
+  /** Keeps the table from taking back the memory that it has just had to give up. */
+  synchronized void recordEviction() {
+    delayLoads(MAX_LOAD_DELAY.toNanos());
+  }
+
+  private void delayLoads(long delayNanos) {
+    long endNanos = clock.getNanos() + delayNanos;
+    nextLoadNanos = endNanos - nextLoadNanos > 0 ? endNanos : nextLoadNanos;
+  }
+
+  private static long doubleDelay(long delayNanos, Duration maxDelay) {
+    return Math.clamp(2 * delayNanos, MIN_DELAY.toNanos(), maxDelay.toNanos());
+  }
+}

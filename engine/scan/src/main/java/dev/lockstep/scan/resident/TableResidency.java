@@ -1,0 +1,325 @@
+package dev.lockstep.scan.resident;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.format.table.TableChange;
+import dev.lockstep.scan.Scan;
+import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.ScanCounters;
+import dev.lockstep.scan.ScanRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Loads, follows, replaces and evicts the resident rows of one table. Thread-safe. */
+final class TableResidency {
+  private static final Logger LOG = LoggerFactory.getLogger(TableResidency.class);
+
+  /** A statement that is further ahead reads the files, while the background catches up. */
+  private static final ResidentTable.GapLimit STATEMENT_GAP =
+      new ResidentTable.GapLimit(256, 1 << 21, Duration.ofSeconds(1));
+
+  /** Beyond this, a new load costs less. */
+  private static final ResidentTable.GapLimit BACKGROUND_GAP =
+      new ResidentTable.GapLimit(1 << 13, 1 << 25, Duration.ofMinutes(1));
+
+  /** A load evicts no other table, and stays within these fractions of the capacity. */
+  private static final double MAX_LOADED_NODE_FRACTION = 0.85;
+
+  private static final double MAX_LOADED_TABLE_FRACTION = 0.7;
+  private static final double SHRUNK_FRACTION = 0.25;
+
+  /** Bounds how long a deleted row stays in a run whose other rows are live. */
+  private static final Duration MAX_AGE = Duration.ofHours(12);
+
+  /** The floor covers the scans of the plans of the last one to two such periods. */
+  private static final Duration FLOOR_PERIOD = Duration.ofSeconds(30);
+
+  private static final int TICKS_PER_SWEEP = 5;
+
+  private final ResidentEnvironment environment;
+  private final TableDemand demand;
+  private final Semaphore loadPermits;
+  private final AtomicReference<@Nullable ResidentTable> resident = new AtomicReference<>();
+  private final AtomicBoolean isFollowing = new AtomicBoolean();
+  private final AtomicReference<@Nullable Snapshot> unreadSnapshot = new AtomicReference<>();
+  private volatile long loadNanos;
+  private volatile boolean isClosed;
+  private long tickCount;
+
+  // Only the thread that plans uses these.
+  private long floorPeriodNanos;
+  private long currentPeriodFloor = ResidentRows.NO_FLOOR;
+  private long previousPeriodFloor = ResidentRows.NO_FLOOR;
+
+  TableResidency(ResidentEnvironment environment, Semaphore loadPermits, Table table) {
+    this.environment = environment;
+    this.loadPermits = loadPermits;
+    this.demand = new TableDemand(environment.clock(), environment.limits().isEager(), table);
+  }
+
+  TableDemand getDemand() {
+    return demand;
+  }
+
+  @Nullable ResidentTable findResident() {
+    return resident.get();
+  }
+
+  /** Returns whether {@code current} has, or now gets, the commits up to that of {@code table}. */
+  boolean catchUp(ScanContext context, ResidentTable current, Table table) {
+    if (current.hasApplied(table)) {
+      return true;
+    }
+    try {
+      Optional<List<TableChange>> changes = current.listMissingChanges(table, STATEMENT_GAP);
+      if (changes.isPresent()
+          && current.applyChanges(
+              context, new WriterContext(environment), changes.get(), STATEMENT_GAP)) {
+        return true;
+      }
+    } catch (RuntimeException e) {
+      // The files of a commit may have expired, although its rows are still in the table.
+      LOG.debug("a statement could not apply the commits of table={}", table.getName(), e);
+    }
+    if (!evictIfFailed(current) && isFollowing.compareAndSet(false, true)) {
+      environment.executor().execute(() -> followCommits(/* mayWait= */ true));
+    }
+    return false;
+  }
+
+  /**
+   * Notes a newer {@code snapshot}, and returns whether the caller is to {@link #followCommits}.
+   */
+  boolean offerSnapshot(Snapshot snapshot) {
+    if (resident.get() == null) {
+      return false;
+    }
+    unreadSnapshot.set(snapshot);
+    return isFollowing.compareAndSet(false, true);
+  }
+
+  /** Applies the known commits. Unless it {@code mayWait}, a fetch moves to another thread. */
+  void followCommits(boolean mayWait) {
+    do {
+      ResidentTable current = resident.get();
+      try {
+        Table table = readNewestTable();
+        if (current != null && !current.hasApplied(table)) {
+          List<TableChange> changes =
+              current
+                  .listMissingChanges(table, BACKGROUND_GAP)
+                  .orElseThrow(() -> new IllegalStateException("too many commits are missing"));
+          if (!mayWait && !current.areFilesCached(changes)) {
+            environment.executor().execute(() -> followCommits(/* mayWait= */ true));
+            return;
+          }
+          ScanContext context = new WriterContext(environment);
+          var _ = current.applyChanges(context, context, changes, BACKGROUND_GAP);
+          var _ = evictIfFailed(current);
+        }
+      } catch (RuntimeException e) {
+        evictRows(current, e);
+      }
+      isFollowing.set(false);
+    } while (unreadSnapshot.get() != null && isFollowing.compareAndSet(false, true));
+  }
+
+  private Table readNewestTable() {
+    Snapshot snapshot = unreadSnapshot.getAndSet(null);
+    if (snapshot != null) {
+      Table known = demand.getNewestTable();
+      snapshot
+          .findTable(known.getName())
+          .filter(table -> table.getId() == known.getId())
+          .ifPresent(demand::recordTable);
+    }
+    return demand.getNewestTable();
+  }
+
+  private boolean evictIfFailed(ResidentTable current) {
+    RuntimeException failure = current.findFailure();
+    if (failure != null) {
+      evictRows(current, failure);
+    }
+    return failure != null;
+  }
+
+  private void evictRows(@Nullable ResidentTable current, RuntimeException reason) {
+    if (current != null && resident.compareAndSet(current, null)) {
+      LOG.debug("table={} is not resident any more", demand.getNewestTable().getName(), reason);
+      demand.recordFailure(reason);
+      current.close();
+    }
+  }
+
+  void evictRows() {
+    ResidentTable current = resident.getAndSet(null);
+    if (current != null) {
+      current.close();
+    }
+  }
+
+  /** Also discards the result of a running load. */
+  void close() {
+    isClosed = true;
+    evictRows();
+  }
+
+  /** Gives up the oldest rows, or else all. */
+  void releaseMemory(ScanContext context) {
+    ResidentTable current = resident.get();
+    demand.recordEviction();
+    if (current != null && !current.tryShrinkRows(context, SHRUNK_FRACTION)) {
+      evictRows();
+    }
+  }
+
+  /** One thread at a time calls it, about once a second. */
+  void runTick(ScanContext context) {
+    demand.recordTick();
+    ResidentTable current = resident.get();
+    if (current == null || evictIfFailed(current)) {
+      return;
+    }
+    current.expireVersions();
+    if (environment.clock().hasElapsed(loadNanos, MAX_AGE.multipliedBy(3).dividedBy(2))) {
+      evictRows();
+    } else if (++tickCount % TICKS_PER_SWEEP == 0 || environment.limits().isEager()) {
+      requestPlan();
+      current.sweepRows(context);
+    }
+  }
+
+  /** Adapts the resident rows to the recent scans, if that is due. */
+  void requestPlan() {
+    if (demand.tryStartPlan()) {
+      Executor executor = environment.limits().isEager() ? Runnable::run : environment.executor();
+      executor.execute(this::runPlan);
+    }
+  }
+
+  private void runPlan() {
+    try {
+      ResidentTable current = resident.get();
+      if (current == null && !demand.mayLoad()) {
+        return;
+      }
+      ScanContext context = environment.contexts().get();
+      Table table = demand.getNewestTable();
+      new ResidencyPlanner(
+              context,
+              table,
+              demand.listSamples(),
+              environment.limits(),
+              environment.store(),
+              request -> environment.internalScanner().apply(context, request))
+          .createPlan(current, demand.getDeleteColumnIds(), demand.getWideColumnIds())
+          .ifPresentOrElse(plan -> applyPlan(context, current, plan), this::evictRows);
+    } catch (RuntimeException e) {
+      LOG.debug("table={} was not loaded", demand.getNewestTable().getName(), e);
+      demand.recordFailure(e);
+    } finally {
+      demand.finishPlan();
+    }
+  }
+
+  private void applyPlan(
+      ScanContext context, @Nullable ResidentTable current, ResidencyPlanner.Plan plan) {
+    if (current != null && current.getLayout().hasSameRoles(plan.layout())) {
+      raiseFloor(current, plan.floor());
+      if (current.getLayout().containsColumns(plan.layout().getColumns())
+          && current.getRows().getFloor() <= plan.floor()
+          && !environment.clock().hasElapsed(loadNanos, MAX_AGE)) {
+        return;
+      }
+    }
+    if (demand.mayLoad()) {
+      loadPermits.acquireUninterruptibly();
+      long startNanos = environment.clock().getNanos();
+      try {
+        loadTable(context, plan);
+      } finally {
+        loadPermits.release();
+        demand.recordLoad(startNanos);
+      }
+    }
+  }
+
+  /** Only a load lowers the floor, so it rises no further than all recent plans allow. */
+  private void raiseFloor(ResidentTable current, long plannedFloor) {
+    if (environment.clock().hasElapsed(floorPeriodNanos, FLOOR_PERIOD)) {
+      floorPeriodNanos = environment.clock().getNanos();
+      previousPeriodFloor = currentPeriodFloor;
+      currentPeriodFloor = plannedFloor;
+    }
+    currentPeriodFloor = Math.min(currentPeriodFloor, plannedFloor);
+    current.getRows().raiseFloor(Math.min(previousPeriodFloor, currentPeriodFloor));
+  }
+
+  private void loadTable(ScanContext context, ResidencyPlanner.Plan plan) {
+    Table table = demand.getNewestTable();
+    RowLayout layout = plan.layout();
+    checkState(table.getSchema().equals(layout.getSchema()), "the schema has changed");
+    ResidentRows rows =
+        new ResidentRows(layout, new NativeMemory(environment.usedBytes()), plan.floor());
+    ResidentTable loaded =
+        new ResidentTable(environment.store(), rows, plan.recentTime(), table.getContentVersion());
+    Filter filter =
+        plan.floor() == ResidentRows.NO_FLOOR ? Filter.all() : layout.selectTimesFrom(plan.floor());
+    ResidentTable unused = loaded;
+    try (Scan scan =
+        environment
+            .internalScanner()
+            .apply(context, ScanRequest.of(table, layout.getColumns(), filter))) {
+      scan.expectFullRead();
+      loaded.loadRows(context, scan, () -> limitLoad(context, loaded, scan));
+      catchUpLoad(context, loaded);
+      loadNanos = environment.clock().getNanos();
+      floorPeriodNanos = loadNanos;
+      currentPeriodFloor = plan.floor();
+      previousPeriodFloor = plan.floor();
+      unused = resident.getAndSet(loaded);
+    } finally {
+      if (unused != null) {
+        unused.close();
+      }
+    }
+    environment.store().getTotals().add(ScanCounters.Counter.RESIDENT_LOADS, 1);
+    if (isClosed) {
+      evictRows();
+    }
+  }
+
+  private void limitLoad(ScanContext context, ResidentTable loaded, Scan scan) {
+    long maxBytes = (long) (MAX_LOADED_TABLE_FRACTION * environment.limits().capacityBytes());
+    while (environment.exceedsCapacity(MAX_LOADED_NODE_FRACTION)
+        || loaded.getUsedBytes() > maxBytes) {
+      demand.recordEviction();
+      checkState(loaded.tryShrinkRows(context, SHRUNK_FRACTION), "the table does not fit");
+      scan.narrow(loaded.getLayout().selectTimesFrom(loaded.getRows().getFloor()));
+    }
+  }
+
+  /** Statements would otherwise wait for the commits that arrived during the load. */
+  private void catchUpLoad(ScanContext context, ResidentTable loaded) {
+    List<TableChange> changes =
+        loaded
+            .listMissingChanges(demand.getNewestTable(), BACKGROUND_GAP)
+            .orElseThrow(() -> new IllegalStateException("too many commits overtook the load"));
+    if (!loaded.applyChanges(context, new WriterContext(environment), changes, BACKGROUND_GAP)) {
+      throw requireNonNull(loaded.findFailure());
+    }
+  }
+}
