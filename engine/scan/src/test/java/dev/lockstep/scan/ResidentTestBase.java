@@ -71,7 +71,7 @@ abstract class ResidentTestBase extends ScanTestBase {
             List.of());
     history.createTable(
         shape == Shape.LATEST_BY
-            ? schema.replaceProperties(new TableProperties(TIME, null))
+            ? schema.replaceProperties(new TableProperties(TIME, null, null))
             : schema);
     resident = openResidentScanner("resident", limits, nanos::get);
   }
