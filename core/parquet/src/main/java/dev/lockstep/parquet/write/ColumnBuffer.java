@@ -297,6 +297,13 @@ public final class ColumnBuffer {
     return rest;
   }
 
+  /** Returns a buffer with the rows at {@code rowIndexes}. */
+  public ColumnBuffer selectRows(int[] rowIndexes) {
+    ColumnBuffer selected = new ColumnBuffer(column, rowIndexes.length);
+    selected.addRows(this, rowIndexes, 0, rowIndexes.length);
+    return selected;
+  }
+
   /** Adds the rows of {@code source} whose indexes are in {@code rows}, from start to end. */
   void addRows(ColumnBuffer source, int[] rows, int start, int end) {
     if (source.nullCount > 0) {
