@@ -14,6 +14,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [format-4](format-4.md): The additions of format 4, and the rules for each
 - [latest-by](latest-by.md): Keeping the row with the latest event time
 - [max-future](max-future.md): Wrong clocks in a `LATEST BY` table
+- [column-conversion](column-conversion.md): Integers that become `DOUBLE` or `DECIMAL`
 - [ttl](ttl.md): Expiring rows without trusting a clock
 - [change-scan](change-scan.md): Reading the rows that differ between two versions
 - [stored-predicates](stored-predicates.md): The stored form of a delete's condition

@@ -1,5 +1,6 @@
 package dev.lockstep.transaction.ddl;
 
+import dev.lockstep.transaction.sql.SqlFragment;
 import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -189,6 +190,11 @@ public final class DdlExecutor {
       if (!schema.equals(table.schema())) {
         MaterializedViews.checkColumnsKept(table, schema);
         policies.checkColumnsKept(table, schema);
+        Optional<ColumnConversion> conversion = ColumnConversion.find(table.schema(), schema);
+        if (conversion.isPresent()) {
+          table = convertTable(table, schema, conversion.get());
+          continue;
+        }
         boolean changesColumns = !schema.columns().equals(table.schema().columns());
         if (changesColumns) {
           unsignedViews.signDependents(table.name());
@@ -202,6 +208,20 @@ public final class DdlExecutor {
         workspace.getReads().recordSchema(table.name());
       }
     }
+  }
+
+  /** Replaces {@code table} with one that has {@code schema} and the same rows. */
+  private BoundTable convertTable(
+      BoundTable table, TableSchema schema, ColumnConversion conversion) {
+    conversion.checkLossless(workspace, table);
+    QueryContext previousContext = workspace.getQueryContext();
+    var _ =
+        new DmlExecutor(workspace)
+            .insertQueryResult(
+                replaceTable(table.name(), schema),
+                SqlFragment.parse("SELECT * FROM " + table.name().toSql()),
+                previousContext);
+    return workspace.resolveTable(table.name());
   }
 
   private void renameTable(BoundTable table, TableName newName) {

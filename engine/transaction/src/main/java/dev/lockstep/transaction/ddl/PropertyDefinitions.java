@@ -37,13 +37,17 @@ record PropertyDefinitions(TableName table, TableSchema schema) {
     if (schema.primaryKey().contains(column.id())) {
       throw createError("LATEST BY column '%s' cannot be part of the primary key".formatted(name));
     }
-    if (UNORDERED_KINDS.contains(column.type().kind())) {
-      throw createError("LATEST BY column '%s' cannot be %s".formatted(name, column.type()));
-    }
+    checkOrdered(column);
     if (column.nullable()) {
       throw createError("LATEST BY column '%s' must be NOT NULL".formatted(name));
     }
     return schema.replaceProperties(new TableProperties(column.id(), null, null));
+  }
+
+  private void checkOrdered(Column latestBy) {
+    if (UNORDERED_KINDS.contains(latestBy.type().kind())) {
+      throw createError("LATEST BY column '%s' cannot be %s".formatted(latestBy.name(), latestBy.type()));
+    }
   }
 
   /** CREATE TABLE AS has no syntax for NOT NULL, so LATEST BY implies it there. */
@@ -115,6 +119,7 @@ record PropertyDefinitions(TableName table, TableSchema schema) {
             "LATEST BY column '%s' cannot be dropped or become nullable"
                 .formatted(latestBy.name()));
       }
+      checkOrdered(successor);
     }
     Ttl ttl = schema.properties().ttl();
     if (ttl != null && !columnsById.containsKey(ttl.columnId())) {

@@ -107,8 +107,8 @@ enum ColumnType {
 
   List<ColumnType> listWiderTypes() {
     return switch (this) {
-      case SMALLINT -> List.of(INTEGER, BIGINT);
-      case INTEGER -> List.of(BIGINT);
+      case SMALLINT -> List.of(INTEGER, BIGINT, DECIMAL_18);
+      case INTEGER -> List.of(BIGINT, DOUBLE);
       case FLOAT -> List.of(DOUBLE);
       case DECIMAL_4 -> List.of(DECIMAL_18, DECIMAL_24);
       case DECIMAL_18 -> List.of(DECIMAL_24);
