@@ -151,6 +151,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 
 - [request-hedging](request-hedging.md): Hedging and failover of store requests
 - [direct-puts](direct-puts.md): Small PUTs without the SDK's pipeline
+- [miss-priority](miss-priority.md): Commits before cache misses
 - [store-replication](store-replication.md): Replicating the bundled store
 - [store-scrub](store-scrub.md): Scrubbing the bundled store
 - [store-tombstones](store-tombstones.md): Purging its tombstones

@@ -3,6 +3,7 @@ package dev.lockstep.storage.s3;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.storage.CacheMisses;
 import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectSuffix;
 import dev.lockstep.storage.Ranges;
@@ -31,6 +32,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /** The GET and HEAD requests of {@link S3ObjectStore}. */
 final class ObjectReader {
   private static final int MAX_HEDGED_BYTES = 2 << 20;
+  private static final String CACHE_MISS_HEADER = "x-lockstep-cache-miss";
 
   /** A download fetches this much per request, which is also the most that a retry repeats. */
   static final int DOWNLOAD_CHUNK_BYTES = 16 << 20;
@@ -45,11 +47,15 @@ final class ObjectReader {
   private final StoreLocation location;
   private final RequestRunner runner;
   private final Hedger hedger;
+  private final RequestRunner missRunner;
+  private final Hedger missHedger;
 
   ObjectReader(StoreLocation location, RequestRunner runner, MonotonicClock clock) {
     this.location = location;
     this.runner = runner;
     this.hedger = new Hedger(clock);
+    this.missRunner = runner.createIsolatedRunner();
+    this.missHedger = new Hedger(clock);
   }
 
   byte[] getObject(String key) {
@@ -199,13 +205,17 @@ final class ObjectReader {
     Address address = location.resolveKey(key);
     GetObjectRequest.Builder builder =
         GetObjectRequest.builder().bucket(address.bucket()).key(address.key()).range(range);
+    boolean isMiss = CacheMisses.isCurrentReadMiss();
+    var overrides = AwsRequestOverrideConfiguration.builder();
     // The engine may have no checksums for a foreign object, so the bundled store must verify it.
     // Unlike checksumMode, the bare header does not change how the SDK treats the response.
     if (StoreLocation.isAbsolute(key)) {
-      builder.overrideConfiguration(
-          configuration -> configuration.putHeader("x-amz-checksum-mode", "ENABLED"));
+      overrides.putHeader("x-amz-checksum-mode", "ENABLED");
     }
-    GetObjectRequest request = builder.build();
+    if (isMiss) {
+      overrides.putHeader(CACHE_MISS_HEADER, "true");
+    }
+    GetObjectRequest request = builder.overrideConfiguration(overrides.build()).build();
     RequestRunner.Attempt<Optional<T>> attempt =
         client -> {
           try (ResponseInputStream<GetObjectResponse> body = client.getObject(request)) {
@@ -221,9 +231,10 @@ final class ObjectReader {
             throw e;
           }
         };
+    RequestRunner chosenRunner = isMiss ? missRunner : runner;
     return isHedged
-        ? runner.runHedgedRequest(hedger, "GET " + key, attempt)
-        : runner.runRequest("GET " + key, attempt);
+        ? chosenRunner.runHedgedRequest(isMiss ? missHedger : hedger, "GET " + key, attempt)
+        : chosenRunner.runRequest("GET " + key, attempt);
   }
 
   private static byte[] readBytes(String key, GetObjectResponse response, InputStream body)

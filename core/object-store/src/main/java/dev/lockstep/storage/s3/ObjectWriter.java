@@ -47,7 +47,11 @@ final class ObjectWriter {
   /** Packs reach this size when the sequencer is behind, and copies would add to its load. */
   private static final int MAX_DUPLICATED_BYTES = 1 << 20;
 
-  private static final long MIN_PART_BYTES = 16 << 20;
+  /**
+   * Above the size of a sealed file, because the bundled store writes the parts of an upload twice.
+   */
+  private static final long MIN_PART_BYTES = 40 << 20;
+
   private static final int MAX_PART_COUNT = 10_000;
   private static final int MAX_CONCURRENT_PARTS = 4;
   private static final int MAX_UPLOAD_COUNT = 3;

@@ -36,7 +36,8 @@ final class RequestRunner {
 
   private final RequestBudget budget =
       new RequestBudget(MAX_FAST_RETRIES_PER_REQUEST, MAX_FAST_RETRY_BURST);
-  private final AtomicBoolean isThrottled = new AtomicBoolean();
+  private final AtomicBoolean isThrottled;
+  private final List<S3Client> clients;
   private final EndpointPool<S3Client> endpoints;
   private final EndpointVerifier verifier;
   private final Duration retryTimeout;
@@ -47,10 +48,28 @@ final class RequestRunner {
       EndpointVerifier verifier,
       Duration retryTimeout,
       MonotonicClock clock) {
+    this(clients, verifier, retryTimeout, clock, new AtomicBoolean());
+  }
+
+  private RequestRunner(
+      List<S3Client> clients,
+      EndpointVerifier verifier,
+      Duration retryTimeout,
+      MonotonicClock clock,
+      AtomicBoolean isThrottled) {
+    this.clients = clients;
+    this.isThrottled = isThrottled;
     this.verifier = verifier;
     this.endpoints = new EndpointPool<>(clients, clock);
     this.retryTimeout = retryTimeout;
     this.clock = clock;
+  }
+
+  /**
+   * Returns a runner whose failures spend none of this one's retries, and mark no endpoint for it.
+   */
+  RequestRunner createIsolatedRunner() {
+    return new RequestRunner(clients, verifier, retryTimeout, clock, isThrottled);
   }
 
   <T> T runRequest(String description, Attempt<T> attempt) {

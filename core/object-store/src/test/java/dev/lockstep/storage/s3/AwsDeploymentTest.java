@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandler;
+import dev.lockstep.storage.CacheMisses;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.S3Credentials;
@@ -74,7 +75,7 @@ final class AwsDeploymentTest {
     HttpHandler created = recordRequest("<Result><UploadId>u</UploadId><ETag>e</ETag></Result>");
     try (ScriptedServer server = new ScriptedServer(created);
         ObjectStore store = openStore(server, STATIC_KEY, "alias/warehouse")) {
-      store.putIfAbsent("a", new byte[17 << 20]);
+      store.putIfAbsent("a", new byte[41 << 20]);
       store.putIfAbsent("b", new byte[3 << 20]);
     }
 
@@ -83,6 +84,20 @@ final class AwsDeploymentTest {
         .containsExactly("alias/warehouse", null, null, null, "alias/warehouse");
     assertThat(requests.getLast().getFirst("x-amz-server-side-encryption")).isEqualTo("aws:kms");
     assertThat(requests.subList(1, 3)).allMatch(part -> part.containsKey("Content-MD5"));
+  }
+
+  @Test
+  void marksOnlyTheReadsOfCacheMisses() throws IOException {
+    try (ScriptedServer server = new ScriptedServer(recordRequest("content"));
+        ObjectStore store = openStore(server, STATIC_KEY, null)) {
+      var _ = CacheMisses.runAsMiss(() -> store.getRange("a", 0, 3));
+      var _ = store.getRange("a", 0, 4);
+    }
+
+    assertThat(requests)
+        .extracting(
+            headers -> headers.getFirst("Range") + " " + headers.getFirst("x-lockstep-cache-miss"))
+        .containsOnly("bytes=0-2 true", "bytes=0-3 null");
   }
 
   private void assertSignsWithRole(String action, String profiles) throws IOException {

@@ -100,7 +100,7 @@ class S3FaultTest {
     HttpHandler conflict = failWith(409, "ConditionalRequestConflict");
     startServer(UPLOAD, OK, OK, conflict, OK, UPLOAD, OK, OK, COMPLETED);
 
-    store.putIfAbsent("a", new byte[17 << 20]);
+    store.putIfAbsent("a", new byte[41 << 20]);
 
     assertThat(String.join(" ", server.getMethods()))
         .isEqualTo("POST PUT PUT POST DELETE POST PUT PUT POST");
@@ -110,7 +110,7 @@ class S3FaultTest {
   void repeatsMultipartRequestsWhoseResponsesAreEmptyOrCut() throws IOException {
     startServer(OK, UPLOAD, OK, OK, OK, CUT_AFTER_HEADERS, COMPLETED);
 
-    store.putIfAbsent("a", new byte[17 << 20]);
+    store.putIfAbsent("a", new byte[41 << 20]);
 
     assertThat(String.join(" ", server.getMethods())).isEqualTo("POST POST PUT PUT POST POST POST");
   }
@@ -120,7 +120,7 @@ class S3FaultTest {
   void doesNotTakeTheStatusOfACompletionAsProof(String body) throws IOException {
     startServer(UPLOAD, OK, OK, respondWith(200, body), failWith(404, "NoSuchUpload"));
 
-    assertThatThrownBy(() -> store.putIfAbsent("a", new byte[17 << 20]))
+    assertThatThrownBy(() -> store.putIfAbsent("a", new byte[41 << 20]))
         .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
   }
 
@@ -278,7 +278,7 @@ class S3FaultTest {
   void reportsAnAbortedUploadAsRetryableWithoutTheRightToList() throws IOException {
     startServer(UPLOAD, OK, OK, failWith(404, "NoSuchUpload"), OK, failWith(403, "AccessDenied"));
 
-    assertThatThrownBy(() -> store.putIfAbsent("a", new byte[17 << 20]))
+    assertThatThrownBy(() -> store.putIfAbsent("a", new byte[41 << 20]))
         .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
   }
 

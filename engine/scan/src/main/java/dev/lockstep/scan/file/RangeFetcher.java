@@ -3,6 +3,7 @@ package dev.lockstep.scan.file;
 import com.google.common.primitives.Bytes;
 import dev.lockstep.common.Futures;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.storage.CacheMisses;
 import dev.lockstep.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -202,7 +203,7 @@ final class RangeFetcher {
     }
     permits.acquireUninterruptibly(permitCount);
     try {
-      return store.getRange(objectKey, offset, length);
+      return CacheMisses.runAsMiss(() -> store.getRange(objectKey, offset, length));
     } finally {
       permits.release(permitCount);
       if (isBulk) {

@@ -6,11 +6,14 @@ import dev.lockstep.storeserver.replication.Keyspace;
 import dev.lockstep.storeserver.request.Responses;
 import dev.lockstep.storeserver.request.S3Error;
 import dev.lockstep.storeserver.request.S3Request;
+import dev.lockstep.storeserver.traffic.MissLimiter;
 import dev.lockstep.storeserver.traffic.RequestCounters;
 import dev.lockstep.storeserver.traffic.TrafficShaper;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -21,6 +24,12 @@ final class ReadOperations {
   /** Damage beyond this many bytes of a response can only break the connection. */
   private static final long MAX_PRECHECKED_BYTES = 16 << 20;
 
+  /** A shorter response is kept from the check for damage, instead of being read again. */
+  private static final int MAX_BUFFERED_BYTES = 4 << 20;
+
+  private final MissLimiter missLimiter = MissLimiter.createForMachine();
+  private final Semaphore bufferBytes =
+      new Semaphore((int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8));
   private final Keyspace keyspace;
   private final TrafficShaper shaper;
   private final RequestCounters counters;
@@ -41,6 +50,20 @@ final class ReadOperations {
   }
 
   void getObject(Exchange exchange) throws IOException {
+    if (exchange.request().findHeader(MissLimiter.HEADER) == null) {
+      sendObject(exchange, /* isPaced= */ true);
+      return;
+    }
+    // The imitated transfer time uses no resource, so it passes without a permit.
+    ByteRange.parse(exchange.request().findHeader("range"), Long.MAX_VALUE)
+        .ifPresent(
+            range -> shaper.startTransfer().accept(Math.min(range.length(), MAX_PRECHECKED_BYTES)));
+    try (var _ = missLimiter.acquirePermit().orElseThrow(S3Handler::createSlowDownError)) {
+      sendObject(exchange, /* isPaced= */ false);
+    }
+  }
+
+  private void sendObject(Exchange exchange, boolean isPaced) throws IOException {
     S3Request request = exchange.request();
     Response response = exchange.response();
     ObjectVersion version = readExistingVersion(keyspace, request);
@@ -69,19 +92,35 @@ final class ReadOperations {
     if ("ENABLED".equals(request.findHeader("x-amz-checksum-mode"))) {
       version = keyspace.addChecksums(exchange.getObjectKey(), version);
     }
-    // The status is sent with the first bytes, so damage must be found before them.
-    try (InputStream head =
-        keyspace.openContent(
-            exchange.getObjectKey(),
-            version,
-            range.offset(),
-            Math.min(range.length(), MAX_PRECHECKED_BYTES))) {
-      ByteStreams.exhaust(head);
-    }
-    try (InputStream content =
-        keyspace.openContent(exchange.getObjectKey(), version, range.offset(), range.length())) {
-      counters.addBytesRead(range.length());
-      Responses.sendContent(response, content, range.length(), shaper.startTransfer());
+    counters.addBytesRead(range.length());
+    sendRange(exchange, version, range, isPaced);
+  }
+
+  /** The status is sent with the first bytes, so damage must be found before them. */
+  private void sendRange(Exchange exchange, ObjectVersion version, ByteRange range, boolean isPaced)
+      throws IOException {
+    int headBytes = (int) Math.min(range.length(), MAX_PRECHECKED_BYTES);
+    boolean isBuffered = headBytes <= MAX_BUFFERED_BYTES && bufferBytes.tryAcquire(headBytes);
+    try {
+      byte[] buffer = new byte[isBuffered ? headBytes : 0];
+      try (InputStream head =
+          keyspace.openContent(exchange.getObjectKey(), version, range.offset(), headBytes)) {
+        ByteStreams.readFully(head, buffer);
+        ByteStreams.exhaust(head);
+      }
+      try (InputStream content =
+          isBuffered
+              ? new ByteArrayInputStream(buffer)
+              : keyspace.openContent(
+                  exchange.getObjectKey(), version, range.offset(), range.length())) {
+        Responses.sendContent(
+            exchange.response(),
+            content,
+            range.length(),
+            isPaced ? shaper.startTransfer() : _ -> {});
+      }
+    } finally {
+      bufferBytes.release(isBuffered ? headBytes : 0);
     }
   }
 }

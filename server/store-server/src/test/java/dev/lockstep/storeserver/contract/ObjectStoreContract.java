@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.storage.CacheMisses;
 import dev.lockstep.storage.ConditionalPutProbe;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectNotFoundException;
@@ -61,6 +62,8 @@ abstract class ObjectStoreContract {
     assertThat(store.getObject("data/a")).isEqualTo(content);
     assertThat(store.findSize("data/a")).hasValue(size);
     assertThat(store.getRange("data/a", size / 3, size / 2))
+        .isEqualTo(Arrays.copyOfRange(content, size / 3, size / 3 + size / 2));
+    assertThat(CacheMisses.runAsMiss(() -> store.getRange("data/a", size / 3, size / 2)))
         .isEqualTo(Arrays.copyOfRange(content, size / 3, size / 3 + size / 2));
     assertThat(store.getSuffix("data/a", 100).objectSize()).isEqualTo(size);
     assertThat(store.getSuffix("data/a", 100).bytes())
@@ -123,7 +126,7 @@ abstract class ObjectStoreContract {
 
   @Test
   void uploadsLargeFilesOnceAndDownloadsRanges() throws IOException {
-    byte[] content = createContent(35 << 20, 3);
+    byte[] content = createContent(81 << 20, 3);
     Path file = Files.write(directory.resolve("source"), content);
     store.putFileIfAbsent("large", file);
     store.putFileIfAbsent("large", file);

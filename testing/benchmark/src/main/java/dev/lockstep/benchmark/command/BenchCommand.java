@@ -1,7 +1,9 @@
 package dev.lockstep.benchmark.command;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.lockstep.benchmark.run.RetentionChecks;
 import dev.lockstep.benchmark.run.RunSettings;
 import dev.lockstep.benchmark.targets.CommitFormat;
@@ -19,6 +21,7 @@ import dev.lockstep.cli.CommandPlugin;
 import dev.lockstep.cli.cluster.LocalCluster;
 import dev.lockstep.cli.option.ConnectionOptions;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
@@ -45,6 +48,8 @@ import picocli.CommandLine.Option;
         "Run ingest and dashboards at fixed rates, check every answer, and report latencies and costs."
             + " Exits with 1 if an answer was wrong, and with 3 if a request failed.")
 public final class BenchCommand implements CommandPlugin {
+  private static final long SOFT_HEAP_LIMIT_BYTES = 6L << 30;
+
   @Mixin private final ConnectionOptions connection = new ConnectionOptions();
   @Mixin private final EndpointOptions endpoints = new EndpointOptions();
   @Mixin private final RunOptions run = new RunOptions();
@@ -125,6 +130,7 @@ public final class BenchCommand implements CommandPlugin {
 
   @Override
   public Integer call() throws IOException {
+    limitHeapGrowth();
 
     RunSettings settings = run.createSettings();
     checkArgument(
@@ -167,6 +173,14 @@ public final class BenchCommand implements CommandPlugin {
         return report.runBench(settings, target, probes, checks, schedule);
       }
     }
+  }
+
+  /** ZGC would answer a backlog by growing to a quarter of the memory, and stall in page faults. */
+  private static void limitHeapGrowth() {
+    requireNonNull(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class))
+        .setVMOption(
+            "SoftMaxHeapSize",
+            Long.toString(Math.min(SOFT_HEAP_LIMIT_BYTES, Runtime.getRuntime().maxMemory())));
   }
 
   private int runOnOtherSystem(RunSettings settings) throws IOException {
