@@ -36,7 +36,7 @@ public final class ReferencePlan {
           Pattern.DOTALL);
 
   private static final Pattern ORDERS_FIRST_ARGUMENT =
-      Pattern.compile("[<>]=?|min|max|least|greatest|median|quantile(_disc)?");
+      Pattern.compile("[<>]=?|__between|min|max|least|greatest|median|quantile(_disc)?");
   private static final Pattern ORDERS_SECOND_ARGUMENT =
       Pattern.compile("arg_?(min|max)|(min|max)_by");
 
