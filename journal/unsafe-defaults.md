@@ -8,9 +8,11 @@ It covered every dataset, on the grounds that policies deny by default. But `ten
 
 | Option | Decision |
 |---|---|
-| Take the only dataset that has a policy | Rejected: if the intended dataset has none yet, the token reads another one. |
 | Cover no dataset | Rejected: the token would fail later, at its first query. |
-| **Refuse the request** | Chosen; issuers already need their datasets. Stored tokens keep their `*`. |
+| Refuse every such request, as issuers do | Built first, and replaced: it broke programs whose warehouse has one dataset with policies, where the default was right. |
+| **Take the only dataset that has policies, or the only dataset; else refuse** | Chosen. The token stores that name, so a later dataset does not widen it. |
+
+One risk remains: if the intended dataset has no policy yet and another has, the token gets the other. The response shows its `read`. Stored tokens keep their `*`.
 
 ## A restore and the TTL
 

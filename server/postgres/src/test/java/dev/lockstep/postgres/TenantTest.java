@@ -364,7 +364,6 @@ class TenantTest extends EndpointTestBase {
     for (Map<String, ?> fields :
         List.<Map<String, ?>>of(
             Map.of("name", "t", "claims", Map.of(), "read", List.of(dataset)),
-            Map.of("name", "t", "claims", claims),
             Map.of("name", "t", "claims", Json.MAPPER.nullNode(), "read", List.of(dataset)),
             Map.of("name", "t", "claims", claims, "admin", true),
             Map.of("name", "t", "claims", claims, "write", List.of(dataset)),

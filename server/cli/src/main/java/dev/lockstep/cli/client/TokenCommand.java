@@ -57,7 +57,7 @@ public final class TokenCommand {
         names = "--claim",
         paramLabel = "NAME=VALUE",
         description =
-            "Make it a tenant's token, which reads only the rows that policies allow. Needs --read.")
+            "Make it a tenant's token, which reads only the rows that policies allow. Without --read, it covers the only dataset that has policies.")
     private Map<String, String> claims = new LinkedHashMap<>();
 
     @Option(
@@ -78,7 +78,9 @@ public final class TokenCommand {
       if (!claims.isEmpty()) {
         request.putPOJO("claims", claims);
       }
-      readDatasets.forEach(request.putArray("read")::add);
+      if (!readDatasets.isEmpty()) {
+        request.putPOJO("read", readDatasets);
+      }
       writeDatasets.forEach(request.putArray("write")::add);
       importPrefixes.forEach(request.putArray("import")::add);
       printObject(client.sendOnce("POST", PATH, request, "token list"));

@@ -20,7 +20,7 @@ public final class HttpApi {
             new UsageApi(services).getRoutes(),
             new MaintenanceApi(services.maintenance(), services.engine(), services.tokens())
                 .getRoutes(),
-            new TokenApi(services.tokens()).getRoutes(),
+            new TokenApi(services.tokens(), services.snapshots()).getRoutes(),
             new IssuerApi(services.tokens().getIssuers()).getRoutes(),
             new QuotaApi(services.tokens().getQuotas()).getRoutes(),
             new OperationsApi(services).getRoutes())

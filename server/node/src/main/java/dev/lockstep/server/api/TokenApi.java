@@ -1,8 +1,11 @@
 package dev.lockstep.server.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.root.Dataset;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.TokenInfo;
 import dev.lockstep.server.auth.TokenStore;
@@ -10,6 +13,7 @@ import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.http.Route;
 import dev.lockstep.server.json.Json;
 import dev.lockstep.server.json.JsonReader;
+import dev.lockstep.server.query.SnapshotSource;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -20,9 +24,11 @@ import org.jspecify.annotations.Nullable;
 /** Token management. */
 final class TokenApi {
   private final TokenStore tokens;
+  private final SnapshotSource snapshots;
 
-  TokenApi(TokenStore tokens) {
+  TokenApi(TokenStore tokens, SnapshotSource snapshots) {
     this.tokens = tokens;
+    this.snapshots = snapshots;
   }
 
   List<Route> getRoutes() {
@@ -39,10 +45,35 @@ final class TokenApi {
 
   private void createToken(Exchange exchange) throws IOException {
     TokenFields fields = exchange.parseBody(new TokenFields()::readFields);
+    if (fields.claims != null && fields.read == null) {
+      exchange.getPrincipal().grants().checkAdmin();
+      fields.read = List.of(findTenantDataset());
+    }
     TokenStore.IssuedToken issued =
         tokens.createToken(
             exchange.getPrincipal(), fields.name, fields.toGrants(), fields.expiresAt);
     exchange.sendJson(formatToken(issued.info()).put("token", issued.token()));
+  }
+
+  /** One value of a claim can mean different customers in different datasets. */
+  private String findTenantDataset() {
+    Snapshot snapshot = snapshots.readLatest(List.of());
+    List<Dataset> datasets = snapshot.listDatasets();
+    List<Dataset> withPolicies =
+        datasets.stream()
+            .filter(
+                dataset ->
+                    snapshot.listPolicies(dataset).stream()
+                        .anyMatch(policies -> !policies.conditionsByName().isEmpty()))
+            .toList();
+    List<Dataset> candidates = withPolicies.isEmpty() ? datasets : withPolicies;
+    if (candidates.size() != 1) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "a token with claims needs read (--read) with its datasets, or * for all of them, unless exactly one dataset has policies; the candidates are %s"
+              .formatted(Lists.transform(candidates, Dataset::name)));
+    }
+    return candidates.getFirst().name();
   }
 
   private void enableToken(Exchange exchange) {
@@ -85,21 +116,16 @@ final class TokenApi {
     private boolean admin;
     private @Nullable Map<String, String> claims;
     private @Nullable Instant expiresAt;
-    private List<String> read = List.of();
+    private @Nullable List<String> read;
     private List<String> write = List.of();
     private List<String> importPrefixes = List.of();
 
     Grants toGrants() {
       Grants grants =
-          new Grants(admin, Set.copyOf(read), Set.copyOf(write)).withImportPrefixes(importPrefixes);
+          new Grants(admin, Set.copyOf(read == null ? List.of() : read), Set.copyOf(write))
+              .withImportPrefixes(importPrefixes);
       if (claims != null) {
         grants = grants.withClaims(claims);
-        // One value of a claim can mean different customers in different datasets.
-        if (read.isEmpty()) {
-          throw new LockstepException(
-              ErrorCode.INVALID_REQUEST,
-              "a token with claims needs read (--read) with its datasets, or * for all of them");
-        }
       }
       return principal == null ? grants : grants.withPrincipal(principal);
     }

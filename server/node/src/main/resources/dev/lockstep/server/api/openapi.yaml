@@ -1103,7 +1103,7 @@ components:
         id: {type: string, readOnly: true}
         name: {type: string}
         admin: {type: boolean}
-        read: {type: array, items: {type: string}, description: "Datasets, or `*`. A token with claims needs it."}
+        read: {type: array, items: {type: string}, description: "Datasets, or `*`. With claims, the default is the only dataset that has policies."}
         write: {type: array, items: {type: string}, description: "Datasets, or `*`."}
         import: {type: array, items: {type: string}, description: "The `s3://bucket/prefix/` locations from which it may import."}
         created_at: {type: string, format: date-time, readOnly: true}
