@@ -32,6 +32,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +69,8 @@ public final class Stager {
   /** Bounds the memory of one attempt. Files that no longer fit are uploaded one by one. */
   private static final int MAX_PACK_BYTES = 32 << 20;
 
+  private static final int MAX_RETAINED_UPLOAD_COUNT = 4;
+
   /** More values would often exceed the size of a packed file without compression. */
   private static final int MAX_FAST_VALUE_COUNT = ParquetTail.MAX_WHOLE_FILE_BYTES / 5;
 
@@ -88,6 +91,7 @@ public final class Stager {
   private final int maxPackBytes;
   private final LongPredicate packReservation;
   private final Map<FileLocation, byte[]> packedFiles = new LinkedHashMap<>();
+  private final Map<FileLocation, byte[]> retainedUploads = new HashMap<>();
   private boolean finished;
 
   /** Creates the stager that writes the attempt's data pack. */
@@ -478,7 +482,21 @@ public final class Stager {
   FileLocation uploadContent(byte[] content) {
     ParquetTail.Sealed sealed = ParquetTail.seal(content, generateFileKey());
     store.putIfAbsent(sealed.location().objectKey(), sealed.content());
+    retainUpload(sealed.location(), sealed.content());
     return sealed.location();
+  }
+
+  private synchronized void retainUpload(FileLocation location, byte[] content) {
+    if (content.length <= DataPack.MAX_PUSHED_FILE_BYTES
+        && retainedUploads.size() < MAX_RETAINED_UPLOAD_COUNT
+        && packReservation.test(content.length)) {
+      retainedUploads.put(location, content);
+    }
+  }
+
+  /** Returns the content of the first few files that are not packed, but small enough to push. */
+  public synchronized Map<FileLocation, byte[]> getRetainedUploads() {
+    return ImmutableMap.copyOf(retainedUploads);
   }
 
   private FileLocation uploadFile(LocalFile file) throws IOException {

@@ -114,6 +114,9 @@ public interface QueryEngine extends AutoCloseable {
   /** Returns whether {@code table} was scanned recently. */
   boolean isFollowed(TableName table);
 
+  /** Returns whether resident rows answer the scans of {@code table} that would read new files. */
+  boolean ignoresCompaction(TableName table);
+
   /**
    * Fetches the columns of {@code files} that recent statements read from {@code table}, if any.
    */

@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultiset;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.scan.ScanCounters.Counter;
 import dev.lockstep.scan.resident.ResidentLimits;
 import java.time.Duration;
@@ -99,6 +100,25 @@ class ResidentPolicyTest extends ResidentTestBase {
     assertThat(checkScan(createPanel(5, ID))).isTrue();
     assertThat(getTotal(Counter.FETCHED_BYTES)).isEqualTo(fetchedBytes);
     assertThat(getTotal(Counter.RESIDENT_LOADS)).isOne();
+  }
+
+  @Test
+  void appliesPushedLargeFileWithoutTheStore() {
+    resident = openResidentScanner("large", new ResidentLimits(1 << 30, false), nanos::get);
+    runDashboard(10, 40, 5);
+    history.minPaddedRowCount = 1;
+    commitRows(40, now);
+    FileLocation location =
+        history.getTable().listEntries(Filter.all()).getLast().content().listFiles().getFirst();
+    byte[] content = history.objects.getRange(location.objectKey(), 0, (int) location.length());
+    resident.offerFile(
+        new FileLocation(location.objectKey(), 0, content.length, location.checksum(), null),
+        content);
+    long fetchedBytes = getTotal(Counter.FETCHED_BYTES);
+
+    assertThat(location.tail()).isNotNull();
+    assertThat(checkScan(createPanel(5, ID))).isTrue();
+    assertThat(getTotal(Counter.FETCHED_BYTES)).isEqualTo(fetchedBytes);
   }
 
   @Test

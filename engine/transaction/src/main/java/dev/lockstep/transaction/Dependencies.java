@@ -47,6 +47,7 @@ record Dependencies(
     ChangeSet changeSet = workspace.toChangeSet(message);
     Stager stager = workspace.getStager();
     Map<FileLocation, byte[]> packedFiles = stager.getPackedFiles();
+    config.uploadListener().accept(changeSet, stager.getRetainedUploads());
     return committer.uploadAndSubmit(
         attempt,
         changeSet,

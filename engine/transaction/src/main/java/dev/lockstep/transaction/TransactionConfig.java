@@ -6,8 +6,12 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.SystemScheduler;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.table.FileLocation;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
 
 /**
  * The settings of a {@link TransactionManager}.
@@ -16,12 +20,15 @@ import java.util.List;
  * @param importPrefixes the {@code s3://bucket/prefix/} locations that imports may reference. The
  *     node reads them with its own credentials, so none is allowed by default.
  * @param resultSigner authenticates the results that nodes store where clients can write
+ * @param uploadListener gets each commit before it is submitted, with {@link
+ *     dev.lockstep.staging.Stager#getRetainedUploads}. It must not block.
  */
 public record TransactionConfig(
     Path scratchDirectory,
     List<String> importPrefixes,
     Scheduler scheduler,
-    HashFunction resultSigner) {
+    HashFunction resultSigner,
+    BiConsumer<ChangeSet, Map<FileLocation, byte[]>> uploadListener) {
   public TransactionConfig {
     importPrefixes = List.copyOf(importPrefixes);
   }
@@ -31,14 +38,23 @@ public record TransactionConfig(
         scratchDirectory,
         List.of(),
         SystemScheduler.INSTANCE,
-        Hashing.hmacSha256(("pending " + clusterSecret).getBytes(UTF_8)));
+        Hashing.hmacSha256(("pending " + clusterSecret).getBytes(UTF_8)),
+        (_, _) -> {});
   }
 
   public TransactionConfig withImportPrefixes(List<String> prefixes) {
-    return new TransactionConfig(scratchDirectory, prefixes, scheduler, resultSigner);
+    return new TransactionConfig(
+        scratchDirectory, prefixes, scheduler, resultSigner, uploadListener);
+  }
+
+  public TransactionConfig withUploadListener(
+      BiConsumer<ChangeSet, Map<FileLocation, byte[]>> listener) {
+    return new TransactionConfig(
+        scratchDirectory, importPrefixes, scheduler, resultSigner, listener);
   }
 
   TransactionConfig withScheduler(Scheduler newScheduler) {
-    return new TransactionConfig(scratchDirectory, importPrefixes, newScheduler, resultSigner);
+    return new TransactionConfig(
+        scratchDirectory, importPrefixes, newScheduler, resultSigner, uploadListener);
   }
 }

@@ -103,7 +103,7 @@ record ClusterDuties(Membership membership, FilePusher filePusher, RpcClient rpc
   @Override
   public void offerFiles(
       Multimap<TableName, FileLocation> outputs, Map<FileLocation, byte[]> contents) {
-    filePusher.pushFiles(
+    filePusher.pushOutputs(
         outputs, Maps.transformValues(contents, UnsafeByteOperations::unsafeWrap)::get);
   }
 

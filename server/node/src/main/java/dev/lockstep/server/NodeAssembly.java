@@ -501,6 +501,7 @@ final class NodeAssembly {
               receivedFileCount.increment();
             },
             table -> engine.isFollowed(table) || duties.compactsTable(table),
+            table -> engine.ignoresCompaction(table) && !duties.compactsTable(table),
             CLOCK)
         .register(
             rpcServer,
@@ -539,7 +540,8 @@ final class NodeAssembly {
   private TransactionConfig createTransactionConfig() throws IOException {
     return TransactionConfig.createDefault(
             createEmptyDirectory("staging"), config.network().security().clusterSecret())
-        .withImportPrefixes(config.importPrefixes());
+        .withImportPrefixes(config.importPrefixes())
+        .withUploadListener(filePusher::pushUploads);
   }
 
   private Path createEmptyDirectory(String name) throws IOException {

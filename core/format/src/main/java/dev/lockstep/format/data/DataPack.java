@@ -13,6 +13,9 @@ import java.util.List;
  * set. Not thread-safe.
  */
 public final class DataPack {
+  /** Up to this size, a commit's files are sent to its dataset's replicas, packed or not. */
+  public static final int MAX_PUSHED_FILE_BYTES = 3 << 20;
+
   private final String objectKey;
   private final List<byte[]> parts = new ArrayList<>();
   private int size;

@@ -335,6 +335,11 @@ public final class DuckDbQueryEngine implements QueryEngine {
   }
 
   @Override
+  public boolean ignoresCompaction(TableName table) {
+    return components.scanner().ignoresCompaction(table);
+  }
+
+  @Override
   public void preloadFiles(TableName table, List<DataFile> files) {
     components.scanner().preloadFiles(table, files);
   }

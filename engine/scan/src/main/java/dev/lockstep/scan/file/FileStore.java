@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.format.Checksums;
+import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.parquet.metadata.ChunkLocation;
@@ -180,8 +181,17 @@ public final class FileStore {
   }
 
   private boolean isCached(FileRange range) {
-    return (range.isWholeFile() && smallFiles.containsFile(range.location()))
-        || disk.contains(range.computeCacheName());
+    return isInMemory(range.location()) || disk.contains(range.computeCacheName());
+  }
+
+  public boolean isInMemory(FileLocation location) {
+    return mayBeInMemory(location) && smallFiles.containsFile(location);
+  }
+
+  /** A file that is fetched in ranges is in memory, as a whole, only if its writer pushed it. */
+  private static boolean mayBeInMemory(FileLocation location) {
+    return location.tail() == null
+        || (!location.isImported() && location.length() <= DataPack.MAX_PUSHED_FILE_BYTES);
   }
 
   /** Returns those of {@code ranges} that are not on this node. */
@@ -274,7 +284,10 @@ public final class FileStore {
   }
 
   private Optional<byte[]> findCachedContent(FileRange range) {
-    byte[] content = range.isWholeFile() ? smallFiles.copyFile(range.location()) : null;
+    byte[] content =
+        mayBeInMemory(range.location())
+            ? smallFiles.copyRange(range.location(), range.start(), range.getLength())
+            : null;
     if (content == null) {
       content = disk.read(range.computeCacheName(), range.getLength());
       if (content != null && range.isWholeFile()) {

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -130,7 +131,7 @@ final class ResidentTable {
   }
 
   boolean areFilesCached(List<TableChange> changes) {
-    return Iterables.all(listFiles(changes), file -> store.containsWholeFile(file.location()));
+    return Iterables.all(listFiles(changes), file -> store.isInMemory(file.location()));
   }
 
   /**
@@ -165,10 +166,26 @@ final class ResidentTable {
   }
 
   private void fetchFiles(ScanContext context, List<DataFile> files) {
-    List<FileHandle> handles = Lists.transform(files, store::createPrivateHandle);
+    List<FileHandle> handles =
+        files.stream()
+            .filter(file -> !store.isInMemory(file.location()))
+            .map(store::createPrivateHandle)
+            .toList();
+    if (handles.isEmpty()) {
+      return;
+    }
     List<FileRange> ranges = new ArrayList<>();
     handles.forEach(handle -> ranges.addAll(handle.listRequiredRanges()));
-    store.loadRanges(context, ranges);
+    // Small files go to memory, and need no copy on the disk: compaction soon replaces them.
+    CompletableFuture<?> smallFiles =
+        store.fetchContents(
+            context,
+            store.selectRemoteRanges(
+                context, ranges.stream().filter(FileRange::isWholeFile).toList()),
+            /* isBulk= */ false,
+            /* writesToDisk= */ false);
+    store.loadRanges(context, ranges.stream().filter(range -> !range.isWholeFile()).toList());
+    var _ = context.await(smallFiles);
     ranges.clear();
     for (FileHandle handle : handles) {
       if (handle.getFile().location().tail() != null) {

@@ -288,11 +288,12 @@ public final class ScanService implements TableScanner, AutoCloseable {
         || residentTables.isResident(name);
   }
 
-  /** Returns whether scans are likely to read the files that commits and compaction add next. */
-  public boolean needsNewFiles(TableName name) {
-    return findPreparedWatch(name) != null;
+  /** Returns whether resident rows answer the scans that would read a table's newest files. */
+  public boolean ignoresCompaction(TableName name) {
+    return residentTables.isResident(name) && findPreparedWatch(name) == null;
   }
 
+  /** Returns null unless scans are likely to read the files that the table gets next. */
   private @Nullable TableWatch findPreparedWatch(TableName name) {
     CommitFollower follower = followers.get(Identifiers.normalize(name.dataset()));
     TableWatch watch = follower == null ? null : follower.getWatches().get(name);
@@ -358,7 +359,8 @@ public final class ScanService implements TableScanner, AutoCloseable {
       return;
     }
     residentTables.followTables(snapshot, tables);
-    Multimaps.index(Iterables.filter(tables, this::needsNewFiles), TableName::dataset)
+    Multimaps.index(
+            Iterables.filter(tables, name -> findPreparedWatch(name) != null), TableName::dataset)
         .asMap()
         .forEach(
             (dataset, names) ->

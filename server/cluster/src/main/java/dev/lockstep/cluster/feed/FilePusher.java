@@ -4,8 +4,10 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.cluster.membership.ClusterView;
 import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.proto.PreloadFilesRequest;
@@ -14,6 +16,9 @@ import dev.lockstep.cluster.proto.PushFilesResponse;
 import dev.lockstep.cluster.proto.PushedFile;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.edit.EmbeddedFile;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
@@ -35,7 +40,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Files are keyed by their location and checksum, so those of a failed commit are never read.
  */
 public final class FilePusher {
-  private static final int MAX_FILE_BYTES = 512 << 10;
+  /**
+   * The followers fetch a larger output of compaction themselves, and only the columns they use.
+   */
+  private static final int MAX_OUTPUT_BYTES = 512 << 10;
 
   /**
    * A slow follower must not delay compaction, because a longer backlog slows all followers down.
@@ -45,7 +53,7 @@ public final class FilePusher {
   /** A follower that starts to query a declined table misses its files for this long. */
   static final Duration DECLINE_DURATION = Duration.ofSeconds(5);
 
-  private record Recipient(String memberName, TableName table) {}
+  private record Recipient(String memberName, TableName table, boolean areOutputs) {}
 
   private final Supplier<ClusterView> view;
   private final Pusher pusher;
@@ -63,7 +71,7 @@ public final class FilePusher {
   }
 
   /**
-   * Has the followers fetch those of the stored {@code files} that {@link #pushFiles} cannot
+   * Has the followers fetch those of the stored {@code files} that {@link #pushOutputs} cannot
    * deliver, and waits until they have, or for {@link #MAX_PRELOAD_WAIT}.
    */
   public void preloadFiles(TableName table, List<DataFile> files) {
@@ -76,7 +84,7 @@ public final class FilePusher {
                     .filter(
                         file ->
                             !file.location().isPacked()
-                                || file.location().length() > MAX_FILE_BYTES)
+                                || file.location().length() > MAX_OUTPUT_BYTES)
                     .map(file -> ByteString.copyFrom(file.toBytes()))
                     .toList())
             .build();
@@ -94,15 +102,38 @@ public final class FilePusher {
     }
   }
 
-  /** Pushes those of {@code files} for which {@code contents} returns bytes, without blocking. */
-  public void pushFiles(
+  /** Pushes the files of a commit for which {@code contents} returns bytes, without blocking. */
+  void pushCommit(ChangeSet changeSet, Function<FileLocation, @Nullable ByteString> contents) {
+    Multimap<TableName, FileLocation> files = ArrayListMultimap.create();
+    for (Change.WriteRows write : changeSet.listWrites()) {
+      write.contents().stream()
+          .flatMap(content -> content.findFile().stream())
+          .forEach(file -> files.put(write.target().name(), file.location()));
+    }
+    pushFiles(files, contents, /* areOutputs= */ false);
+  }
+
+  /** Pushes the files of a commit that are objects of their own, without blocking. */
+  public void pushUploads(ChangeSet changeSet, Map<FileLocation, byte[]> contents) {
+    pushCommit(changeSet, Maps.transformValues(contents, UnsafeByteOperations::unsafeWrap)::get);
+  }
+
+  /** Like {@link #pushCommit}, for the outputs of a compaction. */
+  public void pushOutputs(
       Multimap<TableName, FileLocation> files,
       Function<FileLocation, @Nullable ByteString> contents) {
+    pushFiles(files, contents, /* areOutputs= */ true);
+  }
+
+  private void pushFiles(
+      Multimap<TableName, FileLocation> files,
+      Function<FileLocation, @Nullable ByteString> contents,
+      boolean areOutputs) {
+    long maxBytes = areOutputs ? MAX_OUTPUT_BYTES : DataPack.MAX_PUSHED_FILE_BYTES;
     ListMultimap<String, PushedFile> filesByDataset = ArrayListMultimap.create();
     files.forEach(
         (table, location) -> {
-          ByteString content =
-              location.length() <= MAX_FILE_BYTES ? contents.apply(location) : null;
+          ByteString content = location.length() <= maxBytes ? contents.apply(location) : null;
           if (content != null) {
             filesByDataset.put(
                 table.dataset(),
@@ -117,7 +148,7 @@ public final class FilePusher {
         });
     for (String dataset : filesByDataset.keySet()) {
       for (Member follower : view.get().getFollowers(dataset)) {
-        pushToFollower(follower, dataset, filesByDataset.get(dataset));
+        pushToFollower(follower, dataset, filesByDataset.get(dataset), areOutputs);
       }
     }
   }
@@ -129,13 +160,15 @@ public final class FilePusher {
       locations.put(file.table(), file.location());
       contents.put(file.location(), file.content());
     }
-    pushFiles(locations, contents::get);
+    pushFiles(locations, contents::get, /* areOutputs= */ false);
   }
 
-  private void pushToFollower(Member follower, String dataset, List<PushedFile> files) {
+  private void pushToFollower(
+      Member follower, String dataset, List<PushedFile> files, boolean areOutputs) {
     Function<String, Recipient> toRecipient =
-        table -> new Recipient(follower.name(), new TableName(dataset, table));
-    PushFilesRequest.Builder request = PushFilesRequest.newBuilder().setDataset(dataset);
+        table -> new Recipient(follower.name(), new TableName(dataset, table), areOutputs);
+    PushFilesRequest.Builder request =
+        PushFilesRequest.newBuilder().setDataset(dataset).setAreOutputs(areOutputs);
     for (PushedFile file : files) {
       if (declines.getIfPresent(toRecipient.apply(file.getTable())) == null) {
         request.addFiles(file);

@@ -1,14 +1,9 @@
 package dev.lockstep.cluster.feed;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Multimap;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.data.StagingPrefix;
-import dev.lockstep.format.schema.TableName;
-import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectStore;
 
@@ -32,18 +27,12 @@ public final class FilePushingStore extends ForwardingObjectStore {
   }
 
   private void pushFiles(String key, byte[] pack) {
-    Multimap<TableName, FileLocation> files = ArrayListMultimap.create();
-    for (Change change : ChangeSet.fromBytes(DataPack.readChangeSet(key, pack)).changes()) {
-      for (FileLocation file : change.listFiles()) {
-        if (file.objectKey().equals(key)) {
-          files.put(((Change.OnTable) change).target().name(), file);
-        }
-      }
-    }
-    pusher.pushFiles(
-        files,
+    pusher.pushCommit(
+        ChangeSet.fromBytes(DataPack.readChangeSet(key, pack)),
         file ->
-            UnsafeByteOperations.unsafeWrap(
-                pack, Math.toIntExact(file.offset()), Math.toIntExact(file.length())));
+            file.objectKey().equals(key)
+                ? UnsafeByteOperations.unsafeWrap(
+                    pack, Math.toIntExact(file.offset()), Math.toIntExact(file.length()))
+                : null);
   }
 }

@@ -29,6 +29,7 @@ public final class FileReceiver {
 
   private final BiConsumer<FileLocation, byte[]> cache;
   private final Predicate<TableName> isUsed;
+  private final Predicate<TableName> ignoresOutputs;
   private final MonotonicClock clock;
   private final Cache<TableName, Long> acceptedAtNanos =
       Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(ACCEPTANCE_PERIOD).build();
@@ -38,9 +39,14 @@ public final class FileReceiver {
    *
    * @param cache must verify the checksums
    * @param isUsed accepts the tables that this node queries or compacts
+   * @param ignoresOutputs accepts those of which it reads only the files of users' commits
    */
   public FileReceiver(
-      BiConsumer<FileLocation, byte[]> cache, Predicate<TableName> isUsed, MonotonicClock clock) {
+      BiConsumer<FileLocation, byte[]> cache,
+      Predicate<TableName> isUsed,
+      Predicate<TableName> ignoresOutputs,
+      MonotonicClock clock) {
+    this.ignoresOutputs = ignoresOutputs;
     this.cache = cache;
     this.isUsed = isUsed;
     this.clock = clock;
@@ -68,7 +74,8 @@ public final class FileReceiver {
   private PushFilesResponse receiveFiles(PushFilesRequest request) {
     PushFilesResponse.Builder response = PushFilesResponse.newBuilder();
     for (PushedFile file : request.getFilesList()) {
-      if (isDeclined(new TableName(request.getDataset(), file.getTable()))) {
+      TableName table = new TableName(request.getDataset(), file.getTable());
+      if (isDeclined(table) || (request.getAreOutputs() && ignoresOutputs.test(table))) {
         response.addDeclinedTables(file.getTable());
       } else {
         byte[] content = file.getContent().toByteArray();

@@ -100,12 +100,13 @@ class BusyFollowerTest {
   @Test
   void deliversFilesWithoutCarrier() throws InterruptedException {
     CompletableFuture<FileLocation> receivedFile = new CompletableFuture<>();
-    new FileReceiver((location, _) -> receivedFile.complete(location), _ -> true, () -> 0)
+    new FileReceiver(
+            (location, _) -> receivedFile.complete(location), _ -> true, _ -> false, () -> 0)
         .register(server, (_, _) -> {});
     FileLocation file = new FileLocation("data/events", 0, 10, 0, null);
 
     occupyCarriers();
-    filePusher.pushFiles(
+    filePusher.pushOutputs(
         ImmutableListMultimap.of(new TableName("fleet", "events"), file),
         _ -> ByteString.copyFrom(new byte[10]));
 

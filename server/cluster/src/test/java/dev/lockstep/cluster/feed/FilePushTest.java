@@ -12,9 +12,13 @@ import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.cluster.rpc.RpcSecurity;
 import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.PartialAggregate;
 import java.net.InetAddress;
@@ -57,6 +61,7 @@ class FilePushTest {
   private final Pusher pusher = new Pusher(client, server, address);
   private final FilePusher filePusher = new FilePusher(() -> view, pusher, nanos::get);
   private final Set<TableName> usedTables = ConcurrentHashMap.newKeySet();
+  private final Set<TableName> residentTables = ConcurrentHashMap.newKeySet();
   private final Queue<DataFile> preloadedFiles = new ConcurrentLinkedQueue<>();
   private final Queue<String> receivedNames = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Boolean> handlersMayFinish = new CompletableFuture<>();
@@ -64,7 +69,10 @@ class FilePushTest {
   @BeforeEach
   void registerReceiver() {
     new FileReceiver(
-            (location, _) -> receiveName(location.objectKey()), usedTables::contains, nanos::get)
+            (location, _) -> receiveName(location.objectKey()),
+            usedTables::contains,
+            residentTables::contains,
+            nanos::get)
         .register(
             server,
             (table, files) -> {
@@ -78,6 +86,26 @@ class FilePushTest {
     handlersMayFinish.complete(true);
     client.close();
     server.close();
+  }
+
+  @Test
+  void pushesOnlyCommitsOfResidentTable() {
+    handlersMayFinish.complete(true);
+    residentTables.add(RAW);
+    waitUntil(() -> pushAndCountFiles() == 1);
+    assertThat(receivedNames).containsExactly("totals");
+
+    receivedNames.clear();
+    byte[] content = new byte[2 << 20];
+    FileLocation location =
+        new FileLocation("upload", 0, content.length, 0, new FileLocation.Tail(100, 0));
+    DataFile file = new DataFile(location, 1, 1, List.of(1), List.of(), new Bounds(Map.of()));
+    filePusher.pushUploads(
+        ChangeSet.of(
+            new Change.WriteRows(
+                new TableTarget(RAW, 1, 1), List.of(new EntryContent.Rows(file)), null)),
+        Map.of(location, content));
+    waitUntil(() -> receivedNames.contains("upload"));
   }
 
   @Test
@@ -162,7 +190,7 @@ class FilePushTest {
   }
 
   private void pushFiles() {
-    filePusher.pushFiles(
+    filePusher.pushOutputs(
         ImmutableListMultimap.of(TOTALS, createLocation(TOTALS), RAW, createLocation(RAW)),
         _ -> ByteString.copyFrom(new byte[FILE_BYTES]));
   }

@@ -97,7 +97,7 @@ final class LightweightMember {
             membership::findRemoteSequencer,
             SCHEDULER);
     feed.register(server, (_, _) -> {});
-    new FileReceiver((_, _) -> {}, _ -> true, SCHEDULER).register(server, (_, _) -> {});
+    new FileReceiver((_, _) -> {}, _ -> true, _ -> false, SCHEDULER).register(server, (_, _) -> {});
     LookupColumnClient.registerHandler(server, _ -> OptionalInt.empty());
     membership.start(() -> false);
   }
