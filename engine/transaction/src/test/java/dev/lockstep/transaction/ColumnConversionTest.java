@@ -1,10 +1,10 @@
 package dev.lockstep.transaction;
 
-import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -110,13 +110,16 @@ class ColumnConversionTest extends WarehouseTestBase {
 
     assertThatThrownBy(
             () -> warehouse.commit(BaseVersion.of(baseVersion), Operation.Sql.of(TO_DOUBLE)))
-        .satisfies(error -> assertThat(((LockstepException) error).getCode()).isEqualTo(ErrorCode.CONFLICT));
+        .satisfies(
+            error ->
+                assertThat(((LockstepException) error).getCode()).isEqualTo(ErrorCode.CONFLICT));
     assertThat(warehouse.query("FROM fleet.t")).containsExactly("21");
   }
 
   @Test
   void refusesFloatingPointLatestByColumn() {
-    warehouse.execute("CREATE TABLE fleet.t (id INT PRIMARY KEY, fuel INT NOT NULL) LATEST BY (fuel)");
+    warehouse.execute(
+        "CREATE TABLE fleet.t (id INT PRIMARY KEY, fuel INT NOT NULL) LATEST BY (fuel)");
 
     assertThatThrownBy(() -> warehouse.execute(TO_DOUBLE)).hasMessageContaining("LATEST BY");
   }

@@ -1,11 +1,11 @@
 package dev.lockstep.transaction.ddl;
 
-import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.transaction.workspace.BoundTable;

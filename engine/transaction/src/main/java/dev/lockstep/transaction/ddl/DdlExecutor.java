@@ -1,6 +1,5 @@
 package dev.lockstep.transaction.ddl;
 
-import dev.lockstep.transaction.sql.SqlFragment;
 import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -21,6 +20,7 @@ import dev.lockstep.query.StatementDescription;
 import dev.lockstep.transaction.dml.DmlExecutor;
 import dev.lockstep.transaction.sql.DdlStatement;
 import dev.lockstep.transaction.sql.DdlStatement.CreateMode;
+import dev.lockstep.transaction.sql.SqlFragment;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.util.List;

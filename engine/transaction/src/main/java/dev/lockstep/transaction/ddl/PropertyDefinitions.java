@@ -46,7 +46,8 @@ record PropertyDefinitions(TableName table, TableSchema schema) {
 
   private void checkOrdered(Column latestBy) {
     if (UNORDERED_KINDS.contains(latestBy.type().kind())) {
-      throw createError("LATEST BY column '%s' cannot be %s".formatted(latestBy.name(), latestBy.type()));
+      throw createError(
+          "LATEST BY column '%s' cannot be %s".formatted(latestBy.name(), latestBy.type()));
     }
   }
 

@@ -124,7 +124,8 @@ record SchemaDefinitions(TableName table) {
 
   private List<Column> widenColumn(TableSchema schema, SetColumnType change) {
     Column column = ColumnNames.resolve(table, schema, change.column());
-    if (!column.type().canWidenTo(change.type()) && !ColumnConversion.isSupported(column.type(), change.type())) {
+    if (!column.type().canWidenTo(change.type())
+        && !ColumnConversion.isSupported(column.type(), change.type())) {
       throw createError(
           "column '%s' cannot change from %s to %s; an integer can become a larger one, DOUBLE or DECIMAL, FLOAT can become DOUBLE, and a DECIMAL can get a higher precision or scale"
               .formatted(column.name(), column.type(), change.type()));
