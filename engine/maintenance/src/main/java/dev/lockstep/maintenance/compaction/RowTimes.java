@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
- * The times of the rows of a seal, from which it finds their outliers: late rows, and those of
+ * The times of the rows of a merge, from which it finds their outliers: late rows, and those of
  * wrong clocks. A few of them would stretch the bounds of a whole file, so that no time filter
  * prunes it and no TTL drops it. See journal/time-outliers.md. Not thread-safe.
  */
@@ -27,13 +27,16 @@ final class RowTimes {
   /** The share of rows on each side that do not count toward the dense range. */
   private static final double TAIL_SHARE = 0.05;
 
-  /** A sealed file extends this share of the dense range beyond it. */
+  /** The dense part extends this share of the dense range beyond it. */
   private static final double MARGIN_SHARE = 0.25;
 
   /** About 10,000 years. */
   private static final long MAX_EPOCH_DAYS = 3_650_000;
 
   private static final int SAMPLE_SIZE = 4_096;
+
+  /** The merge decides the level of the dense part. */
+  private static final int DENSE_LEVEL = 0;
 
   /** Below the value of {@code -infinity}. */
   private static final long NULL_TIME = Long.MIN_VALUE;
@@ -45,9 +48,7 @@ final class RowTimes {
    */
   record Part(int level, long minTime, long maxTime, double rowShare) {
     private boolean containsTime(long time) {
-      return time == NULL_TIME
-          ? level == OutlierFiles.SEALED_LEVEL
-          : time >= minTime && time <= maxTime;
+      return time == NULL_TIME ? level == DENSE_LEVEL : time >= minTime && time <= maxTime;
     }
   }
 
@@ -136,7 +137,7 @@ final class RowTimes {
       lastDenseTime = (double) maxTime - high > span ? high + margin : lastDenseTime;
     }
     List<Part> parts = new ArrayList<>();
-    parts.add(createPart(OutlierFiles.SEALED_LEVEL, firstDenseTime, lastDenseTime, sample));
+    parts.add(createPart(DENSE_LEVEL, firstDenseTime, lastDenseTime, sample));
     if (firstDenseTime > minTime) {
       parts.add(createPart(OutlierFiles.EARLIER_LEVEL, Long.MIN_VALUE, firstDenseTime - 1, sample));
     }
@@ -156,7 +157,7 @@ final class RowTimes {
     long otherCount =
         Arrays.stream(sample).filter(time -> time < firstTime || time > lastTime).count();
     double share =
-        level == OutlierFiles.SEALED_LEVEL
+        level == DENSE_LEVEL
             ? 1 - (double) otherCount / Math.max(1, sample.length)
             : (double) (sample.length - otherCount + 1) / sample.length;
     return new Part(level, firstTime, lastTime, share);

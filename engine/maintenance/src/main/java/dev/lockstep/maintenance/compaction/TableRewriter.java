@@ -3,6 +3,7 @@ package dev.lockstep.maintenance.compaction;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.RowPredicate;
@@ -47,7 +48,7 @@ final class TableRewriter {
   private final List<Column> sortColumns;
   private final long inputRowCount;
 
-  /** The column whose outliers get files of their own, if this merge seals unkeyed rows. */
+  /** The column whose outliers get files of their own, if this merge writes large unkeyed files. */
   private final Optional<Column> outlierColumn;
 
   // These include the columns that an input lacks.
@@ -72,9 +73,6 @@ final class TableRewriter {
     this.schema = ImportIds.extendSchema(table.getRewriteSchema(), merge.inputs());
     this.columnIds = schema.getColumnIds();
     this.sortColumns = sortColumns;
-    this.outlierColumn =
-        RowTimes.findColumn(schema)
-            .filter(_ -> !schema.hasPrimaryKey() && merge.level() == OutlierFiles.SEALED_LEVEL);
     this.inputRowCount = FileWeights.sumRowCounts(merge.inputs());
     long missingValueCount =
         merge.inputs().stream().map(FileWeights::getFile).mapToLong(this::countMissingValues).sum();
@@ -83,6 +81,11 @@ final class TableRewriter {
             + missingValueCount * DataFile.BYTES_PER_VALUE;
     this.inputWeight =
         weights.sumWeights(merge.inputs()) + FileWeights.getNullWeight(missingValueCount);
+    boolean isLarge =
+        merge.level() == OutlierFiles.SEALED_LEVEL
+            || (merge.level() == 0 && inputWeight >= weights.getLargeWeight());
+    this.outlierColumn =
+        RowTimes.findColumn(schema).filter(_ -> isLarge && !schema.hasPrimaryKey());
   }
 
   private long countMissingValues(DataFile file) {
@@ -103,7 +106,7 @@ final class TableRewriter {
     for (DataFile file : writeLiveRows()) {
       int minLevel =
           file.location().length() < weights.getSealWeight() ? Math.min(1, file.level()) : 1;
-      int level = Math.max(outlierColumn.isPresent() ? file.level() : minLevel, merge.level());
+      int level = Ints.max(minLevel, merge.level(), outlierColumn.isPresent() ? file.level() : 0);
       outputs.add(new EntryContent.Rows(file.withImportIds(importIds).withLevel(level)));
     }
     if (schema.hasPrimaryKey() && new PendingDeletes(table).mayExposeOlderRows(plan.listInputs())) {

@@ -85,6 +85,18 @@ class TimeOutliersTest {
   }
 
   @Test
+  void keepsOutliersOutOfLargeFilesThatAreNotSealedYet() {
+    createTable(TypeKind.TIMESTAMP);
+    appendRows(
+        ROWS_PER_SEAL / 4, id -> id == 0 ? "2036-01-01" : "2027-01-01 00:%02d".formatted(id % 60));
+
+    compactTable();
+
+    assertThat(listFiles(/* level= */ 0)).hasSize(1);
+    assertThat(listFilesOfDays(1, 2)).isEmpty();
+  }
+
+  @Test
   void keepsAllLiveRowsThroughDeletesAndMerges() {
     createTable(TypeKind.TIMESTAMP);
     for (int day = 0; day < 30; day++) {
